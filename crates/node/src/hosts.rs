@@ -83,10 +83,15 @@ impl Hosts {
         client.get_json(address.now(), path, SMALL_ANSWER).await.ok()
     }
 
+    /// What the first or the second of them gives `within` that time.
+    pub async fn get(&self, other: usize, path: &str, within: Duration) -> Option<Bytes> {
+        let Host { client, address } = &self.others[other];
+        client.get(address.now(), path, within).await.ok()
+    }
+
     /// A file of the first or the second of them, if it gives it.
     pub fn download(&self, other: usize, path: &str) -> Option<Bytes> {
-        let Host { client, address } = &self.others[other];
-        self.runtime.block_on(client.get(address.now(), path, LARGE_ANSWER)).ok()
+        self.runtime.block_on(self.get(other, path, LARGE_ANSWER))
     }
 
     /// What the first or the second of them answers to `body`, if it does.

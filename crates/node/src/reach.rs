@@ -11,14 +11,14 @@ use picket_chain::Landmark;
 use picket_channel::NodeId;
 use picket_log::Time;
 use picket_router::State;
-use picket_succession::{Other, Seen};
+use picket_succession::{Other, Seen, weights};
 
 /// Tests overlap, so that an uplink which comes and goes is seen in its first few seconds.
 pub const LANES: u32 = 2;
 /// After so many tests in a row that no peer answered, connections are deep in TCP's backoff.
 const OUTAGE_TESTS: u32 = 2 * LANES;
 /// Every host tries the same peers, so that their verdicts differ only if their networks do.
-const TARGET_PEERS: usize = 16;
+pub const TARGET_PEERS: usize = 16;
 
 /// A peer that has an IP address. The largest sorts first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -64,21 +64,25 @@ impl Targets {
     pub fn weighted(&self) -> Option<Vec<(SocketAddr, f32)>> {
         let mut peers = self.peers.lock().as_ref()?.0.clone();
         peers.sort();
-        let most_sat = peers.get(1).map_or(0, |second| second.capacity_sat.0);
-        let weight = |peer: &Candidate| peer.capacity_sat.0.min(most_sat).max(1) as f32;
-        let total: f32 = peers.iter().map(weight).sum();
-        Some(peers.iter().map(|peer| (peer.address, weight(peer) / total)).collect())
+        let weights = weights(&Vec::from_iter(peers.iter().map(|peer| peer.capacity_sat.0)));
+        Some(peers.iter().map(|peer| peer.address).zip(weights).collect())
     }
 }
 
-/// The peers of `state` that [`Targets`] may choose.
-pub fn sample(state: &State) -> Vec<Candidate> {
+/// The capacity of each peer's confirmed channels, in satoshis.
+pub fn capacities(state: &State) -> HashMap<NodeId, u64> {
     let mut capacities = HashMap::<NodeId, u64>::new();
     for channel in state.links().map(|link| &link.channel) {
         if channel.scid().is_some() && !channel.is_closed() {
             *capacities.entry(channel.peer()).or_default() += channel.terms().capacity.to_sat();
         }
     }
+    capacities
+}
+
+/// The peers of `state` that [`Targets`] may choose.
+pub fn sample(state: &State) -> Vec<Candidate> {
+    let capacities = capacities(state);
     let peers = state.peers().iter().filter_map(|(id, peer)| {
         let (address, has_worked) = peer.first_ip_address()?;
         Some(Candidate {

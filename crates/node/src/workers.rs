@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::mpsc::{Receiver, Sender, channel};
+use std::time::{Duration, Instant};
 
 use picket_channel::PaymentHash;
 use picket_log::Time;
 use picket_router::{Directory, Mail, Shard, ShardId};
-use picket_transport::Waker;
+use picket_transport::{Endpoint, Waker};
 use tokio::sync::{broadcast, oneshot};
 
 /// With this much mail undelivered, no worker reads from its peers. That bounds the inboxes.
@@ -21,11 +22,15 @@ const UNREAD_CHANGES: usize = 1024;
 /// Runs on a worker, within a turn. What it returns runs once that turn's record is in the log.
 pub type Job = Box<dyn FnOnce(&mut Shard) -> Box<dyn FnOnce()> + Send>;
 
+/// Runs on a worker, with its connections.
+pub type Visit = Box<dyn FnOnce(&Shard, &mut Endpoint) + Send>;
+
 pub enum Task {
     Mail(Vec<Mail>),
     Job(Job),
     /// Runs between two turns, when the shard is just what the log says.
     Look(Box<dyn FnOnce(&Shard) + Send>),
+    Visit(Visit),
     /// Peers can be reached again after an outage.
     UplinkReturned,
 }
@@ -107,6 +112,22 @@ impl Workers {
             answers.push(answer.await);
         }
         answers
+    }
+
+    /// Runs `visit` on every worker, and returns the answers if all come `within` that time.
+    pub fn visit_each<T: Send + 'static>(
+        &self,
+        within: Duration,
+        visit: impl Fn(&Shard, &mut Endpoint) -> T + Clone + Send + 'static,
+    ) -> Option<Vec<T>> {
+        let ((reply, answers), began) = (channel(), Instant::now());
+        for shard in self.shards() {
+            let (reply, visit) = (reply.clone(), visit.clone());
+            let visit: Visit = Box::new(move |shard, it| drop(reply.send(visit(shard, it))));
+            self.send(shard, Task::Visit(visit));
+        }
+        let next = |_| answers.recv_timeout(within.saturating_sub(began.elapsed())).ok();
+        self.shards().map(next).collect()
     }
 
     pub fn announce_uplink(&self) {

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use crate::seen::Run;
-use crate::{Other, Seen, Test};
+use crate::stalls::SOME_PEERS;
+use crate::{LinkTrial, Other, Seen, Test};
 
 /// For so long the active's tests must have been bad, and a standby's good. An outage that all hosts
 /// share never shows that. With the last test's own wait it makes 3 s.
-const CONVINCING: Duration = Duration::from_millis(2_400);
+pub(crate) const CONVINCING: Duration = Duration::from_millis(2_400);
 /// Tests may be left out, so the active's must also be this many.
 const CONVINCING_TESTS: usize = 4;
 /// A fault that has no dates, or that comes and goes, needs a standby that was well for this long.
@@ -19,7 +20,9 @@ const NEAR_BLOCKS: u32 = 2;
 /// A payment takes about ten commits in turn.
 pub(crate) const SLOW_MS: u32 = 300;
 /// A better host is so many times nearer to another.
-const LINK_ADVANTAGE: u32 = 4;
+pub(crate) const LINK_ADVANTAGE: u32 = 4;
+/// An election in the store ends sooner.
+const PARKED_IN_VAIN: Duration = Duration::from_secs(1);
 /// A standby's threads must get this many times the CPU that the active's do,
 const CPU_ADVANTAGE: f64 = 5.0;
 /// and at least this share of a core each.
@@ -42,10 +45,14 @@ pub enum Count {
     Progress,
     /// It keeps losing the peers or the chain source.
     Flapping,
-    /// Its links to both other hosts are slow, and so are its commits.
+    /// Its links to both other hosts are slow or thin, and its commits are slow.
     Links,
     /// Its workers get little CPU time.
     Cpu,
+    /// Most of its connections get nowhere. No host is known to be better, so one is tried.
+    Stalls,
+    /// Some of its connections get nowhere, and another host reaches more of the peers.
+    SomePeers,
 }
 
 /// What the active's watch over its own threads has found.
@@ -59,6 +66,9 @@ pub struct Complaints {
     pub cpu_share: Option<f64>,
     /// The longest stretch of this turn with no sign of any of these, or of flapping.
     pub longest_calm: Duration,
+    /// How far into this turn all workers and the chain thread have been seen to finish work, with
+    /// the chain followed to its tip.
+    pub worked_until: Duration,
 }
 
 impl Complaints {
@@ -77,12 +87,20 @@ pub struct Situation {
     pub complaints: Complaints,
     /// The other two hosts.
     pub others: [Other; 2],
+    /// The one that has just ended.
+    pub link_trial: Option<LinkTrial>,
+    /// Whether peers' packets come through relays, and so take the same way to any active.
+    pub is_relayed: bool,
+    /// For how long its gate has been shut, if it is.
+    pub parked_for: Option<Duration>,
     /// Whether packets get out at this very moment.
     pub is_uplink_up: bool,
     /// How long this host has held the lease.
     pub held_for: Duration,
     /// How long it must: see [`hold`](crate::hold).
     pub hold: Duration,
+    /// See [`long_hold`](crate::long_hold).
+    pub long_hold: Duration,
 }
 
 /// The decision to give up the lease.
@@ -94,19 +112,32 @@ pub struct Yield {
     pub to: Option<usize>,
 }
 
-/// Whether the active should give up the lease now. Ask only while its gate is open.
+/// Whether the active should give up the lease now.
 pub fn decide(now: &Situation) -> Option<Yield> {
     use Count::*;
     let is_free = now.held_for >= now.hold;
-    let to_better =
-        [Peers, Source, Chain, Progress, Flapping, Links, Cpu].into_iter().find_map(|count| {
+    if let Some(parked_for) = now.parked_for {
+        // Its tests are void. But renewals that trickle through a thin link keep the lease from
+        // expiring, and may leave no standby hot.
+        let is_thin = now.link_trial.is_some_and(|trial| trial.blames_active());
+        let may_go = parked_for >= PARKED_IN_VAIN && (is_free || is_new(now, Links));
+        let hot = now.others.iter().position(|it| it.answer().is_some_and(|seen| seen.is_hot));
+        return (is_thin && may_go).then_some(Yield { count: Links, to: hot.or(Some(0)) });
+    }
+    let to_better = [Peers, Source, Chain, Progress, Flapping, Links, Cpu, Stalls, SomePeers]
+        .into_iter()
+        .find_map(|count| {
             let is_fit = |index: &usize| {
                 let other = &now.others[*index];
                 is_better(now, other, count) == Some(true)
                     && is_no_worse(&now.own, other) == Some(true)
             };
             let best = (0..2).filter(is_fit).min_by_key(|&index| shortcomings(now, index))?;
-            (is_free || is_new(now, count)).then_some(Yield { count, to: Some(best) })
+            let may_go = match count {
+                SomePeers => now.held_for >= now.long_hold,
+                _ => is_free || is_new(now, count),
+            };
+            may_go.then_some(Yield { count, to: Some(best) })
         });
     to_better.or_else(|| alone(now).filter(|_| is_free))
 }
@@ -114,15 +145,17 @@ pub fn decide(now: &Situation) -> Option<Yield> {
 /// Whether the active passed its own test of `count` well into its turn, so that the fault did not
 /// come with the lease.
 fn is_new(now: &Situation, count: Count) -> bool {
+    let enough = now.hold / HOLD_PER_GOOD_SERVICE;
     let present = now.own.tests.first().and_then(|(_, test)| test.reach());
     let was_better = |test: &Test| match count {
         // Not its reach, which comes and goes with the traffic.
         Count::Peers => test.peers > present.map(|share| PEERS_ADVANTAGE * share),
         Count::Source => test.has_source,
         Count::Links => test.commit_ms < SLOW_MS,
+        Count::Progress | Count::Chain if now.complaints.worked_until >= enough => true,
         _ => now.complaints.are_new(now.hold),
     };
-    let is_late = |age: Duration| now.held_for >= age + now.hold / HOLD_PER_GOOD_SERVICE;
+    let is_late = |age: Duration| now.held_for >= age + enough;
     now.own.best.iter().any(|(age, test)| is_late(*age) && was_better(test))
 }
 
@@ -138,6 +171,12 @@ fn is_better(now: &Situation, other: &Other, count: Count) -> Option<bool> {
             let ours = own.latest(CONVINCING).filter_map(Test::reach).reduce(f32::max)?;
             let is_bad = |test: &Test| test.reach().is_some_and(|share| share <= ours);
             outdoes(&is_bad, &|test| test.peers > Some(PEERS_ADVANTAGE * ours))
+        }
+        Count::Stalls | Count::SomePeers if now.is_relayed => None,
+        Count::Stalls => Some(own.is_stalled() && was_well(|_| true)?),
+        Count::SomePeers => {
+            let ours = own.latest(CONVINCING).filter_map(Test::reach).reduce(f32::max)?;
+            outdoes(&|test| test.stalls.any > SOME_PEERS, &|test| test.reaches_more_than(ours))
         }
         Count::Source => outdoes(&|test| !test.has_source, &|test| test.has_source),
         Count::Chain => {
@@ -155,6 +194,9 @@ fn is_better(now: &Situation, other: &Other, count: Count) -> Option<bool> {
         }
         Count::Links => {
             let ours = own.latest(CONVINCING).filter_map(|test| test.round_trip_ms).min()?;
+            if now.link_trial.is_some_and(|trial| trial.shows_thin_link(ours)) {
+                return outdoes(&|test| test.commit_ms >= SLOW_MS, &|_| true);
+            }
             let is_slow = |it: &Test| it.commit_ms >= SLOW_MS && it.round_trip_ms >= Some(SLOW_MS);
             let is_near =
                 |it: &Test| it.round_trip_ms.is_some_and(|ms| ms <= ours / LINK_ADVANTAGE);
@@ -201,7 +243,7 @@ fn alone(now: &Situation) -> Option<Yield> {
 }
 
 /// The active's present run of `bad` tests, if it is too long to be chance.
-fn lasting(own: &Seen, bad: &dyn Fn(&Test) -> bool) -> Option<Run> {
+pub(crate) fn lasting(own: &Seen, bad: &dyn Fn(&Test) -> bool) -> Option<Run> {
     let count = own.tests.iter().take_while(|(_, test)| bad(test)).count();
     own.run(bad).filter(|run| count >= CONVINCING_TESTS && run.overlap(*run) >= CONVINCING)
 }

@@ -7,13 +7,14 @@ use picket_log::Time;
 use serde::{Deserialize, Serialize};
 
 use crate::decision::{PEERS_ADVANTAGE, SLOW_MS};
-use crate::{Other, Seen};
+use crate::stalls::SOME_PEERS;
+use crate::{Other, Seen, Stalls};
 
 const KEPT_FOR: Duration = Duration::from_secs(15);
 /// Tests in a row that make an active unfit, or a standby fit again.
 const CONVINCING_TESTS: u32 = 6;
 /// While more than this share answered the last time, one peer stands for all.
-const MOST_PEERS: f32 = 0.5;
+pub(crate) const MOST_PEERS: f32 = 0.5;
 
 /// What a host found at one time, on each count.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -33,9 +34,22 @@ pub struct Test {
     pub round_trip_ms: Option<u32>,
     /// What the active's commits lately took.
     pub commit_ms: u32,
+    /// The active's connections that get nowhere.
+    pub stalls: Stalls,
 }
 
 impl Test {
+    /// Whether most connections are stalled, in a way on which the hosts cannot be compared. Dark
+    /// peers can be tried from each host, unless none has an address.
+    pub fn is_stalled(&self) -> bool {
+        MOST_PEERS < if self.peers.is_some() { self.stalls.narrow } else { self.stalls.any }
+    }
+
+    /// Whether it reached more than `share`, and by more than any one peer could make up.
+    pub(crate) fn reaches_more_than(&self, share: f32) -> bool {
+        self.peers > Some(share + self.heaviest_peer + SOME_PEERS / 2.0)
+    }
+
     /// A live connection is reach too. It counts for as much as any one peer, so none can be the judge.
     pub(crate) fn reach(&self) -> Option<f32> {
         self.peers.map(|share| if self.has_heard { share.max(self.heaviest_peer) } else { share })
@@ -108,10 +122,16 @@ impl Record {
     /// A standby must not win the lease with a share that it has not measured. Against a host that
     /// reaches no peer at all, the one answer is proof enough.
     pub fn presumed_share(&self, is_active: bool, others: &[Other]) -> Option<f32> {
-        let last = self.latest()?.peers.filter(|last| *last > MOST_PEERS)?;
+        let latest = self.latest().filter(|test| test.stalls.any <= SOME_PEERS)?;
+        let last = latest.peers.filter(|last| *last > MOST_PEERS)?;
         let answers = others.iter().filter_map(Other::answer);
-        let mut shares = answers.filter_map(|seen| seen.tests.first()?.1.peers);
-        let would_win = shares.any(|share| share > 0.0 && last > PEERS_ADVANTAGE * share);
+        let beats = |theirs: &Test| {
+            theirs.peers.filter(|share| *share > 0.0).is_some_and(|share| {
+                last > PEERS_ADVANTAGE * share
+                    || theirs.stalls.any > SOME_PEERS && latest.reaches_more_than(share)
+            })
+        };
+        let would_win = answers.filter_map(|seen| seen.tests.first()).any(|it| beats(&it.1));
         (is_active || !would_win).then_some(last)
     }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::Test;
+use crate::decision::{SLOW_MS, lasting};
 
 /// So many failures among so many tests, and not all in a row, are an uplink that flaps.
 const FLAPPING: (usize, usize) = (4, 10);
@@ -47,6 +48,16 @@ impl Seen {
     /// Whether the uplink keeps failing and coming back.
     pub fn flaps(&self) -> bool {
         self.flapping().is_some()
+    }
+
+    /// Whether most connections have been [stalled](Test::is_stalled) for too long to be chance.
+    pub fn is_stalled(&self) -> bool {
+        lasting(self, &Test::is_stalled).is_some()
+    }
+
+    /// Whether commits were slow in the last two tests, which calls for a [`LinkTrial`](crate::LinkTrial).
+    pub fn has_slow_commits(&self) -> bool {
+        self.run(|test| test.commit_ms >= SLOW_MS).is_some_and(|run| run.first > run.last)
     }
 
     /// Whether peers go on sending although none takes a new connection, as behind firewalls.

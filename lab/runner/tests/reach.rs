@@ -2,6 +2,7 @@
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
+use std::ops::Range;
 use std::process::Command;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use picket_config::Config;
 use picket_lab::{Scenario, Setup};
 use picket_peers::{Outcome, SecondConnection};
 use picket_testbed::{
-    Action, Direction, FLOATING_ADDRESS, Fault, Host, Service, Side, Target, isolated,
+    Action, Direction, FLOATING_ADDRESS, Fault, Host, Service, Side, Target, isolated, peer_address,
 };
 
 fn cut_off(target: Target) -> Fault {
@@ -148,4 +149,83 @@ fn a_handover_to_a_host_without_that_floating_address_frees_the_peers() {
         testbed.wait_for_epoch_after(epoch, Scenario::PATIENCE).unwrap();
         scenario.pay(0, 1, 10_000);
     });
+}
+
+fn shell(script: &str) {
+    assert!(Command::new("sh").args(["-ec", script]).status().unwrap().success());
+}
+
+/// Its packets are no larger than on a wire.
+fn with_layout(hosts: &str, mut setup: Setup) -> Scenario {
+    setup.layout = toml::from_str(hosts).unwrap();
+    let scenario = Scenario::start(setup);
+    shell("ip link set switch gso_max_segs 1");
+    for host in Host::ALL {
+        let node = scenario.testbed.worker(host, Service::Node).unwrap();
+        shell(&format!("nsenter -n -t {node} ip link set eth0 gso_max_segs 1"));
+    }
+    scenario
+}
+
+/// Loses the packets between `host` and the `peers` that are over so many bytes long.
+fn lose_packets(host: Host, peers: Range<usize>, bytes: usize) {
+    let peers = format!("{}-{}", peer_address(peers.start).ip(), peer_address(peers.end - 1).ip());
+    let chain = |hook, such| {
+        format!(
+            "chain {hook} {{ type filter hook {hook} priority -9; {such} {peers} ip length > {bytes} drop; }};"
+        )
+    };
+    let from = chain("input", format!("iifname {host} ip daddr"));
+    let to = chain("output", format!("oifname {host} ip saddr"));
+    shell(&format!("nft 'table bridge loss {{ {from} {to} }}'"));
+}
+
+#[track_caller]
+fn assert_paid_after(scenario: &Scenario, handovers: u64, fault: impl FnOnce()) {
+    scenario.pay(0, 1, 10_000);
+    let epoch = scenario.testbed.epoch().epoch;
+    fault();
+    let began = std::time::Instant::now();
+    scenario.eventually("a payment to settle", || {
+        let payment = scenario.send(scenario.payment(0, 1, 10_000));
+        (scenario.outcome(payment) == Outcome::Settled).then_some(())
+    });
+    println!("paid after {:?}", began.elapsed());
+    assert_eq!(scenario.testbed.epoch().epoch, epoch + handovers);
+    scenario.assert_safe();
+}
+
+#[test]
+fn an_active_whose_path_loses_large_packets_hands_over() {
+    isolated(|| {
+        let scenario = with_layout("entry = 'segment'", Setup::with_peers(2));
+        assert_paid_after(&scenario, 1, || lose_packets(scenario.testbed.active(), 0..2, 1_000));
+    });
+}
+
+#[test]
+fn a_routed_address_leaves_a_host_whose_path_loses_large_packets() {
+    isolated(|| {
+        let scenario = with_layout("entry = 'routed'\nmove_s = 1", Setup::with_peers(2));
+        let entry = scenario.testbed.entries()[&peer_address(0).ip()];
+        assert_paid_after(&scenario, 0, || lose_packets(entry, 0..2, 1_000));
+    });
+}
+
+/// The peers from the second on go dark to the active, which has an HTLC to send the first of them.
+fn hands_over_for_dark_peers(peers: usize, dark: usize, dialable: bool) {
+    let mut setup = Setup::with_peers(peers);
+    setup.peers.iter_mut().for_each(|peer| peer.dialable = dialable);
+    let scenario = with_layout("entry = 'segment'", setup);
+    assert_paid_after(&scenario, 1, || lose_packets(scenario.testbed.active(), 1..1 + dark, 0));
+}
+
+#[test]
+fn an_active_that_is_cut_off_from_a_third_of_its_peers_hands_over() {
+    isolated(|| hands_over_for_dark_peers(6, 2, true));
+}
+
+#[test]
+fn an_active_that_is_cut_off_from_peers_that_cannot_be_dialled_hands_over() {
+    isolated(|| hands_over_for_dark_peers(3, 2, false));
 }

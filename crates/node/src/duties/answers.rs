@@ -12,7 +12,7 @@ use picket_config::Service;
 use picket_mesh::StatusCode;
 use tokio_util::io::ReaderStream;
 
-use super::{conditions, graph, succession};
+use super::{conditions, graph, link_trials, succession};
 use crate::instance::Instance;
 use crate::{health, verifiers};
 
@@ -34,6 +34,11 @@ pub fn serve(instance: &Arc<Instance>) -> Result<()> {
             get(async |State(node): Shared, Path(last)| {
                 tokio::task::block_in_place(|| super::feed::failures_after(&node, last))
             }),
+        )
+        .route("/ballast", get(async || &link_trials::BALLAST[..]))
+        .route(
+            "/link-trial",
+            get(async |State(node): Shared| Json(link_trials::time_ballast(&node).await)),
         )
         .route("/network", get(async |State(node): Shared| Json(node.config.network.name())))
         .route("/files", get(async |State(node): Shared| Json(node.shared.from_files.clone())))

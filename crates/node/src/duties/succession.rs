@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use picket_log::{Cause, GateState, Report, Time};
-use picket_succession::{Complaints, Seen, Situation, Yield, decide, hold};
+use picket_succession::{Complaints, Seen, Situation, Yield, decide, hold, long_hold};
 
 use crate::instance::Instance;
 
@@ -50,8 +50,11 @@ pub fn listen(instance: &Arc<Instance>) {
 /// Runs on a thread of its own.
 pub(super) fn keep(instance: &Arc<Instance>, complaints: &Mutex<Complaints>) {
     let (active, began) = (instance.active.wait(), Instant::now());
-    let (gate, hold) = (active.journal.log.gate(), hold(&instance.member.takeovers()));
+    let (gate, takeovers) = (active.journal.log.gate(), instance.member.takeovers());
+    let (hold, long_hold) = (hold(&takeovers), long_hold(&takeovers));
+    instance.runtime.spawn(super::link_trials::keep(instance.clone()));
     let mut trial = None::<(Instant, [Option<f64>; 2])>;
+    let mut parked = None;
     loop {
         sleep(LOOK_EVERY);
         let complaints = *complaints.lock();
@@ -72,10 +75,22 @@ pub(super) fn keep(instance: &Arc<Instance>, complaints: &Mutex<Complaints>) {
         if let Some((_, shares)) = trial.filter(|(at, _)| at.elapsed() <= TRIAL_COUNTS_FOR) {
             [others[0].cpu_share, others[1].cpu_share] = shares;
         }
-        let now =
-            Situation { own, complaints, others, is_uplink_up, held_for: began.elapsed(), hold };
-        if let Some(Yield { count, to }) = decide(&now).filter(|_| gate.state() == GateState::Open)
-        {
+        parked = (gate.state() != GateState::Open).then(|| parked.unwrap_or_else(Instant::now));
+        let link_trial = *instance.health.link_trial.lock();
+        let link_trial = link_trial.filter(|(at, _)| Time::now().since(*at) <= TRIAL_COUNTS_FOR);
+        let now = Situation {
+            own,
+            complaints,
+            others,
+            link_trial: link_trial.map(|(_, trial)| trial),
+            is_relayed: instance.entry.tunnel.is_some(),
+            parked_for: parked.map(|since: Instant| since.elapsed()),
+            is_uplink_up,
+            held_for: began.elapsed(),
+            hold,
+            long_hold,
+        };
+        if let Some(Yield { count, to }) = decide(&now) {
             let to = to.map(|other| instance.config.host.others()[other].to_string());
             let reason = instance.health.latest_trouble();
             tracing::warn!(to, ?count, reason, "handing over to a host that can do better");

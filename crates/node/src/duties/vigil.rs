@@ -9,7 +9,7 @@ use picket_api::shared::Outage;
 use picket_log::{GateState, Offline};
 use picket_succession::Complaints;
 
-use super::succession;
+use super::{stalls, succession};
 use crate::health::{Following, Screen, Space, Stillness, Watch};
 use crate::instance::Instance;
 
@@ -31,6 +31,7 @@ pub fn keep(instance: &Arc<Instance>, screen: &Screen) {
     let complaints = Arc::new(Mutex::new(Complaints::default()));
     let heard = complaints.clone();
     instance.spawn("succession", move |instance| succession::keep(instance, &heard));
+    instance.spawn("stalls", stalls::watch);
 
     let began = Instant::now();
     let mut following = Following::new(began, *health.fresh_until.lock());
@@ -38,11 +39,13 @@ pub fn keep(instance: &Arc<Instance>, screen: &Screen) {
     let (gate, mut stop, mut was_troubled) = (active.journal.log.gate(), None, false);
     let mut chain_thread = Stillness::default();
     let (mut calm, mut longest_calm) = (Duration::ZERO, Duration::ZERO);
+    let mut worked_until = Duration::ZERO;
     loop {
         sleep(TICK);
         following.stillness = chain_thread.tick(TICK, health.threads.cpu_time("chain"));
         let elsewhere = health.others_heights.lock().iter().copied().max().flatten();
-        let verdict = following.judge(Instant::now(), &active.chain.pulse(), elsewhere);
+        let pulse = active.chain.pulse();
+        let verdict = following.judge(Instant::now(), &pulse, elsewhere);
         screen.overrule(verdict.overruled);
         *health.fresh_until.lock() = verdict.fresh_until;
         watch.tick(TICK, &active.workers);
@@ -59,12 +62,19 @@ pub fn keep(instance: &Arc<Instance>, screen: &Screen) {
         }
 
         let (stuck, starved) = (watch.stuck_for(), watch.starved_share());
-        let flaps = health.reach.lock().own().flaps();
+        let seen = health.reach.lock().own();
+        let (flaps, is_stalled) = (seen.flaps(), seen.is_stalled());
         let (is_behind, is_stuck) = (verdict.should_yield, watch.is_hung());
         let is_calm = verdict.trouble.is_none() && stuck.is_none() && starved.is_none() && !flaps;
-        calm = if is_calm { calm + TICK } else { Duration::ZERO };
+        calm = if is_calm && !is_stalled { calm + TICK } else { Duration::ZERO };
         longest_calm = longest_calm.max(calm);
-        let found = Complaints { is_behind, is_stuck, cpu_share: starved, longest_calm };
+        let follows = following.is_level() && pulse.has_source && pulse.obstacle.is_none();
+        if let Some(at) = watch.worked_at().filter(|_| is_calm && follows) {
+            worked_until = at.min(pulse.at).saturating_duration_since(began);
+        }
+        let found =
+            Complaints { is_behind, is_stuck, cpu_share: starved, longest_calm, worked_until };
+        let stalled = is_stalled.then(|| "its connections with most peers are stalled".into());
         let stuck = stuck.map(|wait| format!("a worker has been stuck for {} s", wait.as_secs()));
         let flapping = flaps.then(|| "it keeps losing its peers or its chain source".into());
         let starved = starved.map(|share| {
@@ -73,7 +83,9 @@ pub fn keep(instance: &Arc<Instance>, screen: &Screen) {
         let cramped = active.journal.log.is_short_of_room();
         let cramped = cramped.then(|| "the store is nearly full, so new forwards fail".into());
         let cramped = space.trouble().or(cramped);
-        health.set_trouble(verdict.trouble.or(cramped).or(stuck).or(flapping).or(starved));
+        health.set_trouble(
+            verdict.trouble.or(cramped).or(stuck).or(flapping).or(stalled).or(starved),
+        );
         *complaints.lock() = found;
 
         let trouble = health.trouble().filter(|_| began.elapsed() >= QUIET_START);

@@ -98,6 +98,11 @@ impl Following {
         }
     }
 
+    /// Whether no standby's source was ahead at the latest verdict.
+    pub fn is_level(&self) -> bool {
+        self.target.is_none()
+    }
+
     /// A parked instance may not ask its sources, so the time up to the latest verdict does not count.
     pub fn excuse(&mut self) {
         self.stalled.iter_mut().for_each(|(_, waited)| *waited = waited.saturating_sub(self.step));

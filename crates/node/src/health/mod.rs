@@ -14,6 +14,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use picket_channel::Height;
+use picket_log::Time;
+use picket_succession::{LinkTrial, Stalls};
 
 pub use self::disks::{Disks, Space};
 pub use self::following::{Following, Screen};
@@ -31,6 +33,10 @@ const VIGIL_COUNTS_FOR: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub struct Health {
     pub reach: Mutex<Record>,
+    /// The active's latest look at its connections.
+    pub stalls: Mutex<Stalls>,
+    /// The latest that confirmed another, and when it ended.
+    pub link_trial: Mutex<Option<(Time, LinkTrial)>>,
     work: Mutex<Work>,
     /// What a standby's own chain source last said.
     pub source_height: Mutex<Option<Height>>,

@@ -26,6 +26,7 @@ const TRIAL: Duration = Duration::from_millis(200);
 #[derive(Clone, Copy, Default)]
 struct Timing {
     asked: Option<Instant>,
+    answered: Option<Instant>,
     /// Since it was asked. It is counted in ticks, which leaves out a pause of the whole process.
     unanswered: Duration,
     /// The thread's CPU time at its latest answer, and at the last one before this window.
@@ -68,8 +69,14 @@ impl Watch {
                 let waited = timing.asked.take().map_or(Duration::ZERO, |at| at.elapsed());
                 timing.waited += waited.min(LONGEST_COUNTED);
                 (timing.cpu, timing.answers) = (cpu, timing.answers + 1);
+                timing.answered = Some(Instant::now());
             });
         }
+    }
+
+    /// The time since which every worker has finished a job.
+    pub fn worked_at(&self) -> Option<Instant> {
+        self.timings.lock().iter().map(|timing| timing.answered).min()?
     }
 
     /// For how long a worker has been stuck, if one is.

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use picket_log::{Cause, Epoch, HolderId, Takeover, Time};
-use picket_succession::{Complaints, Other, Record, Seen, Situation, Test, decide, hold};
+use picket_succession::{
+    Complaints, LinkTrial, Other, Record, Seen, Situation, Test, decide, hold, long_hold,
+};
 
 const STEP_MS: u64 = 50;
 /// All is well for so long before time zero.
@@ -17,6 +19,11 @@ pub struct Fate {
     pub does_first_answer: bool,
     pub complaints: Complaints,
     pub cpu_share: f64,
+    /// Whether a thread has stopped, though no complaint may show it yet.
+    pub has_hung: bool,
+    /// What a transfer from this host takes, beyond a round trip.
+    pub sending_ms: u32,
+    pub is_relayed: bool,
     pub is_running: bool,
     /// Whether the store stalls, so that an active's tests are void.
     pub is_parked: bool,
@@ -32,6 +39,7 @@ pub const WELL: Fate = Fate {
         height: Some(100),
         round_trip_ms: Some(1),
         commit_ms: 2,
+        stalls: picket_succession::Stalls { narrow: 0.0, any: 0.0 },
     },
     does_first_answer: false,
     complaints: Complaints {
@@ -39,8 +47,12 @@ pub const WELL: Fate = Fate {
         is_stuck: false,
         cpu_share: None,
         longest_calm: Duration::ZERO,
+        worked_until: Duration::ZERO,
     },
     cpu_share: 1.0,
+    has_hung: false,
+    sending_ms: 2,
+    is_relayed: false,
     is_running: true,
     is_parked: false,
     clock_error_ms: 0,
@@ -68,8 +80,8 @@ struct Host {
 pub fn yields(seconds: u64, fate: impl Fn(At) -> Fate) -> Vec<(u64, usize)> {
     let time = |ms| Time::default() + Duration::from_millis(ms);
     let (mut hosts, mut active, mut since_ms) = (<[Host; 3]>::default(), 0, 0);
-    let (mut calm_since_ms, mut longest_calm_ms) = (0, 0);
-    let (mut takeovers, mut yields) = (Vec::new(), Vec::new());
+    let (mut calm_since_ms, mut longest_calm_ms, mut worked_ms) = (0, 0, 0);
+    let (mut takeovers, mut yields, mut open_ms) = (Vec::new(), Vec::new(), 0);
     for now_ms in (0..CALM_MS + 1_000 * seconds).step_by(STEP_MS as usize) {
         let fates = [0, 1, 2].map(|host| match now_ms.checked_sub(CALM_MS) {
             Some(ms) => fate(At { ms, host, is_active: host == active }),
@@ -102,14 +114,26 @@ pub fn yields(seconds: u64, fate: impl Fn(At) -> Fate) -> Vec<(u64, usize)> {
         }
         let (own, ids) = (fates[active], [1, 2].map(|step| (active + step) % 3));
         let (seen, found) = (hosts[active].record.seen(time(now_ms), false), own.complaints);
-        if found.is_behind || found.is_stuck || found.cpu_share.is_some() || seen.flaps() {
+        let has_stopped = found.is_behind || found.is_stuck;
+        if has_stopped || found.cpu_share.is_some() || seen.flaps() || seen.is_stalled() {
             calm_since_ms = now_ms;
+        } else if !own.has_hung {
+            worked_ms = now_ms - since_ms;
         }
+        let from = |step: usize| {
+            let fate = fates[(active + step) % 3];
+            fate.sending_ms + fate.test.round_trip_ms.unwrap_or(1_000)
+        };
+        open_ms = if own.is_parked { open_ms } else { now_ms + STEP_MS };
+        let is_tried =
+            (own.is_parked || seen.has_slow_commits()) && fates.iter().all(|fate| fate.is_running);
+        let times = [0, 1, 2].map(|step| [from(step + 1), from(step + 2)]);
         longest_calm_ms = longest_calm_ms.max(now_ms - calm_since_ms);
         let situation = Situation {
             own: seen,
             complaints: Complaints {
                 longest_calm: Duration::from_millis(longest_calm_ms),
+                worked_until: Duration::from_millis(worked_ms),
                 ..found
             },
             others: ids.map(|id| Other {
@@ -121,11 +145,15 @@ pub fn yields(seconds: u64, fate: impl Fn(At) -> Fate) -> Vec<(u64, usize)> {
             is_uplink_up: own.test.peers != Some(0.0),
             held_for: Duration::from_millis(now_ms - since_ms),
             hold: hold(&takeovers),
+            long_hold: long_hold(&takeovers),
+            link_trial: is_tried.then(|| LinkTrial::of(times)),
+            parked_for: own.is_parked.then(|| Duration::from_millis(now_ms - open_ms)),
+            is_relayed: own.is_relayed,
         };
-        if let Some(decision) = decide(&situation).filter(|_| !own.is_parked) {
+        if let Some(decision) = decide(&situation) {
             hosts[active].starts_at_ms = now_ms + 500;
             (active, since_ms) = (decision.to.map_or(active, |to| ids[to]), now_ms);
-            (calm_since_ms, longest_calm_ms) = (now_ms, 0);
+            (calm_since_ms, longest_calm_ms, worked_ms) = (now_ms, 0, 0);
             takeovers.push(takeover(Cause::Unreachable, now_ms + fates[active].clock_error_ms));
             yields.push((now_ms - CALM_MS, active));
         }

@@ -1,11 +1,13 @@
 //! Who holds the lease, under each kind of fault.
 
 mod cluster;
+mod progress;
 
 use picket_log::{Cause, Time};
-use picket_succession::{Complaints, Record, Test, hold};
+use picket_succession::{Complaints, Record, Stalls, Test, hold};
 
 use crate::cluster::{At, Fate, WELL, takeover, yields};
+use crate::progress::{cut_from, stalling};
 
 const GONE: Fate = Fate { is_running: false, ..WELL };
 const CUT_OFF: Fate = reaching(0.0);
@@ -283,21 +285,26 @@ fn only_failures_that_keep_coming_back_are_flapping() {
 }
 
 #[test]
-#[should_panic(expected = "known bug fence 3")]
 fn a_cut_from_peers_that_cannot_be_dialled_moves_the_lease() {
     let fate = |at: At| {
         let has_heard = at.is_active && (at.host != 0 || at.ms < 10_000);
-        testing(Test { peers: None, has_heard, ..WELL.test })
+        let fate = testing(Test { peers: None, has_heard, ..WELL.test });
+        stalling(at, fate, &[1], if has_heard { ".." } else { "dd" })
     };
-    assert_eq!(yields(60, fate).len(), 1, "known bug fence 3");
+    assert_eq!(yields(60, fate).len(), 1);
 }
 
 #[test]
-#[should_panic(expected = "known bug fence 3")]
 fn a_cut_from_under_half_of_the_peers_moves_the_lease() {
     let count = |share| yields(60, |at| if at.host == 0 { reaching(share) } else { WELL }).len();
     assert_eq!(count(7.0 / 16.0), 1);
-    assert_eq!(count(10.0 / 16.0), 1, "known bug fence 3");
+    for peers in [2, 6] {
+        assert_one(
+            yields(60, |at| cut_from(at, if at.host == 0 { peers } else { 0 })),
+            1,
+            0..6_000,
+        );
+    }
 }
 
 #[test]
@@ -309,7 +316,6 @@ fn a_few_peers_that_shut_out_whichever_host_is_active_move_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "known bug votes 1")]
 fn a_third_fault_early_in_a_turn_waits_for_no_back_off() {
     let fate = |at: At| match (at.ms / 1_000, at.host) {
         (0..10, 0) | (10..20, 1) | (22.., 2) => STUCK,
@@ -319,16 +325,40 @@ fn a_third_fault_early_in_a_turn_waits_for_no_back_off() {
     };
     let yields = yields(32, fate);
     assert!(matches!(yields[..], [(_, 1), (_, 2), ..]), "{yields:?}");
-    assert_eq!(yields.len(), 3, "known bug votes 1");
+    assert_eq!(yields.len(), 3);
+}
+
+#[test]
+fn a_thread_that_hangs_with_the_lease_is_no_new_fault_for_showing_late() {
+    let turn = std::cell::Cell::new((0, 0));
+    let times = yields(200, |at| {
+        if at.is_active && turn.get().0 != at.host {
+            turn.set((at.host, at.ms));
+        }
+        let shows = at.is_active && at.ms >= turn.get().1 + 10_000;
+        Fate { has_hung: at.is_active, ..if shows { STUCK } else { WELL } }
+    });
+    assert_eq!(Vec::from_iter(times.iter().map(|(ms, _)| ms / 1_000)), [10, 20, 80]);
 }
 
 /// The figures are those of a host that could send 1 Mbit/s, through a queue of 50 ms.
 #[test]
-#[should_panic(expected = "known bug votes 4")]
 fn a_link_that_is_too_thin_for_the_load_moves_the_lease() {
     let thin = testing(Test { round_trip_ms: Some(80), commit_ms: 1_500, ..WELL.test });
+    let thin = Fate { sending_ms: 920, ..thin };
+    assert_eq!(yields(30, |_| thin), []);
     let yields = yields(10, |at| if at.host == 0 { thin } else { WELL });
-    assert_eq!(yields.len(), 1, "known bug votes 4");
+    assert_eq!(yields.len(), 1);
+}
+
+#[test]
+fn a_parked_active_lets_go_only_if_its_own_link_is_thin() {
+    let parked = Fate { is_parked: true, ..STUCK };
+    let thin = Fate { sending_ms: 1_000, ..parked };
+    assert_eq!(yields(30, |at| if at.host == 0 { thin } else { WELL }), [(1_000, 1)]);
+    for fates in [[parked; 3], [thin; 3], [parked, thin, WELL], [thin, WELL, GONE]] {
+        assert_eq!(yields(30, |at| fates[at.host]), []);
+    }
 }
 
 /// The largest backlog that is promised to fit into 10 s takes 9 of them.

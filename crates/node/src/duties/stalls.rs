@@ -1,0 +1,100 @@
+//! The active watches whether its connections with its largest peers get anywhere.
+
+use std::cmp::Reverse;
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use picket_channel::NodeId;
+use picket_log::Time;
+use picket_succession::{Connection, Entries, Stalls};
+use picket_transport::{Progress, Stall};
+
+use crate::entry::inner_addresses;
+use crate::instance::Instance;
+use crate::reach::{TARGET_PEERS, capacities};
+use crate::workers::Workers;
+
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+const ANSWER_WITHIN: Duration = Duration::from_secs(1);
+/// Choosing them goes through all channels.
+const CHOSEN_FOR: Duration = Duration::from_secs(5);
+/// About the longest that it takes to find a narrow entry and move the address.
+const MOVED_WITHIN: Duration = Duration::from_secs(15);
+
+/// A peer, and its capacity in satoshis. The largest sorts first.
+type Peer = (Reverse<u64>, NodeId);
+
+/// Runs on a thread of its own.
+pub(super) fn watch(instance: &Arc<Instance>) {
+    let (workers, tunnel) = (&instance.active.wait().workers, instance.entry.tunnel.as_ref());
+    let inner = inner_addresses(&instance.config);
+    let (mut entries, mut chosen, mut last_carrier) = (Entries::default(), None, None);
+    loop {
+        sleep(LOOK_EVERY);
+        let routed = tunnel.filter(|_| instance.config.routed_address().is_some());
+        let carrier = routed.and_then(|it| it.view().carrying.iter().position(|&carries| carries));
+        if std::mem::replace(&mut last_carrier, carrier) != carrier {
+            workers.visit_each(ANSWER_WITHIN, |_, endpoint| endpoint.hurry_stalled(MOVED_WITHIN));
+        }
+        let connection = |(capacity_sat, progress): (u64, Progress)| {
+            let path = inner.iter().position(|&it| Some(it) == progress.inner);
+            Connection {
+                capacity_sat,
+                entry: if routed.is_some() { path.and(carrier) } else { path },
+                is_narrow: progress.stall == Some(Stall::Narrow),
+                is_dark: progress.stall == Some(Stall::Dark),
+            }
+        };
+        let connections =
+            Vec::from_iter(look(workers, &mut chosen).into_iter().flatten().map(connection));
+        *instance.health.stalls.lock() = Stalls::of(&connections);
+        if let Some(tunnel) = tunnel {
+            tunnel.set_stalled(entries.judge(Time::now(), &connections));
+        }
+    }
+}
+
+/// The capacity and the progress of the largest peers. `None` while no connection is stalled.
+fn look(
+    workers: &Workers,
+    chosen: &mut Option<(Instant, Vec<Peer>)>,
+) -> Option<Vec<(u64, Progress)>> {
+    let found = workers.visit_each(ANSWER_WITHIN, |_, endpoint| {
+        [Stall::Narrow, Stall::Dark].into_iter().find(|&stall| endpoint.has_stall(stall))
+    })?;
+    found.iter().flatten().next()?;
+    if chosen.as_ref().is_none_or(|(at, _)| at.elapsed() >= CHOSEN_FOR) {
+        *chosen = Some((Instant::now(), choose(workers)?));
+    }
+    let peers = Vec::from_iter(chosen.as_ref()?.1.iter().map(|(sat, id)| (sat.0, id.key())));
+    let asked = peers.clone();
+    let progress = workers.visit_each(ANSWER_WITHIN, move |_, endpoint| {
+        Vec::from_iter(asked.iter().filter_map(|(sat, id)| Some((*sat, endpoint.progress(id)?))))
+    });
+    let progress = progress?.concat();
+    // Among thousands of peers some small one is always dark, which is no reason to trouble the rest.
+    if found.contains(&Some(Stall::Narrow)) || progress.iter().any(|(_, it)| it.stall.is_some()) {
+        workers.visit_each(ANSWER_WITHIN, move |_, endpoint| {
+            peers.iter().for_each(|(_, id)| endpoint.probe(id));
+        });
+    }
+    Some(progress)
+}
+
+/// The largest connected peers of each entry.
+fn choose(workers: &Workers) -> Option<Vec<Peer>> {
+    let connected = workers.visit_each(ANSWER_WITHIN, |shard, endpoint| {
+        let peers = capacities(shard.state()).into_iter().map(|(id, sat)| (Reverse(sat), id));
+        let mut peers = Vec::from_iter(peers);
+        peers.sort();
+        let with_entry = |peer: Peer| Some((endpoint.progress(&peer.1.key())?.inner, peer));
+        let connected = peers.into_iter().filter_map(with_entry);
+        Vec::from_iter(connected.take(picket_entry::HOSTS * TARGET_PEERS))
+    });
+    let mut connected: Vec<(Option<Ipv4Addr>, Peer)> = connected?.concat();
+    connected.sort();
+    let by_entry = connected.chunk_by(|one, other| one.0 == other.0);
+    Some(by_entry.flat_map(|peers| peers.iter().take(TARGET_PEERS).map(|it| it.1)).collect())
+}

@@ -1,0 +1,133 @@
+//! Connections that get nowhere.
+
+use std::time::Duration;
+
+use picket_succession::{Connection, Entries};
+
+use super::*;
+
+/// A letter for each peer: `n` is narrow, `d` is dark, and `.` moves.
+fn connections(capacities_sat: &[u64], states: &str) -> Vec<Connection> {
+    let connection = |(&capacity_sat, state)| Connection {
+        capacity_sat,
+        entry: None,
+        is_narrow: state == 'n',
+        is_dark: state == 'd',
+    };
+    capacities_sat.iter().cycle().zip(states.chars()).map(connection).collect()
+}
+
+/// Only an active has connections.
+pub fn stalling(at: At, fate: Fate, capacities_sat: &[u64], states: &str) -> Fate {
+    let stalls = Stalls::of(&connections(capacities_sat, if at.is_active { states } else { "" }));
+    Fate { test: Test { stalls, ..fate.test }, ..fate }
+}
+
+/// So many of 16 equal peers neither answer this host nor keep up their connections with it.
+pub fn cut_from(at: At, peers: usize) -> Fate {
+    let does_first_answer = at.ms as usize / 500 % 16 < 16 - peers;
+    let fate = Fate { does_first_answer, ..reaching(1.0 - peers as f32 / 16.0) };
+    stalling(at, fate, &[1], &("d".repeat(peers) + &".".repeat(16 - peers)))
+}
+
+#[test]
+fn a_narrow_path_moves_the_lease_until_it_is_at_a_sound_host() {
+    let up_to =
+        |last| move |at: At| stalling(at, WELL, &[1], if at.host <= last { "nn." } else { "" });
+    assert_one(yields(120, up_to(0)), 1, 2_400..3_500);
+    let yields = yields(120, up_to(1));
+    assert!(matches!(yields[..], [(_, 1), (..7_000, 2)]), "{yields:?}");
+}
+
+#[test]
+fn neither_one_peer_nor_small_ones_move_the_lease_or_raise_the_alarm() {
+    let (uneven, undialable) = ([5_000_000, 100_000, 100_000], Test { peers: None, ..WELL.test });
+    for states in ["n", "n.", "n..", ".nn", "d", "d.", "d..", ".dd"] {
+        for fate in [WELL, testing(undialable)] {
+            let fate = |at: At| stalling(at, fate, &uneven, states);
+            assert_eq!(yields(30, fate), [], "{states}");
+            assert!(!fate(At { ms: 0, host: 0, is_active: true }).test.is_stalled(), "{states}");
+        }
+    }
+}
+
+#[test]
+fn peers_that_are_dark_to_every_host_move_nothing_even_as_they_return() {
+    for peers in [2, 6, 12, 16] {
+        let fate = |at: At| match at.ms {
+            ..20_000 => cut_from(at, peers),
+            // Their connections are still in TCP's backoff.
+            _ => stalling(at, WELL, &[1], &"d".repeat(peers)),
+        };
+        assert_eq!(yields(40, fate), [], "{peers} of 16");
+    }
+}
+
+#[test]
+fn one_large_peer_that_is_dark_to_the_active_moves_nothing_with_a_small_ones_help() {
+    let test = Test { heaviest_peer: 0.33, ..WELL.test };
+    let cut = testing(Test { peers: Some(0.66), ..test });
+    let fate = |at: At| {
+        stalling(at, if at.is_active { cut } else { testing(test) }, &[33, 33, 33, 1], "d..d")
+    };
+    assert_eq!(yields(30, fate), []);
+}
+
+#[test]
+fn a_few_peers_that_go_dark_to_whichever_host_is_active_get_one_handover_an_hour() {
+    let times = yields(4_000, |at| if at.is_active { cut_from(at, 4) } else { WELL });
+    assert_eq!(Vec::from_iter(times.iter().map(|(ms, _)| ms / 60_000)), [0, 60]);
+}
+
+#[test]
+fn a_narrow_path_that_all_hosts_share_moves_the_lease_ever_more_rarely() {
+    let times = yields(600, |at| stalling(at, WELL, &[1], "nnn"));
+    assert_eq!(Vec::from_iter(times.iter().map(|(ms, _)| ms / 60_000)), [0, 0, 1, 3, 7]);
+}
+
+#[test]
+fn behind_relays_no_stall_moves_the_lease() {
+    let relayed = |fate| Fate { is_relayed: true, ..fate };
+    assert_eq!(yields(30, |at| relayed(stalling(at, WELL, &[1], "nnn"))), []);
+    assert_eq!(yields(30, |at| relayed(if at.host == 0 { cut_from(at, 4) } else { WELL })), []);
+}
+
+/// The seconds at which a routed address moves. Connections recover 10 s after it has left a narrow host.
+fn moves(seconds: u64, is_narrow: [bool; 3]) -> Vec<u64> {
+    let (mut entries, mut host, mut recovery, mut moves) = (Entries::default(), 0, 0, Vec::new());
+    for second in 0..seconds {
+        recovery = if is_narrow[host] { second + 10 } else { recovery };
+        let mut connections = connections(&[1], if second < recovery { "nn." } else { "..." });
+        connections.iter_mut().for_each(|it| it.entry = Some(host));
+        let avoided = entries.judge(Time::default() + Duration::from_secs(second), &connections);
+        if avoided[host] {
+            host = avoided.iter().position(|is_avoided| !is_avoided).unwrap();
+            moves.push(second);
+        }
+    }
+    moves
+}
+
+#[test]
+fn a_routed_address_leaves_narrow_hosts_and_ever_more_rarely_if_all_are() {
+    assert_eq!(moves(7_200, [true, false, false]), [3]);
+    assert_eq!(moves(7_200, [true, true, false]), [3, 19]);
+    let moves = moves(7_200, [true; 3]);
+    assert!(moves.iter().filter(|second| **second >= 3_600).count() <= 8, "{moves:?}");
+}
+
+#[test]
+fn of_three_entries_one_is_avoided_only_for_a_fault_of_its_own() {
+    let avoided = |capacities_sat: &[u64], states| {
+        let (mut entries, mut connections) =
+            (Entries::default(), connections(capacities_sat, states));
+        connections.iter_mut().enumerate().for_each(|(index, it)| it.entry = Some(index / 2));
+        entries.judge(Time::default(), &connections);
+        entries.judge(Time::default() + Duration::from_secs(30), &connections)
+    };
+    assert_eq!(avoided(&[1], "..nn.."), [false, true, false]);
+    assert_eq!(avoided(&[50, 50, 1, 1], "..nn.."), [false; 3]);
+    for states in ["....n", "n.n.n.", "nnnnnn", "..dd.."] {
+        assert_eq!(avoided(&[1], states), [false; 3], "{states}");
+    }
+}
