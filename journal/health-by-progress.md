@@ -5,6 +5,8 @@
 Hosts tested their reach with TCP handshakes. A path that drops packets of over 1,400 bytes passes those, and pings, and no HTLC.
 With two LND peers, 0.6.0 forwarded nothing for 60 s, kept the lease and answered 200 at `/health/ready`. After `picket handover` a payment passed in 0.5 s.
 
+It was built twice. [The second version](#the-second-version) is the one in use.
+
 ## What shows it
 
 Only the last option of each table was built. The verdicts on the others are reasoning.
@@ -31,7 +33,7 @@ The pings matter because one stalled payer beside an idle payee is just what one
 The standbys go first and the active last. When a shared fault ends, the old connections stay in TCP's backoff, and a standby's fresh call would beat them.
 The active's own fresh call, made later, then passes too. That order costs up to 2 s.
 
-## Results
+## Results of the first version
 
 With two LND peers, on 32 cores at a load average of about 40 to 180.
 
@@ -42,7 +44,7 @@ With two LND peers, on 32 cores at a load average of about 40 to 180.
 
 Nothing was run at full size. There some connection may always be stalled, so the 16 largest peers may get a large ping every 10 s for good.
 
-## What it does not end
+## What it did not end
 
 We had hoped that one rule would also end three older bugs. It ends none.
 
@@ -63,3 +65,39 @@ The work is commits `0991a2c` and `fa4bd36`, and "now" above means those. A test
 
 The signs of a stall held up, and can be used again. What is needed is a way to compare paths that sends peers nothing from a standby, such as one
 handover on trial, or a probe that the active sends through another host's [tunnel](zones.md).
+
+## The second version
+
+**A stall has two kinds.** The first version took timeouts alone for a sign, so a peer that had left looked like a narrow path. Now a connection is *narrow* only
+with proof that something small got through: a gap in our input, or timeouts while the peer has acknowledged later bytes (`tcpi_sacked`). Otherwise it is *dark*.
+The hosts can be compared on dark peers by the bare connections that they make anyway. Only narrow ones need something new. The verdicts on what was not built are reasoning.
+
+| How to find a better path | Verdict |
+|---|---|
+| A standby sends peers large ICMP echoes | More than a bare connection, and many peers drop them |
+| The active probes through another host's relay | There are no relays on one segment, and answers to a routed address come to one host only |
+| **Hand over on trial,** or behind relays avoid that entry for a time | It needs no new packet. A fault that all hosts share costs handovers: in virtual time two at once, and then in minutes 1, 3 and 7 |
+
+That cost made us reject it at first. But most channels pass no HTLC then anyway.
+
+**Small peers.** A set of stalled peers counts for the lesser of its capped weight and its true capacity, and one peer counts for nothing. So a sound peer with most of the capacity does
+hide a fault on all the others. We chose that, since the alarm now causes a handover and not just a test.
+
+**Fewer pings.** Only a narrow connection, or a dark one of a large peer, sets them off. One peer with a narrow path can still keep them going.
+
+| Fault | Before | Until a payment settles, one run each at a load average of about 140 |
+|---|---|---|
+| Large packets are lost at the active, two LND peers | None in 60 s | 5.8 s |
+| The same with the lab's peers | None in 60 s | 5.2 s |
+| At the host of a routed address that takes 1 s to move | None in 60 s | 8.6 s, and no handover |
+| At one of three hosts' own addresses | Not run | 5.0 s, and no handover |
+| The active loses two of six peers | None in 60 s | 6.1 s |
+| It loses two of three, and none can be dialled | None in 60 s | 4.6 s |
+
+After a move the peers are prompted to send again, and our own kernel is not. Its backoff is the likely reason for the 8.6 s, and a slower move can miss the 10 s by it.
+
+One rule did not end the three older bugs this time either. Stalls end most of [fence 3](bugs/fence-3.md). [Votes 1](bugs/votes-1.md) needed dated proof of finished work, and
+[votes 4](bugs/votes-4.md) a timed transfer between the hosts. Each file says what is left.
+
+Nothing was run at full size. A peer that does not use selective acknowledgements shows our lost packets as dark. A peer whose entry is avoided loses its
+connection, unless the address is routed. `picket entry move` refuses an avoided host until its time is up.

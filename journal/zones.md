@@ -120,9 +120,9 @@ Piece 1 fixes the settings' names first. The others can then go side by side.
 | 2 | **Sessions behind the tunnel.** Split ARP from `Floating`. Bind the raw socket, and dial from the relay's ports. A route names its entry, in new records. An entry's trials begin only once it carries packets. Undo as many doublings as the dark time needs, at both ends. Parking and stalls reset nothing. End and redial a lost entry's connections. Find the tail | `transport/floating`, `endpoint`, `node/takeover.rs` | Both workloads pass |
 | 3 | **Where packets enter.** Built, in `crates/entry` | | Done |
 | 4 | **Proof of fencing.** Relays in the lease's model and the simulation. A handover waits for each relay to confirm the epoch's end. The lab opens the tunnel's datagrams to attribute each packet, audits resumed streams there, follows `/health/entry`, drops its DNAT rule, can translate, and reports waits by entry. A sabotage switch for permits | `lab/sim`, `lab/testbed`, `lab/runner` | The switch is caught. **Pieces 1 to 3 stay unreachable until then** |
-| 5 | **Health by progress.** Greetings padded to full size test each link. Unacknowledged bytes, by entry and over many peers, tell our path from one peer's. Move the entry, or else the lease. Dial the newest address of any gossip | `succession`, `node/health` | Large packets lost, fence 3, votes 1 and votes 4 |
+| 5 | **[Health by progress](health-by-progress.md)** is built. It narrows the three older bugs, and ends none whole | `succession`, `node/health` | Large packets lost, fence 3, votes 1 and votes 4 |
 | 6 | **Hosts by name,** and more names in the certificate. Keep the last good address; certificates alone admit a host | `config`, `mesh`, `kv`, `store` | A silent or wrong name server stops nothing |
-| 7 | **The cloud page,** its recipes and `picket entry check` are built, with [these gaps](zones-entry.md#what-is-missing). Real peers in zones remain | `lab/interop` | 100 takeovers close no channel |
+| 7 | **The cloud page,** its recipes and `picket entry check` are built, with [these gaps](zones-entry.md#what-is-missing). [Real peers](../docs/interop.md#in-routed-zones) have been run | `lab/interop` | 100 takeovers close no channel |
 
 The entry could be kept away from the active, so that losing the active's host needed no move. That only gives the same outage to the loss of a standby, so it is not planned.
 IPv6 and Tor connections stay outside the tunnel, and reconnect.

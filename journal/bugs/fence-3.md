@@ -1,6 +1,6 @@
 # fence 3: an active that is cut off from all peers calls itself fit after 75 s
 
-Rank 2. Partly fixed: not if no peer has an IP address, or the active still reaches half of them.
+Rank 2. Partly fixed: see what is left, at the end.
 
 **Found** by an independent tester, a model.
 
@@ -12,15 +12,15 @@ Rank 2. Partly fixed: not if no peer has an IP address, or the active still reac
 
 **Test.** `peers_are_still_tried_when_they_count_as_away`, `an_active_yields_when_a_long_outage_ends_only_for_the_others`.
 
-**Cost.** A node whose peers are all really away shows `reach` as no. If no peer has an IP address there is still nothing to compare, so a cut from the peers
-alone moves nothing: `a_cut_from_peers_that_cannot_be_dialled_moves_the_lease` is expected to fail.
+**Cost.** A node whose peers are all really away shows `reach` as no. If no peer had an IP address there was still nothing to compare, so a cut from the peers
+alone moved nothing.
 
-**Why that stays.** With nobody to dial, the hosts see the same whether the active is cut off or the peers have left: its connections fall silent, and no standby has any. An idle
+**Why that stayed.** With nobody to dial, the hosts see the same whether the active is cut off or the peers have left: its connections fall silent, and no standby has any. An idle
 connection shows that only after 60 s, with a ping at 30 s, so even a handover on the off chance would miss the 10 s. It would also let a sole peer move the lease by leaving.
 Trying the addresses from which peers have called gives no answer behind NAT or Tor, which is where such peers are. This is reasoning; nothing was built.
 
-**Also open.** A standby counts as better only if it reaches over twice the active's share of the tested peers (`PEERS_ADVANTAGE`). So an active that has lost up to half of them keeps the lease, and
-those channels stay down, against promise 5. `a_cut_from_under_half_of_the_peers_moves_the_lease` is expected to fail.
+**Also open then.** A standby counted as better only if it reaches over twice the active's share of the tested peers (`PEERS_ADVANTAGE`). So an active that has lost up to half of them keeps the lease, and
+those channels stay down, against promise 5.
 
 **Attempt.** Smaller advantages were tried in virtual time, with 16 peers of one size and standbys that reach them all.
 
@@ -35,3 +35,14 @@ A real cut then moved the lease in 3.5 s, and the other tests passed. But the sa
 The columns are equal because the hosts see the same in both cases until the lease has moved. Each handover stops all channels for a moment and resets some peers, and a run of them brings the back-off, which a real fault may then have to wait out.
 Asking that the standby reach every peer changes nothing, since here it does. So the advantage stays, and `a_few_peers_that_shut_out_whichever_host_is_active_move_nothing` fails with each smaller one.
 Peers weigh by capacity, so two that hold most of it can move the lease even now.
+
+**Second fix.** [Stalled connections](../health-by-progress.md#the-second-version) show that channels are really down. With nobody to dial, the active hands over on trial if two or more peers with
+most of the weight are dark. And if two or more with over a tenth are, it yields to a standby that reaches more peers than any one could make up. Peers that only refuse the
+active's new connections still move nothing. The two tests of this bug in virtual time now also say which connections are dark, and pass.
+
+**Test.** `an_active_that_is_cut_off_from_a_third_of_its_peers_hands_over` and `an_active_that_is_cut_off_from_peers_that_cannot_be_dialled_hands_over`, which failed first.
+
+**Cost.** A few peers that go wholly dark to whichever host is active get one handover an hour, where they got none. With nobody to dial, an outage of the whole site causes a
+handover that cannot help, and may end connections that would have outlived it.
+
+**Left.** A cut from one peer, or under a tenth. A cut from under half, within an hour of another yield. And where nothing is sent to the lost peers, the first sign is the ping after 30 s.

@@ -1,6 +1,6 @@
 # A standby's path trial sends more than promise 2 allows
 
-Rank 3. Gone with [the feature](../health-by-progress.md#why-it-was-taken-out).
+Rank 3. Fixed in [the second version](../health-by-progress.md#the-second-version). No release had it.
 
 **Found** by an independent tester, a model.
 
@@ -10,7 +10,7 @@ The promise lets an instance without an epoch make only bare TCP connects. The k
 By reading, the lab's capture counts each such packet among `superseded_messages`, as sent "by an instance that held no epoch".
 So a run in which most connections stall would fail. No fault of a workload drops only large packets.
 
-**What a fix needs.** The promise must name the trial, and the capture must tell it from a call under the node's key. Only the peer that is called can see that.
-Excusing all data from a standby would blind the check.
+**Fix.** There is no such trial. Naming it in the promise would not have done: only the peer that is called can tell it from a call under the node's key,
+and excusing all data from a standby would blind the check.
 
-**Test.** None yet.
+**Test.** `an_active_whose_path_loses_large_packets_hands_over` runs under the lab's capture.

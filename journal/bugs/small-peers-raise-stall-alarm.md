@@ -1,6 +1,6 @@
 # Two small peers that go dark make the active unhealthy
 
-Rank 3. Gone with [the feature](../health-by-progress.md#why-it-was-taken-out).
+Rank 3. Fixed in [the second version](../health-by-progress.md#the-second-version). No release had it.
 
 **Found** by an independent tester, a model.
 
@@ -9,7 +9,8 @@ and still did 18 s later. `/health/active` stayed at 200, and the lease did not 
 
 **Cause.** The largest peer weighs no more than the next, so 4% of the capacity had two thirds of the weight.
 
-**Why it is open.** Asking also for most of the true capacity would let one large peer with a sound path hide a fault on all the others.
-That condition could apply to the alarm alone, and leave the trial as it is.
+**Fix.** Stalled peers must also have most of the true capacity. Dark ones raise the alarm only if no peer has an IP address.
 
-**Test.** None yet.
+**Cost.** One large peer with a sound path hides a fault on all the others.
+
+**Test.** `neither_one_peer_nor_small_ones_move_the_lease_or_raise_the_alarm`.

@@ -16,8 +16,13 @@ never does, and one that comes later still slows down, to a handover in 80 s.
 **The other counts.** A third stuck thread, stale source or starved CPU, or flapping, is new if the turn has had an unbroken calm of that twelfth and 12 s more, which is the
 longest that such a fault can go without a sign. Slow links are new if commits were quick that far into the turn. `nor_does_a_third_fault_of_its_threads_or_links` failed first.
 
-**Left.** A third fault within 17 s of the second handover cannot be told from one that follows the lease, and waits out the hold.
+**Left then.** A third fault within 17 s of the second handover could not be told from one that follows the lease, and waited out the hold.
 
 **Attempt.** With a calm of 1 s enough to make a fault new, that third fault is handed over at once. But a fault that comes with the lease and shows only after 10 s, as a
 stuck thread does, then moved the lease six times in about a minute of virtual time, and not twice. Until its signs are due, the two look the same to every host.
-`a_third_fault_early_in_a_turn_waits_for_no_back_off` is expected to fail.
+
+**Second fix.** That attempt went by the absence of signs. Finished work needs no such wait: a stuck thread or a lost chain is new if every worker and the chain thread ended a turn
+that twelfth into the active's, at the chain's tip. `a_third_fault_early_in_a_turn_waits_for_no_back_off` failed before and passes unchanged, and
+`a_thread_that_hangs_with_the_lease_is_no_new_fault_for_showing_late` is the case that defeated the attempt. This was run only in virtual time.
+
+**Left.** A third fault in the first 5 s of a turn, or 17 s for a lack of CPU, stalled connections and flapping. Without some such time there is no back-off.

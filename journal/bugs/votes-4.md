@@ -1,6 +1,6 @@
 # votes 4: an active whose link is too thin for its load keeps the lease
 
-Rank 2. Open.
+Rank 2. Partly fixed: the active lets go, but forwarding does not always resume within 10 s.
 
 **Found** by an independent tester, a model.
 
@@ -28,7 +28,20 @@ active is parked, the 5 s of evidence were barely there before the long parking,
 The share of resent bytes looked like a better sign, and is not. Where the host's own queue drops a packet, TCP counts no retransmission: in a milder run, 471 drops showed
 as under 0.5% resent.
 
-**Left to try.** Have the store's members report how long their syncs take, so that the rest of a commit's time is known to be the links', and have a leader whose
-followers wait for its bytes pass the lead on.
+**Fix.** While commits are slow or the active is parked, each host fetches 256 kB from the other two. On the thin link that was given up after 1 s every time, beside 2 to 12 ms between
+the standbys. A busy host is as slow with small answers, and slow disks slow neither. Two such trials in a row make the active yield.
 
-**Test.** `a_link_that_is_too_thin_for_the_load_moves_the_lease` is expected to fail.
+The real programs corrected the first design twice. It decided only while the gate was open, and one active stayed parked for most of 34 s, its late renewals keeping the lease alive.
+So a parked active yields too. Then it named no successor, and two of six runs had a second takeover, probably because its own host took the lease back.
+
+| In steps from 8 to 1 Mbit/s, with Reno and a burst of 64 kB | Seconds under a quarter of the load |
+|---|---|
+| Before | 8, 13, 28, 30 |
+| Now | 3, 5, 5, 5, 7, 9, 10, 15, 22 |
+
+The load average was about 100. In two runs, of 3 and 5 s, the lease expired first.
+
+**Left.** The active decides within a few seconds, but its release and the takeover must commit through the store's leader, which is on the thin host. That is the likely cause of the
+long runs. To try: have a leader whose followers wait for its bytes step down.
+
+**Test.** `a_link_that_is_too_thin_for_the_load_moves_the_lease` and `a_parked_active_lets_go_only_if_its_own_link_is_thin`, in virtual time.
