@@ -57,11 +57,12 @@ Three founders send 0.6.0's frames until they hear of a roster, which needs leve
 ## Checks
 
 The model has the production `Recovery`, `Pacts`, `Doubts`, `CrashVector` and `change::next`. A seat's two machines take turns, each with its memory.
-CI's 16 searches have about 170,000 states in all, the largest 36,496.
+CI's 16 searches have 111,743 states in all, the largest 36,496. The eight of `make simulate` have 1,973,599, of which 1,652,564 put two hosts back at any moments as the arbiters are added.
+All hold. Left out: an election together with a restart, late messages, and two changes in a row but for an undo. The simulation has those.
 
 `store-changing` asks for random changes throughout the usual storm, strikes just after each, and brings retired machines back. It refuses no connection, so the members' rules stand alone.
 Of its first 10,000 seeds 6 failed. Two were read through, and gave the two flaws above. Of the next 30,000, one failed: a new machine was put back and heard only two retired ones, of which one had been wiped.
-That is two forgetful disks of three, which the storm had counted as one. It now leaves retired disks alone.
+That is two forgetful disks of three, which the storm had counted as one. It now leaves retired disks alone, and 15,000 seeds pass, with 103,295 changes and 81,318 returns of a retired machine.
 
 ## Finding each other
 

@@ -149,9 +149,10 @@ async fn a_host_from_before_both_others_were_replaced_finds_the_new_ones_and_the
     cluster.kill_host(FIRST).await;
     fs::remove_dir_all(&cluster.config(FIRST).data_dir).unwrap();
     cluster.restore(FIRST);
-    ALL.into_iter().rev().for_each(|host| cluster.start(host));
+    cluster.start(FIRST);
     cluster.holds(FIRST, "new").await;
     for host in FIRST.others() {
+        cluster.start(host);
         let config = &cluster.config(host).path;
         eventually("it to be told", async || {
             MemberConfig::load(config).unwrap().ensure_member().err()
