@@ -121,6 +121,8 @@ expires. All now ask about every channel with the peer. The named channel may be
 to let go, so a forward from before the doubt whose channel is unknown is held while any channel is in doubt. That delays only failures. A successor of 0.6.0 has none
 of this, so siblings need level 2. The first version failed forwards after each reconnection, because the empty channel was reestablished a moment before the full one.
 
+A forward that finds no room anywhere [waits on a sibling that has the balance](bugs/sibling-without-a-slot.md).
+
 ## Jamming
 
 The plan was to hold back only from a peer whose HTLCs are late. But thirty offers take every slot within a second, when none is late yet, and a good record can be earned first.

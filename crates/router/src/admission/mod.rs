@@ -43,6 +43,7 @@ pub use self::losses::Losses;
 pub(crate) use self::outward::Refused;
 use self::outward::Waiting;
 pub use self::peers::{PeerLimits, PeerRules};
+pub(crate) use self::siblings::Fit;
 use self::storage::Storage;
 pub(crate) use self::verdict::{Cause, Grounds};
 use self::wait::{Pace, Wait, longest_wait};

@@ -13,7 +13,7 @@ use super::{Admission, Cause, Context, Grounds, Limit, checks, longest_wait};
 use crate::mail::Forward;
 
 /// Twice what a channel can have pending. Only a backlog makes more worth keeping.
-const MAX_WAITING: usize = 2 * 483;
+pub(super) const MAX_WAITING: usize = 2 * 483;
 
 /// A peer that has been away for long gets just the time to finish a handshake that it has begun.
 const WAIT_FOR_ABSENT_PEER: Duration = Duration::from_secs(3);

@@ -8,7 +8,7 @@ use std::time::Duration;
 use picket_channel::{ChannelKey, Direction, Msat};
 use picket_onchain::exposure::Bands;
 
-use super::outward::Waiting;
+use super::outward::{MAX_WAITING, Waiting};
 use super::shares::Shares;
 use super::{Admission, Context, Grounds, Limit, Refused, checks};
 use crate::Link;
@@ -19,13 +19,21 @@ const MAX_MOVES: u8 = 3;
 /// A peer that has connected reestablishes its channels one after another.
 const REESTABLISHED_WITHIN: Duration = Duration::from_secs(2);
 
-fn may_move(forward: &Forward, limit: Option<Limit>) -> bool {
+/// What a sibling must have for a forward.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Fit {
+    /// Room of every kind.
+    Now,
+    /// The balance that the forward's channel lacks. It waits there for the rest.
+    Later,
+}
+
+fn may_move(forward: &Forward, limit: Option<Limit>, fit: Fit) -> bool {
     use Limit::*;
-    let is_the_channels = |limit| {
-        matches!(
-            limit,
-            Balance | Slots | InFlight | DustAndFee | OutgoingDust | OutgoingSmall | PeerShare
-        )
+    let is_the_channels = |limit| match limit {
+        Balance => true,
+        Slots | InFlight | DustAndFee | OutgoingDust | OutgoingSmall | PeerShare => fit == Fit::Now,
+        _ => false,
     };
     // The node's own payments, such as a rebalance, mean the channel that they name.
     limit.is_some_and(is_the_channels) && forward.moves < MAX_MOVES && !forward.htlc.source.is_own()
@@ -34,6 +42,8 @@ fn may_move(forward: &Forward, limit: Option<Limit>) -> bool {
 /// What a channel could offer behind those that wait for it.
 struct Room<'a> {
     link: &'a Link,
+    /// The places left in its line.
+    places: usize,
     slots: usize,
     amount: Msat,
     bands: Bands,
@@ -41,16 +51,19 @@ struct Room<'a> {
 }
 
 impl Room<'_> {
-    fn take(&mut self, Forward { htlc, .. }: &Forward) -> bool {
+    fn take(&mut self, Forward { htlc, .. }: &Forward, fit: Fit) -> bool {
         let (Link { channel, bounds, .. }, amount) = (self.link, htlc.amount);
-        let fits = self.slots > 0
+        let fits = self.places > 0
             && (channel.terms().remote.htlc_minimum..=self.amount).contains(&amount)
             && htlc.source.channel != channel.key()
             && bounds.check(amount).is_ok()
-            && self.bands.check(amount).is_ok()
-            && self.shares.allow(htlc.source.channel, amount);
+            && (fit == Fit::Later
+                || self.slots > 0
+                    && self.bands.check(amount).is_ok()
+                    && self.shares.allow(htlc.source.channel, amount));
         if fits {
-            (self.slots, self.amount) = (self.slots - 1, self.amount - amount);
+            (self.places, self.slots) = (self.places - 1, self.slots.saturating_sub(1));
+            self.amount -= amount;
             self.bands.add(amount);
             self.shares.take(htlc.source.channel, amount);
         }
@@ -60,9 +73,9 @@ impl Room<'_> {
 
 impl Admission {
     /// Whether another channel might take some that this one holds up, or has just `refused`.
-    pub fn wants_sibling(&self, key: ChannelKey, refused: &[Refused]) -> bool {
-        refused.iter().any(|(forward, Grounds(_, cause))| may_move(forward, cause.limit))
-            || self.line(key).any(|it| may_move(&it.forward, it.limit))
+    pub fn wants_sibling(&self, key: ChannelKey, refused: &[Refused], fit: Fit) -> bool {
+        refused.iter().any(|(forward, Grounds(_, cause))| may_move(forward, cause.limit, fit))
+            || self.line(key).any(|it| may_move(&it.forward, it.limit, fit))
     }
 
     /// Moves those of them that fit into the line of the context's channel. Says whether any did.
@@ -71,10 +84,12 @@ impl Admission {
         context: &Context,
         full: ChannelKey,
         refused: &mut Vec<Refused>,
+        fit: Fit,
     ) -> bool {
         let Some(mut room) = self.room(context) else { return false };
-        let (now, mut fits) =
-            (context.now.online, |it: &Forward, limit| may_move(it, limit) && room.take(it));
+        let (now, mut fits) = (context.now.online, |it: &Forward, limit| {
+            may_move(it, limit, fit) && room.take(it, fit)
+        });
         let mut line = Vec::from(self.outward.remove(&full).unwrap_or_default());
         let held_up = line.extract_if(.., |it| fits(&it.forward, it.limit));
         let mut moved = Vec::from_iter(held_up.map(|it| (it.forward, now - it.since)));
@@ -108,6 +123,7 @@ impl Admission {
             shares.take(htlc.source.channel, htlc.amount);
         }
         let (slots, amount) = link.channel.room(&ahead);
-        Some(Room { link, slots, amount, bands, shares })
+        let places = MAX_WAITING.saturating_sub(ahead.len());
+        Some(Room { link, places, slots, amount, bands, shares })
     }
 }

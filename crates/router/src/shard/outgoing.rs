@@ -8,7 +8,7 @@ use rand::seq::SliceRandom;
 
 use super::Shard;
 use crate::Update;
-use crate::admission::{Admission, Grounds, Refused};
+use crate::admission::{Admission, Fit, Grounds, Refused};
 use crate::mail::{Forward, Letter, Settle};
 
 /// So many updates are worth a signature of their own, and a rest would only hold up slots.
@@ -75,14 +75,18 @@ impl Shard {
             self.note_burn(key);
         }
         self.scheduler.untouch(key);
-        self.try_siblings(key, &mut offers.refused);
+        for fit in [Fit::Now, Fit::Later] {
+            self.try_siblings(key, &mut offers.refused, fit);
+        }
         offers.refused.into_iter().for_each(|refused| self.refuse(key, refused));
     }
 
     /// Has the peer's other channels take what this one cannot. At level 1 a successor in doubt may
     /// look for a forward on the named channel alone.
-    fn try_siblings(&mut self, key: ChannelKey, refused: &mut Vec<Refused>) {
-        if !self.admission.wants_sibling(key, refused) || !self.settings.level.allows(Level::TWO) {
+    fn try_siblings(&mut self, key: ChannelKey, refused: &mut Vec<Refused>, fit: Fit) {
+        if !self.admission.wants_sibling(key, refused, fit)
+            || !self.settings.level.allows(Level::TWO)
+        {
             return;
         }
         let mut siblings =
@@ -90,10 +94,12 @@ impl Shard {
         siblings.retain(|it| *it != key);
         // At random, so that they fill evenly.
         for &mut sibling in siblings.partial_shuffle(&mut self.rng, SIBLINGS_TRIED).0 {
-            if self.admit(sibling, |admission, context| admission.relieve(context, key, refused)) {
+            if self
+                .admit(sibling, |admission, context| admission.relieve(context, key, refused, fit))
+            {
                 self.scheduler.touch([sibling]);
             }
-            if !self.admission.wants_sibling(key, refused) {
+            if !self.admission.wants_sibling(key, refused, fit) {
                 return;
             }
         }

@@ -93,6 +93,20 @@ fn those_that_find_no_slot_move_at_once() {
     assert_eq!((received(&node), node.shards[RECEIVER].waiting_forwards()), ([9, 9], 2));
 }
 
+#[test]
+fn a_burst_waits_for_the_sibling_that_has_the_balance_and_a_jam_there_is_named() {
+    for (holds, paid, refused) in [(false, 30, 0), (true, 0, 3)] {
+        let (mut node, _) = with_an_empty_channel(Level::TWO);
+        node.peers[RECEIVER].as_twin(|twin| twin.holds = holds);
+        node.hang_up(RECEIVER);
+        (0..30).for_each(|half| node.pay(payment(half, 1_000)));
+        node.settle();
+        node.connect(RECEIVER);
+        node.wait(30);
+        assert_eq!((node.ledger().len(), limits(&node)), (paid, vec![Limit::PeerShare; refused]));
+    }
+}
+
 /// The forward is accepted and not offered. All channels but the sibling are out of doubt.
 fn with_the_sibling_in_doubt() -> (Fixture, ChannelKey) {
     let (mut node, twin) = with_an_empty_channel(Level::TWO);
