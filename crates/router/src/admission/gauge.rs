@@ -87,7 +87,7 @@ impl Gauge {
 
 impl Admission {
     /// What the channel holds now, which is nothing if it is gone. An incoming HTLC counts once it is
-    /// routed, or while a doubt holds it, since a lost state may have routed it.
+    /// admitted, or while a doubt holds it, since a lost state may have routed it.
     pub(super) fn gauge(&self, context: &Context, direction: Direction) -> Gauge {
         let (key, channel) = (context.key, context.channel());
         let limits = &context.settings.limits;
@@ -96,7 +96,9 @@ impl Admission {
         let (line, claimed) = (self.inward.get(&key), self.claimed(key));
         let is_left_out = |id| {
             claimed.binary_search(&id).is_ok()
-                || line.and_then(|line| line.find(id)).is_some_and(|it| !it.is_in_doubt)
+                || line
+                    .and_then(|line| line.find(id))
+                    .is_some_and(|it| !it.is_admitted && !it.is_in_doubt)
         };
         for (channel, each) in channel.into_iter().flat_map(|it| DIRECTIONS.map(|each| (it, each)))
         {

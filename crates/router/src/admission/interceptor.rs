@@ -79,20 +79,21 @@ impl Interception {
         since: Duration,
     ) -> Option<Ruling> {
         let (now, settings, channel) = (context.now.online, context.settings, context.channel()?);
-        let is_late = context.chain.height >= fails_at(htlc)
-            || now >= since + longest_wait(settings.reconnect_wait);
+        let is_expiring = context.chain.height >= fails_at(htlc);
+        let is_late = is_expiring || now >= since + longest_wait(settings.reconnect_wait);
         match hearing {
-            Hearing::Ruled(Ruling::Settle(_)) if is_late => return Some(unanswered()),
+            Hearing::Ruled(Ruling::Settle(_)) if is_expiring => return Some(unanswered()),
             // A stale tip makes every expiry look further off than it is.
             Hearing::Ruled(Ruling::Settle(_)) if !context.chain.is_fresh => return None,
             Hearing::Ruled(ruling) => return Some(ruling.clone()),
+            // It may have no output, and routing fails it. But a tool that was asked may have paid out.
+            Hearing::Unasked if channel.is_closed() => return Some(Ruling::Resume),
             Hearing::Unasked | Hearing::Asked(_) => {}
         }
         let is_wanted = self.tool.is_some()
             || now < self.awaited_until
             || settings.peer_rules.of(channel.peer()).needs_interceptor;
         let Some(question) = is_wanted.then(|| question(channel, htlc)).flatten() else {
-            *hearing = Hearing::Ruled(Ruling::Resume);
             return Some(Ruling::Resume);
         };
         if is_late {
@@ -116,12 +117,12 @@ fn fails_at(htlc: &IncomingHtlc) -> Height {
     Height(htlc.expiry.0.saturating_sub(FAIL_AHEAD_BLOCKS))
 }
 
-/// `None` unless it is a forward from an open channel.
+/// `None` unless it is a forward.
 fn question(channel: &Channel, htlc: &IncomingHtlc) -> Option<Intercepted> {
     let Route::Forward { scid, amount, expiry, onion } = htlc.route()? else { return None };
     Some(Intercepted {
         source: Source { channel: channel.key(), htlc: htlc.id },
-        scids: [channel.scid().filter(|_| !channel.is_closed())?, *scid],
+        scids: [channel.scid()?, *scid],
         hash: htlc.hash,
         legs: Legs { incoming: (htlc.amount, htlc.expiry), outgoing: (*amount, *expiry) },
         onion: onion.clone(),
@@ -137,7 +138,7 @@ impl Admission {
         self.changed.extend(self.inward.keys());
     }
 
-    /// Takes the tool's ruling, if the forward still waits for one. Its wait for room begins `now`.
+    /// Takes the tool's ruling, if the forward still waits for one. Its wait for the next channel begins `now`.
     pub fn rule(&mut self, source: Source, ruling: Ruling, now: Duration) {
         let line = self.inward.get_mut(&source.channel);
         if let Some(it) = line.and_then(|line| line.find_mut(source.htlc))

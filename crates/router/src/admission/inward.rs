@@ -25,6 +25,8 @@ pub(super) struct Unrouted {
     id: HtlcId,
     pub since: Duration,
     pub is_in_doubt: bool,
+    /// It has its room, and waits only for the interceptor.
+    pub is_admitted: bool,
     pub hearing: Hearing,
 }
 
@@ -35,7 +37,7 @@ impl Line {
 
     /// When each came that waits for room.
     pub fn held_up_since(&self) -> impl Iterator<Item = Duration> {
-        self.0.iter().filter(|it| matches!(it.hearing, Hearing::Ruled(_))).map(|it| it.since)
+        self.0.iter().filter(|it| !it.is_admitted && !it.is_in_doubt).map(|it| it.since)
     }
 
     pub fn find_mut(&mut self, id: HtlcId) -> Option<&mut Unrouted> {
@@ -59,6 +61,7 @@ impl Admission {
             id: source.htlc,
             since: now,
             is_in_doubt: false,
+            is_admitted: false,
             hearing: Hearing::default(),
         };
         self.inward.entry(source.channel).or_default().0.push(htlc);
@@ -128,7 +131,8 @@ impl Admission {
     }
 }
 
-/// Asks in turn the limits on its peer, the interceptor, and the channel's room. `None` if it waits.
+/// Asks in turn the limits on its peer, the channel's room, and the interceptor. `None` if it waits.
+/// The tool comes last because it may pay out on the question, and no limit may then undo that.
 fn decide(
     context: &Context,
     htlc: &IncomingHtlc,
@@ -138,27 +142,24 @@ fn decide(
 ) -> Option<Decision> {
     let (now, is_forward) =
         (context.now.online, matches!(htlc.route(), Some(Route::Forward { .. })));
-    if let Some(limit) = quota.refusal(now).filter(|_| is_forward) {
-        return Some(Decision::Fail(FailureCode::TemporaryChannelFailure.into(), limit.into()));
-    }
-    let decision = match interception.hear(context, htlc, &mut it.hearing, it.since)? {
-        Ruling::Fail(failure) => return Some(Decision::Fail(failure, Limit::Interceptor.into())),
-        // On a closed channel the HTLC may have no output, and routing fails it.
-        Ruling::Settle(preimage) if gauge.directory.is_open(context.key) => {
-            Decision::Settle(preimage)
+    if !it.is_admitted {
+        if let Some(limit) = quota.refusal(now).filter(|_| is_forward) {
+            return Some(Decision::Fail(FailureCode::TemporaryChannelFailure.into(), limit.into()));
         }
-        Ruling::Settle(_) | Ruling::Resume => Decision::Route(now - it.since),
-    };
-    match try_route(gauge, context, htlc, it.since) {
-        Verdict::Wait(_) => None,
-        Verdict::Fail(Grounds(code, cause)) => Some(Decision::Fail(code.into(), cause)),
-        Verdict::Go => {
-            if is_forward {
-                quota.take(now);
-            }
-            Some(decision)
+        match try_route(gauge, context, htlc, it.since) {
+            Verdict::Wait(_) => return None,
+            Verdict::Fail(Grounds(code, cause)) => return Some(Decision::Fail(code.into(), cause)),
+            Verdict::Go => it.is_admitted = true,
+        }
+        if is_forward {
+            quota.take(now);
         }
     }
+    Some(match interception.hear(context, htlc, &mut it.hearing, it.since)? {
+        Ruling::Resume => Decision::Route(now - it.since),
+        Ruling::Settle(preimage) => Decision::Settle(preimage),
+        Ruling::Fail(failure) => Decision::Fail(failure, Limit::Interceptor.into()),
+    })
 }
 
 fn is_for_awaited_peer(htlc: &IncomingHtlc, directory: &Directory) -> bool {

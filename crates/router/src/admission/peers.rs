@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::num::NonZero;
 use std::time::Duration;
 
-use picket_channel::{Channel, NodeId, Route, Source};
+use picket_channel::{Channel, NodeId, Route};
 
 use super::{Admission, Limit};
 
@@ -59,12 +59,13 @@ impl PeerRules {
 }
 
 impl Admission {
-    /// How many of the channel's forwards have been routed, and have no outcome yet.
-    pub fn routed(&self, channel: &Channel) -> usize {
+    /// How many of the channel's forwards have been admitted, and have no outcome yet.
+    pub fn admitted(&self, channel: &Channel) -> usize {
+        let line = self.inward.get(&channel.key());
         let forwards = channel.incoming().filter(|it| {
             it.is_locked_in()
                 && matches!(it.route(), Some(Route::Forward { .. }))
-                && !self.is_unrouted(Source { channel: channel.key(), htlc: it.id })
+                && line.and_then(|line| line.find(it.id)).is_none_or(|it| it.is_admitted)
         });
         forwards.count()
     }

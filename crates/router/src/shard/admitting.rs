@@ -53,7 +53,7 @@ impl Shard {
         let peer = self.channel(key)?.peer();
         self.settings.peer_rules.of(peer).max_pending.and(self.admission.unrouted(key).next())?;
         let channels = self.channels_with(peer).into_iter().filter_map(|key| self.channel(key));
-        Some(channels.map(|channel| self.admission.routed(channel)).sum())
+        Some(channels.map(|channel| self.admission.admitted(channel)).sum())
     }
 
     /// Asks for a verdict on HTLCs of one channel.

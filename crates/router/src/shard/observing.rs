@@ -141,12 +141,12 @@ impl Shard {
             (Failure::Downstream(_), _) | (_, Some(_)) => (0, Reason::Downstream),
             (Failure::Malformed { code, .. }, None) => (*code, Reason::BadOnion),
             (Failure::Local(code) | Failure::WithUpdate(code, _), None) => {
-                let replayed =
-                    || htlc.onion_mark().is_some_and(is_replay).then_some(Reason::BadOnion);
-                let reason = cause.map(|it| it.reason).or_else(replayed);
+                let reason = htlc.onion_mark().is_some_and(is_replay).then_some(Reason::BadOnion);
                 (code.number(), reason.unwrap_or(Grounds::from(*code).1.reason))
             }
         };
+        // An interceptor may give the payer any failure.
+        let reason = cause.map_or(reason, |it| it.reason);
         if let Some(limit) = cause.and_then(|it| it.limit).filter(|_| !is_for_us) {
             let fee = outgoing.map(|_| legs.incoming.0.saturating_sub(legs.outgoing.0));
             let loss = Losses::one(fee.unwrap_or_default(), self.now.online);

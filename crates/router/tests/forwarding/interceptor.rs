@@ -1,15 +1,17 @@
 //! A tool rules on forwards, and none is held for long whatever becomes of it.
 
+use std::num::NonZero;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, channel};
 
 use picket_channel::*;
-use picket_router::{Intercepted, Limit, PeerLimits, Ruling};
+use picket_onchain::Finding;
+use picket_router::{Intercepted, Limit, PeerLimits, Ruling, Shard};
 
 use crate::fixture::*;
 use crate::peer_limits::limited;
 use crate::take_over_and_reconnect;
-use crate::waiting::limits;
+use crate::waiting::{ends, limits, payment};
 
 fn seat_tool(node: &mut Fixture) -> Receiver<Intercepted> {
     let (tool, questions) = channel();
@@ -88,5 +90,92 @@ fn a_successor_waits_for_the_tool_only_if_the_operator_needs_one() {
         assert_eq!(node.ledger().is_empty(), needs_interceptor);
         seat_tool(&mut node).try_iter().for_each(|it| rule(&mut node, &it, Ruling::Resume));
         assert_eq!(node.ledger().len(), 1);
+    }
+}
+
+/// Settles each question with its preimage, and says how many there were.
+fn settle_all(node: &mut Fixture, questions: &Receiver<Intercepted>) -> usize {
+    let settle = |it: Intercepted| {
+        let preimage = (0..=255).map(|byte| Preimage([byte; 32])).find(|p| p.hash() == it.hash);
+        rule(node, &it, Ruling::Settle(preimage.unwrap()));
+    };
+    questions.try_iter().map(settle).count()
+}
+
+fn collected(node: &Fixture) -> usize {
+    node.peers[PAYER].outcomes.iter().filter(|it| matches!(it, Outcome::Fulfilled(_))).count()
+}
+
+#[test]
+fn forwards_that_the_tool_holds_count_against_their_peers_limits() {
+    let (two, usual) = (NonZero::new(2), PeerLimits::default());
+    for most in
+        [PeerLimits { max_pending: two, ..usual }, PeerLimits { max_per_minute: two, ..usual }]
+    {
+        let mut node = limited(most);
+        let questions = seat_tool(&mut node);
+        for half in 0..5 {
+            node.pay(payment(half, 5_000));
+            node.wait(1);
+        }
+        assert_eq!((settle_all(&mut node, &questions), collected(&node)), (2, 2));
+    }
+}
+
+#[test]
+fn the_tool_is_asked_only_about_what_the_channel_has_room_to_collect() {
+    let mut node = Fixture::new();
+    let questions = seat_tool(&mut node);
+    for half in 0..25 {
+        node.pay(payment(half, 300));
+        node.wait(1);
+    }
+    node.wait(30);
+    assert_eq!((settle_all(&mut node, &questions), collected(&node)), (16, 16));
+    assert_eq!(limits(&node), [Limit::IncomingDust; 9]);
+}
+
+/// The tool may have paid out on the question by the time of the `trouble`.
+fn settled_after(trouble: impl FnOnce(&mut Shard, ChannelKey)) -> Fixture {
+    let (mut node, payment) = (Fixture::new(), Payment::new(2));
+    let question = intercept(&mut node, payment);
+    node.turn(PAYER, |shard| trouble(shard, question.source.channel));
+    node.wait(5);
+    rule(&mut node, &question, Ruling::Settle(payment.preimage));
+    node
+}
+
+#[test]
+fn a_stop_spares_what_the_tool_was_asked_about() {
+    let node = settled_after(|shard, _| {
+        shard.reconfigure(|it| Arc::make_mut(&mut it.peer_rules).default.is_stopped = true)
+    });
+    assert_eq!(collected(&node), 1);
+}
+
+#[test]
+fn a_payer_cannot_undo_the_tools_settlement_by_closing_first() {
+    let node = settled_after(|shard, key| shard.handle_finding(key, Finding::Spent));
+    assert!(node.channel(PAYER).incoming().any(|it| it.preimage().is_some()));
+}
+
+#[test]
+fn a_settlement_outlasts_a_stale_chain() {
+    let mut node = settled_after(|shard, _| shard.set_chain(view(TIP, false)));
+    node.wait(200);
+    assert_eq!(node.peers[PAYER].outcomes, []);
+    node.turn(PAYER, |shard| shard.set_chain(view(TIP, true)));
+    node.wait(1);
+    assert_eq!(collected(&node), 1);
+}
+
+#[test]
+fn whatever_the_tool_tells_the_payer_the_failure_is_ours() {
+    let malformed = Failure::Malformed { code: 0xc005, onion_hash: [0; 32] };
+    for failure in [malformed, Failure::Downstream(vec![0; 292])] {
+        let mut node = Fixture::new();
+        let question = intercept(&mut node, Payment::new(2));
+        rule(&mut node, &question, Ruling::Fail(failure));
+        assert_eq!(ends(&node), (0, vec![Limit::Interceptor.reason()]));
     }
 }
