@@ -42,6 +42,8 @@ pub enum Workload {
     Payments,
     /// The same with the limits lifted, so that none holds an HTLC back from a fault.
     Lifted,
+    /// The payments with a second channel to each peer that soon runs dry, and tight limits on peers.
+    Siblings,
     /// The counters, over the store's production members in place of a fake store.
     Together,
     /// The same, and then a planned stop of all three hosts.
@@ -136,6 +138,11 @@ pub fn run(workload: Workload, seeds: Range<u64>) -> Result<Coverage, Failure> {
         Workload::Payments => World::<Payments>::new(seed).run(),
         Workload::Lifted => World::<Payments>::in_weather(seed, |schedule| {
             schedule.lifts_limits = true;
+            Weather::draw(schedule)
+        })
+        .run(),
+        Workload::Siblings => World::<Payments>::in_weather(seed, |schedule| {
+            schedule.has_siblings = true;
             Weather::draw(schedule)
         })
         .run(),

@@ -58,6 +58,8 @@ pub struct Schedule {
     pub coverage: Coverage,
     /// Whether channels have `Limits::uniform` in place of the shipped limits.
     pub lifts_limits: bool,
+    /// Whether each peer has a second channel, and limits of its own.
+    pub has_siblings: bool,
     events: BTreeMap<(Duration, u64), Event>,
     added: u64,
 }
@@ -74,6 +76,7 @@ impl Schedule {
             rng,
             coverage,
             lifts_limits: false,
+            has_siblings: false,
             events: BTreeMap::new(),
             added: 0,
         }

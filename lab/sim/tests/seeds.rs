@@ -90,6 +90,14 @@ fn every_payment_ends_once_and_as_its_payee_intended() {
 }
 
 #[test]
+fn no_payment_is_forwarded_twice_among_siblings_or_after_a_limit_refused_it() {
+    let counts = pass(Workload::Siblings, 200).counts;
+    assert!(counts["forwards over a sibling"] > 300);
+    assert!(counts["forwards refused"] > 300);
+    assert!(counts["payments settled"] > 1_000);
+}
+
+#[test]
 fn a_planned_stop_leaves_doubt_only_where_no_receipt_covers_the_power_loss() {
     let coverage = pass(Workload::Stops, 200);
     for branch in [

@@ -2,8 +2,10 @@
 
 mod counters;
 mod own;
+mod payment;
 mod payments;
 mod peer;
+mod siblings;
 
 pub use self::counters::Counters;
 pub use self::payments::Payments;

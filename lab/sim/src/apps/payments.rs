@@ -9,8 +9,8 @@ use bitcoin::constants::ChainHash;
 use bitcoin::hashes::Hash;
 use bitcoin::{Amount, BlockHash, OutPoint, ScriptBuf, Txid};
 use picket_channel::{
-    ChannelKey, Effects, Env, FailureCode, Height, HtlcId, Keys, Limits, Msat, NewHtlc, NodeId,
-    Notice, Opening, Outcome, PaymentHash, Preimage, Progress, Proposal, ShortChannelId, Source,
+    ChannelKey, Effects, Env, Height, HtlcId, Keys, Limits, Msat, NewHtlc, NodeId, Notice, Opening,
+    Outcome, PaymentHash, Preimage, Progress, Proposal, ShortChannelId, Source,
 };
 use picket_format::{ClusterLevel, Level};
 use picket_history::{Change, Entry};
@@ -22,8 +22,9 @@ use picket_router::{
 use rand::Rng;
 
 use super::own::{self, Calls, Own};
+use super::payment::Payment;
 use super::peer::{Peer, onion};
-use super::{App, Input, PEERS};
+use super::{App, Input, PEERS, siblings};
 use crate::links::LinkId;
 use crate::process::{Io, Stamp};
 use crate::schedule::Schedule;
@@ -40,6 +41,7 @@ pub struct Payments {
     chain: View,
     /// One record that holds the open channels. The first holder appends it.
     genesis: Record,
+    /// The far end of each channel. Those that are `PEERS` apart are one peer's.
     peers: Vec<Peer>,
     payments: Vec<Payment>,
     by_hash: BTreeMap<[u8; 32], usize>,
@@ -51,16 +53,6 @@ pub struct Replica {
     router: State,
     /// The node's own payments and invoices that have ended since the log's start.
     ended: Vec<picket_history::Own>,
-}
-
-struct Payment {
-    preimage: Preimage,
-    fee: Msat,
-    /// The payee, or `None` if the route names no channel.
-    to: Option<usize>,
-    should_settle: bool,
-    arrived: bool,
-    ended: bool,
 }
 
 pub struct Node {
@@ -118,9 +110,13 @@ impl Payments {
         shares.into_iter().map(|share| share.start(settings.clone(), self.chain.clone())).collect()
     }
 
-    /// Opens a confirmed channel from a new peer to `shard`, whose records go into the genesis.
+    /// Opens a confirmed channel from the next peer to `shard`, whose records go into the genesis.
     fn open_channel(&mut self, shard: &mut Shard, schedule: &mut Schedule) {
-        let keys = Keys::from_seed(&schedule.rng.random());
+        let first = self.peers.len().checked_sub(PEERS);
+        let (keys, key, push) = match first {
+            Some(first) => (self.peers[first].keys.clone(), ChannelKey(2), siblings::PUSHED),
+            None => (Keys::from_seed(&schedule.rng.random()), ChannelKey(1), PUSHED),
+        };
         let (id, env) = (keys.node_id(), Env { keys: &keys, ..env(&self.settings, &self.chain) });
         let mut exchange = |shard: &mut Shard, effects: &mut Effects| {
             effects.messages.drain(..).for_each(|message| shard.handle_message(id, &message));
@@ -129,10 +125,12 @@ impl Payments {
             });
             output.messages.first().map(|(_, bytes)| picket_channel::decode(bytes))
         };
-        connect(shard, id, LinkId(0));
+        if first.is_none() {
+            connect(shard, id, LinkId(0));
+        }
         let (node, effects) = (self.settings.keys.node_id(), &mut Effects::default());
-        let proposal = Proposal { capacity: Amount::ONE_BTC, push: PUSHED, public: false };
-        let mut opening = Opening::propose(&env, ChannelKey(1), node, proposal, effects).unwrap();
+        let proposal = Proposal { capacity: Amount::ONE_BTC, push, public: false };
+        let mut opening = Opening::propose(&env, key, node, proposal, effects).unwrap();
         opening.handle(&env, exchange(shard, effects).unwrap().unwrap(), effects).unwrap();
         opening
             .fund(&env, OutPoint::new(Txid::from_byte_array(schedule.rng.random()), 0), effects)
@@ -143,8 +141,13 @@ impl Payments {
         };
 
         let scid = ShortChannelId::new(Height(900), self.peers.len() as u32, 0);
-        let key =
-            shard.state().links().find(|link| link.channel.peer() == id).unwrap().channel.key();
+        let key = shard
+            .state()
+            .links()
+            .find(|link| link.channel.id() == channel.id())
+            .unwrap()
+            .channel
+            .key();
         channel.funding_confirmed(&env, scid, effects);
         shard.handle_finding(key, Finding::Confirmed(scid));
         channel.handle(&env, exchange(shard, effects).unwrap().unwrap(), effects).unwrap();
@@ -170,19 +173,7 @@ impl Payments {
                         continue;
                     }
                     let payment = &mut self.payments[self.by_hash[&hash.0]];
-                    if std::mem::replace(&mut payment.arrived, true)
-                        || payment.ended
-                        || payment.to != Some(peer)
-                    {
-                        return Err(
-                            "a payment was forwarded twice, after it ended, or astray".into()
-                        );
-                    }
-                    let outcome = match payment.should_settle {
-                        true => Outcome::Fulfilled(payment.preimage),
-                        false => Outcome::Failed(FailureCode::TemporaryChannelFailure.into()),
-                    };
-                    channel.settle(id, outcome, effects);
+                    channel.settle(id, payment.arrive(peer, schedule)?, effects);
                 }
                 Notice::Resolved { source, outcome, .. } if source.channel == own::PART => {
                     let is_paid = matches!(outcome, Outcome::Fulfilled(_));
@@ -194,17 +185,7 @@ impl Payments {
                     });
                 }
                 Notice::Resolved { source, outcome, .. } => {
-                    let payment = &mut self.payments[source.htlc.0 as usize];
-                    let settled = matches!(outcome, Outcome::Fulfilled(_));
-                    if (payment.arrived, settled) != (payment.to.is_some(), payment.should_settle) {
-                        return Err("a payment did not end as its payee intended".into());
-                    }
-                    payment.ended = true;
-                    schedule.coverage.note(if settled {
-                        "payments settled"
-                    } else {
-                        "payments failed back"
-                    });
+                    self.payments[source.htlc.0 as usize].end(&outcome, schedule)?;
                 }
                 _ => {}
             }
@@ -243,11 +224,7 @@ impl App for Payments {
             profile: Default::default(),
             policy: POLICY,
             former_policies: Vec::new(),
-            peer_rules: schedule
-                .lifts_limits
-                .then(picket_router::PeerRules::lifted)
-                .unwrap_or_default()
-                .into(),
+            peer_rules: siblings::peer_rules(schedule).into(),
             max_expiry: 2_016,
             reconnect_wait: Duration::from_secs(90),
             backlog: if is_behind { ONE_JOB_A_TURN } else { Backlog::default() },
@@ -277,7 +254,8 @@ impl App for Payments {
             &app.settings.level,
             schedule,
         );
-        (0..PEERS).for_each(|_| app.open_channel(&mut shards[0], schedule));
+        let channels = if schedule.has_siblings { 2 * PEERS } else { PEERS };
+        (0..channels).for_each(|_| app.open_channel(&mut shards[0], schedule));
         app
     }
 
@@ -389,6 +367,7 @@ impl App for Payments {
     fn add_load(&mut self, schedule: &mut Schedule) -> (usize, Vec<Vec<u8>>) {
         let from = schedule.rng.random_range(0..PEERS);
         let to = (from + schedule.rng.random_range(1..PEERS)) % PEERS;
+        let to = if schedule.has_siblings && !schedule.one_in(4) { to + PEERS } else { to };
         let is_routable = !schedule.one_in(10);
         let most_msat = if schedule.one_in(2) { 500_000 } else { 50_000_000 };
         let amount = Msat(schedule.rng.random_range(1..most_msat));
@@ -435,18 +414,23 @@ impl App for Payments {
         input: Input,
         schedule: &mut Schedule,
     ) -> Result<Vec<Vec<u8>>, String> {
-        let (peer, mut effects) = (&mut self.peers[index], Effects::default());
-        let node_env = env(&self.settings, &self.chain);
-        match input {
-            Input::Connected => {
-                peer.channel.connected(&Env { keys: &peer.keys, ..node_env }, &mut effects)
+        let mut effects = Effects::default();
+        for index in (index..self.peers.len()).step_by(PEERS) {
+            let sibling = schedule.has_siblings.then(|| &self.peers[(index + PEERS) % (2 * PEERS)]);
+            let sibling = sibling.map(|it| it.channel.id().0);
+            let (peer, node_env) = (&mut self.peers[index], env(&self.settings, &self.chain));
+            match &input {
+                Input::Connected => {
+                    peer.channel.connected(&Env { keys: &peer.keys, ..node_env }, &mut effects)
+                }
+                Input::Message(bytes) if sibling.is_some_and(|id| bytes[2..].starts_with(&id)) => {}
+                Input::Message(bytes) => peer.handle(&node_env, bytes, &mut effects)?,
+                Input::Disconnected => peer.channel.disconnected(),
             }
-            Input::Message(bytes) => peer.handle(&node_env, &bytes, &mut effects)?,
-            Input::Disconnected => peer.channel.disconnected(),
+            self.react(index, &mut effects, schedule)?;
+            self.peers[index].sign(&env(&self.settings, &self.chain), &mut effects);
+            self.react(index, &mut effects, schedule)?;
         }
-        self.react(index, &mut effects, schedule)?;
-        self.peers[index].sign(&env(&self.settings, &self.chain), &mut effects);
-        self.react(index, &mut effects, schedule)?;
         Ok(effects.messages)
     }
 
@@ -467,7 +451,8 @@ impl App for Payments {
         let settled = self.payments.iter().filter(|payment| payment.should_settle);
         let fees = settled.map(|payment| payment.fee.0).sum::<u64>();
         let [received, sent] = self.own.totals(committed.own(), ended)?;
-        let due = PEERS as u64 * PUSHED.0 + fees + received - sent;
+        let seconds = (self.peers.len() - PEERS) as u64;
+        let due = PEERS as u64 * PUSHED.0 + seconds * siblings::PUSHED.0 + fees + received - sent;
         (node_total == due)
             .then_some(())
             .ok_or(format!("the node has {node_total} msat, not {due}"))
