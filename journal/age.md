@@ -1,6 +1,6 @@
 # History that does not slow with age
 
-[history.md](history.md) has the design that this replaces at format level 2. [history-books.md](history-books.md) has the books' part.
+[history.md](history.md) has the design that this replaces at format level 2. [history-books.md](history-books.md) has the books' part, and [history-copies.md](history-copies.md) copying, the arbiters and the lab's figures.
 
 ## The problem
 
