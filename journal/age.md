@@ -202,4 +202,4 @@ Reports now have two threads of their own, and lists of payments and invoices tw
 the lock that forwarding needs. Lookups by hash keep their priority, since paying waits for them, and only one makes the first pass. Every query stops at its next segment once its caller has gone.
 
 The thread knows its caller, and `Archive::find` is the one place that asks. An argument would have changed every query and three traits. One lock around the first pass
-of all readers was rejected: a penalty would then wait for a thread of low priority. The p99 has not been measured again.
+of all readers was rejected: a penalty would then wait for a thread of low priority. [history-tables.md](history-tables.md#sixteen-queries) measures it again.
