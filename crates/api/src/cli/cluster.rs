@@ -18,8 +18,6 @@ const HANDOVER_WITHIN: Duration = Duration::from_secs(15);
 const ACTIVE_WITHIN: Duration = Duration::from_secs(1);
 /// With a second to connect.
 const OTHER_VIEW_WITHIN: Duration = CLUSTER_WITHIN.saturating_add(Duration::from_secs(1));
-/// Those that have cost the most. `picket failures --summary` has all.
-const LIMITS_SHOWN: usize = 3;
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
@@ -72,14 +70,7 @@ pub async fn status(mut session: Session, printer: Printer<'_>) -> Result<()> {
     let is_table = printer.is_table();
     printer.print(columns, cluster.hosts.iter().chain(&cluster.arbiters).map(row))?;
     let active = active_of(&cluster)?;
-    let refusals = active.activity.iter().flat_map(|activity| &activity.refusals);
-    for it in refusals.filter(|it| it.recent).take(LIMITS_SHOWN) {
-        let (limit, remedy) = (printable(&it.description), printable(&it.remedy));
-        let (forwards, sat) = (it.forwards, it.fee_msat / 1000);
-        eprintln!(
-            "{limit} has refused {forwards} forwards in this epoch, with {sat} sat of fees: {remedy}"
-        );
-    }
+    active.activity.iter().for_each(|activity| super::limits::print_refusals(&activity.refusals));
     let (name, reason) = (&active.name, reason_of(active));
     ensure!(reason.is_empty(), "{name} is active, but {}", printable(reason));
     if is_table {

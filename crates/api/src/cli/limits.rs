@@ -1,11 +1,16 @@
-//! `limits`.
+//! `limits`, and what `status` says of limits.
+
+use std::cmp::Reverse;
 
 use anyhow::Result;
 
-use super::output::{Printer, row};
+use super::output::{Printer, printable, row};
 use super::session::Session;
 use crate::access::Access;
-use crate::proto::picket::{Empty, PeerLimits};
+use crate::proto::picket::{Empty, PeerLimits, Refusals};
+
+/// `picket failures --summary` has all.
+const COSTLIEST_SHOWN: usize = 3;
 
 #[derive(clap::Args)]
 pub struct Limits {
@@ -92,5 +97,36 @@ impl Limits {
             "needs_interceptor",
         ];
         printer.print(columns, list.into_inner().peers.into_iter().map(row))
+    }
+}
+
+pub(super) fn print_refusals(all: &[Refusals]) {
+    for it in notable(all) {
+        let (limit, remedy) = (printable(&it.description), printable(&it.remedy));
+        let (forwards, sat) = (it.forwards, it.fee_msat / 1000);
+        let fees = if sat > 0 { format!(", with {sat} sat of fees") } else { String::new() };
+        eprintln!("{limit} refused {forwards} forwards in this epoch{fees}: {remedy}");
+    }
+}
+
+/// The recent limits that cost the most, and the one that refused the most. An offer that is shed in
+/// overload keeps no onion, so its fee is not known.
+fn notable(all: &[Refusals]) -> impl Iterator<Item = &Refusals> {
+    let recent = all.iter().filter(|it| it.recent).enumerate();
+    let busiest = recent.clone().min_by_key(|(_, it)| Reverse(it.forwards)).map(|(rank, _)| rank);
+    recent
+        .filter(move |(rank, _)| *rank < COSTLIEST_SHOWN || Some(*rank) == busiest)
+        .map(|(_, it)| it)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn status_names_the_limit_that_refused_the_most_though_its_fees_are_unknown() {
+        let all = [(9_000, false), (8, true), (4, true), (2, true), (1, true), (18, true)]
+            .map(|(forwards, recent)| Refusals { forwards, recent, ..Refusals::default() });
+        assert_eq!(Vec::from_iter(notable(&all).map(|it| it.forwards)), [8, 4, 2, 18]);
     }
 }
