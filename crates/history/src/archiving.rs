@@ -19,7 +19,7 @@ use ring::digest::{Context, Digest, SHA256};
 
 use crate::run::{Label, Span, TableId};
 use crate::tables::ledger::Forwards;
-use crate::{Archive, Change, ERA_SEGMENTS, Error, Folded, Forward, History, Part};
+use crate::{Archive, Change, ERA_SEGMENTS, Error, Folded, Forward, History, Part, Standing};
 
 /// The columns have the names of LND's `ForwardingEvent`.
 const SCHEMA: &str = "message forward {
@@ -59,7 +59,8 @@ impl History {
 
     /// Lets go of the next era's forwards, if each host has [archived](Archive::archive_era) that far.
     pub fn next_archived(&self, hosts: [Option<u64>; 3]) -> Option<Change> {
-        let next = self.archived() + ERA_SEGMENTS;
+        // The eras of a manifest that is written off go together.
+        let next = hosts[0].filter(|next| *next > self.archived())?;
         (hosts == [Some(next); 3]).then_some(Change::Archived(next))
     }
 }
@@ -78,6 +79,11 @@ impl Archive {
             return Ok(None);
         };
         let path = folder.join(parts[0].run.label.archive_name());
+        let last = parts.last().map(|part| part.run.label.last);
+        if parts.iter().any(|part| part.standing == Standing::WrittenOff) && path.exists() {
+            // It may be from before the loss, and the last copy.
+            return Ok(last);
+        }
         let (draft, failed) =
             (folder.join(".draft"), |source| Error::Disk { path: path.clone(), source });
         fs::create_dir_all(folder).map_err(failed)?;
@@ -87,7 +93,7 @@ impl Archive {
         let kept = written
             .and_then(|digest| digest.and_then(|it| keep(&draft, it, &path)).map_err(failed));
         kept.inspect_err(|_| _ = fs::remove_file(&draft))?;
-        Ok(parts.last().map(|part| part.run.label.last))
+        Ok(last)
     }
 }
 

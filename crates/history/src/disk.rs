@@ -136,7 +136,10 @@ impl Disk {
         let number = |file: fs::DirEntry| {
             file.file_name().to_str()?.strip_suffix(".segment")?.parse::<u64>().ok()
         };
-        fs::read_dir(&self.folder)?.filter_map(|file| file.map(number).transpose()).collect()
+        let folder = self.folder.clone();
+        self.reading(move || {
+            fs::read_dir(folder)?.filter_map(|file| file.map(number).transpose()).collect()
+        })
     }
 
     pub(crate) fn remove(&self, number: u64) -> io::Result<()> {

@@ -110,6 +110,14 @@ pub(crate) fn closes(bytes: &[u8]) -> impl Iterator<Item = (u64, Vec<u8>)> {
     })
 }
 
+pub(crate) fn visit_retired_htlcs(bytes: &[u8], visit: &mut impl FnMut(u64, &[u8])) {
+    for entry in decode(bytes) {
+        if let Entry::RetiredHtlc { channel, htlc } = entry {
+            visit(channel, &htlc);
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     #[test]

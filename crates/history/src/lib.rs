@@ -33,6 +33,7 @@ mod parcel;
 mod query;
 mod refold;
 pub mod run;
+mod salvage;
 mod sealed;
 mod segment;
 mod shelf;

@@ -246,13 +246,18 @@ impl<'a> Folded<'a> {
 
     /// Whether that very segment was folded into these runs, and so all before it.
     pub(crate) fn includes(&self, tip: Tip) -> Result<bool, Error> {
+        Ok(self.segment(tip.number)? == Some(tip))
+    }
+
+    /// The segment that was folded under that number, unless it or the record of it is written off.
+    pub(crate) fn segment(&self, number: u64) -> Result<Option<Tip>, Error> {
         let mut parts = self.parts(TableId::Segments).iter();
-        match parts.find(|part| tip.number <= part.run.label.last) {
-            Some(part) => match part.run.get::<Segments>(self.blocks, &tip.number) {
-                Err(_) if part.standing == Standing::WrittenOff => Ok(false),
-                found => Ok(found? == Some(tip)),
+        match parts.find(|part| number <= part.run.label.last) {
+            Some(part) => match part.run.get::<Segments>(self.blocks, &number) {
+                Err(_) if part.standing == Standing::WrittenOff => Ok(None),
+                found => found,
             },
-            None => Ok(false),
+            None => Ok(None),
         }
     }
 

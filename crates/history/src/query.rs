@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use crate::archive::{Archive, Error, Step, Wait};
-use crate::entry::{self, Entry, Forward};
+use crate::entry::{self, Forward};
 use crate::loss;
-use crate::manifest::Folded;
+use crate::manifest::{Folded, Standing};
+use crate::run::TableId;
 use crate::state::History;
 use crate::tables::{ledger, penalty};
 
@@ -105,22 +106,28 @@ impl Archive {
         mut visit: impl FnMut(u64, &[u8]),
     ) -> Result<(), Error> {
         let mut search = |folded: &Folded| {
-            let outcomes = commitments.iter().map(|it| penalty::visit(folded, *it, &mut visit));
-            outcomes.filter_map(Result::err).reduce(|first, _| first).map_or(Ok(()), Err)
+            Vec::from_iter(
+                commitments.iter().flat_map(|it| penalty::visit(folded, *it, &mut visit)),
+            )
         };
         // The log may be an old one. A row that it never had does no harm.
         self.strays(history).iter().for_each(|stray| _ = search(stray));
         let folded = self.folded(history);
         let mut losses = Vec::from_iter(folded.iter().flat_map(Folded::losses).copied());
-        let mut outcome = folded.and_then(|folded| search(&folded));
-
-        let mut take = |entries: &[u8]| {
-            for entry in entry::decode(entries) {
-                if let Entry::RetiredHtlc { channel, htlc } = entry {
-                    visit(channel, &htlc);
-                }
+        // What stands in for the runs of a lost manifest has no rows, and so gives no error.
+        let parts = folded.iter().flat_map(|it| it.parts(TableId::Penalty));
+        let stand_ins = parts.filter(|it| it.standing == Standing::WrittenOff && it.run.rows == 0);
+        let mut gaps = Vec::from_iter(stand_ins.map(|it| it.run.label));
+        let errors = folded.map_or_else(|error| vec![error], |folded| search(&folded));
+        for error in &errors {
+            if let Error::Gap(gap) = error {
+                gaps.push(gap.label);
             }
-        };
+        }
+        self.salvage_htlcs(&gaps, commitments, &mut visit);
+        let mut outcome = errors.into_iter().next().map_or(Ok(()), Err);
+
+        let mut take = |entries: &[u8]| entry::visit_retired_htlcs(entries, &mut visit);
         // A damaged copy is better than none, and one may turn up after a write-off.
         let any_copy = |number| Some(self.find(number, None, history, Wait::Briefly).ok()?.segment);
         let mut tip =

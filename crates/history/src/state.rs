@@ -56,7 +56,7 @@ pub struct Folding {
     pub(crate) archived: u64,
     pub(crate) written_off: BTreeSet<[u8; 32]>,
     /// The last is the tip's.
-    sealed: VecDeque<Sealed>,
+    pub(crate) sealed: VecDeque<Sealed>,
     /// Of the segments that are written off, for good, so that their steps always make the same runs.
     lost: BTreeMap<u64, Sealed>,
 }

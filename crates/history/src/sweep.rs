@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use crate::archive::{Archive, Error};
 use crate::manifest::{Folded, Manifest, Standing};
-use crate::run::Run;
+use crate::run::{Run, TableId};
 use crate::segment::{SEGMENT_BYTES, Segment};
 use crate::state::History;
 
@@ -35,6 +35,12 @@ impl Folded<'_> {
         Manifest::tip_of(manifest).is_some_and(|tip| self.includes(tip).unwrap_or(false))
     }
 
+    /// Whether the HTLCs of any of these segments are written off, so that older files may have the last copy.
+    fn has_lost_htlcs(&self, first: u64, last: u64) -> bool {
+        let mut parts = self.parts(TableId::Penalty).iter();
+        parts.any(|it| it.standing == Standing::WrittenOff && it.run.label.overlaps(first, last))
+    }
+
     fn roots(&self) -> impl Iterator<Item = [u8; 32]> {
         self.all_parts().iter().map(|part| part.run.root.hash)
     }
@@ -49,7 +55,7 @@ impl Archive {
     /// The manifests on this disk that may have rows that the log's lacks, as when the store has been put
     /// back. They overlap it, and each other. Only a penalty may use them.
     pub fn strays(&self, history: &History) -> Vec<Folded<'_>> {
-        let mut files = self.shelf().manifests().unwrap_or_default();
+        let mut files = self.shelf().runs_of(TableId::Manifest).unwrap_or_default();
         if let Ok(logged) = self.folded(history) {
             files.retain(|file| !logged.covers(file));
         }
@@ -67,7 +73,8 @@ impl Archive {
     /// The manifests on this disk that `history`'s has replaced, oldest first.
     pub(crate) fn replaced_manifests(&self, history: &History) -> Result<Vec<Run>, Error> {
         let logged = self.folded(history)?;
-        let mut files = self.shelf().manifests().map_err(|source| self.failed(source))?;
+        let mut files =
+            self.shelf().runs_of(TableId::Manifest).map_err(|source| self.failed(source))?;
         files.retain(|file| Some(file) != history.manifest() && logged.covers(file));
         Ok(files)
     }
@@ -100,7 +107,7 @@ impl Archive {
             }
         }
         let mut segments = self.disk.numbers()?;
-        segments.retain(|number| *number <= logged.last_segment());
+        segments.retain(|&it| it <= logged.last_segment() && !logged.has_lost_htlcs(it, it));
         let all_bytes = shelf.bytes()? + (segments.len() * SEGMENT_BYTES) as u64;
         let mut spare_bytes = all_bytes.saturating_sub(logged.runs().map(Run::bytes).sum());
         let mut previous: Option<Folded> = None;
@@ -116,8 +123,10 @@ impl Archive {
             let stays = HashSet::<_>::from_iter(next.roots());
             // The manifest goes last, so that a crash leaves no run that nothing lists.
             for run in Vec::from_iter(previous.iter().flat_map(Folded::runs)).into_iter().rev() {
-                let root = &run.root.hash;
-                if !stays.contains(root) && !needed.contains(root) {
+                let (root, label) = (&run.root.hash, run.label);
+                let is_salvage = label.table == TableId::Penalty
+                    && logged.has_lost_htlcs(label.first, label.last);
+                if !stays.contains(root) && !needed.contains(root) && !is_salvage {
                     shelf.remove(run)?;
                     spare_bytes = spare_bytes.saturating_sub(run.bytes());
                 }

@@ -270,3 +270,12 @@ fn tables_that_are_folded_in_parallel_give_the_same_manifest() {
         history = history.after(&step);
     }
 }
+
+#[test]
+fn a_blank_host_is_not_whole_while_the_manifest_is_lost() {
+    let (host, blank) = (Host::new(), Host::new());
+    let (history, blank) = (host.fold(&host.grow(at_level_2(), 8, 1)), blank.start());
+    assert!(blank.copy_runs(&history, &|_| true).is_err());
+    let holding = blank.holding(&history);
+    assert_eq!((holding.runs.lost, holding.is_complete()), (1, false));
+}

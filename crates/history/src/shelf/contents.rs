@@ -7,14 +7,14 @@ use std::time::Duration;
 use super::{Shelf, read_range};
 use crate::run::{Run, TableId};
 
-/// No manifest's root is as long.
-const TAIL_BYTES: u64 = 16 << 10;
+/// No root of a manifest or of penalty data is as long.
+const TAIL_BYTES: u64 = 64 << 10;
 
 impl Shelf {
-    /// Every manifest that says what it is, oldest first.
-    pub(crate) fn manifests(&self) -> io::Result<Vec<Run>> {
-        let prefix = format!("{}-", TableId::Manifest);
-        let manifest = |file: DirEntry| {
+    /// Every run of a table that says what it is, oldest first.
+    pub(crate) fn runs_of(&self, table: TableId) -> io::Result<Vec<Run>> {
+        let prefix = format!("{table}-");
+        let run = |file: DirEntry| {
             let name = file.file_name().into_string().ok().filter(|it| it.starts_with(&prefix))?;
             let read = move || {
                 let bytes = file.metadata()?.len();
@@ -23,7 +23,7 @@ impl Shelf {
             };
             self.disk.reading(read).ok()?.filter(|run| run.file_name() == name)
         };
-        let mut all = Vec::from_iter(self.files()?.into_iter().filter_map(manifest));
+        let mut all = Vec::from_iter(self.files()?.into_iter().filter_map(run));
         all.sort_by_key(|run| run.label);
         Ok(all)
     }

@@ -102,7 +102,8 @@ impl Archive {
             shelf.findings.lock().note(manifest, Some(error));
         }
         let lacking = shelf.take_stock(&runs);
-        shelf.findings.lock().counted = history.folded();
+        // Without the manifest it cannot tell what it lacks, and the others may have all of that.
+        shelf.findings.lock().counted = folded.map_or(0, |it| it.last_segment());
         Ok(!lacking.is_empty() && shelf.restock(&lacking, has_room).map(|()| true)?)
     }
 }

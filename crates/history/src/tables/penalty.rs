@@ -6,7 +6,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::fold::ERA_SEGMENTS;
-use crate::run::{self, Place, Span, Sums, Table, TableId};
+use crate::run::{self, Blocks, Place, Run, Span, Sums, Table, TableId};
 use crate::{Entry, Error, Folded, Standing};
 
 /// The channel's encoding of a retired HTLC. A test of the chain's keeps the two alike.
@@ -126,33 +126,43 @@ impl run::Folded for Spans {
     }
 }
 
-/// Shows `visit` the HTLCs of a channel's commitment `number`. Even with an error it has shown all that
-/// can be had.
+/// Shows `visit` all that can be had of the HTLCs of a channel's commitment `number`, and returns why
+/// any cannot.
 pub(crate) fn visit(
     folded: &Folded,
     (channel, number): (u64, u64),
     visit: &mut impl FnMut(u64, &[u8]),
-) -> Result<(), Error> {
+) -> Vec<Error> {
     let eras = eras(folded, channel, number);
+    let runs = folded.parts(Penalty::ID).iter().map(|part| &part.run);
+    let runs =
+        runs.filter(|run| eras.as_ref().is_none_or(|it| it.contains(&era_of(run.label.first))));
+    visit_runs(runs, folded.blocks(), (channel, number), visit)
+}
+
+/// The same for any runs.
+pub(crate) fn visit_runs<'a>(
+    runs: impl IntoIterator<Item = &'a Run>,
+    blocks: &dyn Blocks,
+    (channel, number): (u64, u64),
+    visit: &mut impl FnMut(u64, &[u8]),
+) -> Vec<Error> {
     let is_wanted = |span: &Span<Penalty>| {
         span.first.0 <= channel
             && (span.last.0, span.last.1) >= (channel, number)
             && span.sums.0 <= number
     };
-    let runs = folded.parts(Penalty::ID).iter().map(|part| &part.run);
-    let runs =
-        runs.filter(|run| eras.as_ref().is_none_or(|it| it.contains(&era_of(run.label.first))));
-    let mut outcome = Ok(());
-    for row in runs.flat_map(|run| run.scan(folded.blocks(), is_wanted)) {
+    let mut gaps = Vec::new();
+    for row in runs.into_iter().flat_map(|run| run.scan(blocks, is_wanted)) {
         match row {
             Ok((owner, htlc)) if owner == channel && (htlc.first..=htlc.last).contains(&number) => {
                 visit(channel, &postcard::to_stdvec(&htlc).expect("an HTLC encodes"));
             }
             Ok(_) => {}
-            Err(gap) => outcome = Err(gap),
+            Err(gap) => gaps.push(gap),
         }
     }
-    outcome
+    gaps
 }
 
 /// The eras that can have that commitment's HTLCs. Where spans are missing, any can.

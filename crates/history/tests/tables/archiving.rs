@@ -50,3 +50,26 @@ fn an_old_era_leaves_for_a_file_once_all_hosts_have_one_and_its_sums_stay() {
     assert_eq!(archive.earned_msat(history, 0).unwrap(), 280_002);
     assert_eq!(archive.books(history, 0..u64::MAX).unwrap().total_msat(), 280_002);
 }
+
+#[test]
+fn a_file_outlasts_the_write_off_of_the_run_that_it_was_made_from() {
+    let (mut host, folder) = (Host::new(), TempDir::new().unwrap());
+    host.add(Entry::Forward(forward(1)));
+    host.fold(512);
+    let archive = |host: &Host| {
+        assert_eq!(host.archive.archive_era(&host.history, 9, folder.path()).unwrap(), Some(512));
+        fs::read(folder.path().join("forwards-000001.parquet")).unwrap()
+    };
+    let whole = archive(&host);
+    let lost = host.lose(TableId::Forwards, 0);
+    host.apply(Change::RunsWrittenOff(vec![lost.root.hash]));
+    assert!(archive(&host) == whole);
+}
+
+#[test]
+fn archiving_passes_over_all_the_eras_of_a_lost_manifest_at_once() {
+    let mut host = Host::new();
+    host.apply(host.history.next_archived([Some(1024); 3]).unwrap());
+    assert_eq!(host.history.archived(), 1024);
+    assert_eq!(host.history.next_archived([Some(1024); 3]), None);
+}

@@ -8,6 +8,7 @@ mod ledger;
 mod own;
 mod penalty;
 
+use std::path::PathBuf;
 use std::{fs, io};
 
 use picket_history::run::{Run, TableId};
@@ -71,6 +72,20 @@ impl Host {
     fn runs(&self, table: TableId) -> Vec<Run> {
         let folded = self.archive.folded(&self.history).unwrap();
         folded.parts(table).iter().map(|part| part.run.clone()).collect()
+    }
+
+    /// Each file, with its bytes.
+    fn back_up(&self) -> Vec<(PathBuf, Vec<u8>)> {
+        let folders = [self.folder.path().into(), self.archive.shelf().folder()];
+        let paths =
+            folders.into_iter().flat_map(fs::read_dir).flatten().flatten().map(|it| it.path());
+        paths.filter_map(|path| fs::read(&path).ok().map(|bytes| (path, bytes))).collect()
+    }
+
+    fn put_back(&mut self, backup: &[(PathBuf, Vec<u8>)]) {
+        fs::create_dir_all(self.archive.shelf().folder()).unwrap();
+        backup.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+        self.restart();
     }
 
     /// Loses a table's run, counted from its oldest.

@@ -122,3 +122,67 @@ fn a_segment_that_was_folded_as_written_off_is_searched_once_it_is_put_back() {
     host.fold(16);
     assert_eq!(host.htlcs(1, 4).0, [htlc(3, 5)].into());
 }
+
+/// An HTLC in each of two steps.
+fn with_two_runs() -> (Host, BTreeSet<Htlc>) {
+    let mut host = Host::new();
+    for (last, segments) in [(5, 8), (6, 16)] {
+        host.retire(1, htlc(3, last));
+        host.fold(segments);
+    }
+    (host, [htlc(3, 5), htlc(3, 6)].into())
+}
+
+#[test]
+fn the_runs_of_a_lost_manifest_are_searched_even_once_it_is_written_off() {
+    let (mut host, all) = with_two_runs();
+    let manifest = host.history.manifest().unwrap().clone();
+    fs::remove_file(host.archive.shelf().path(&manifest)).unwrap();
+    host.restart();
+    assert_eq!(host.htlcs(1, 4), (all.clone(), false));
+    host.apply(Change::RunsWrittenOff(vec![manifest.root.hash]));
+    host.fold(64);
+    assert_eq!(host.htlcs(1, 4).0, all);
+}
+
+#[test]
+fn a_backup_that_took_the_history_before_a_fold_and_the_store_after_it_has_all_htlcs() {
+    let (mut host, mut all) = with_two_runs();
+    all.insert(htlc(3, 7));
+    host.retire(1, htlc(3, 7));
+    host.fold(23);
+    let backup = host.back_up();
+    host.fold(24);
+    fs::remove_dir_all(host.folder.path()).unwrap();
+    host.put_back(&backup);
+    assert_eq!(host.htlcs(1, 4).0, all);
+}
+
+#[test]
+fn the_files_that_a_written_off_run_was_made_from_are_searched_and_kept() {
+    let (mut host, mut all) = with_two_runs();
+    all.insert(htlc(3, 7));
+    host.retire(1, htlc(3, 7));
+    host.fold(17);
+    let backup = host.back_up();
+    host.fold(64);
+    let lost = host.lose(TableId::Penalty, 0);
+    host.put_back(&backup);
+    host.apply(Change::RunsWrittenOff(vec![lost.root.hash]));
+    host.fold(72);
+    assert_eq!(host.htlcs(1, 4).0, all);
+}
+
+#[test]
+fn a_lost_run_is_folded_again_from_a_backup_that_lacks_the_later_segments() {
+    let mut host = Host::new();
+    host.retire(1, htlc(3, 5));
+    host.seal(8);
+    host.archive.save(&host.history).unwrap();
+    let backup = host.back_up();
+    host.fold(17);
+    let lost = host.lose(TableId::Penalty, 0);
+    host.put_back(&backup);
+    while host.archive.refold(&host.history).unwrap() {}
+    assert!(host.archive.shelf().holds(&lost));
+}

@@ -85,7 +85,8 @@ fn fold(instance: &Instance) {
             swept = (kept, Instant::now());
         }
         if refolded_at.elapsed() >= RETRY_AFTER {
-            while refold(historian) {}
+            // From an old backup this can take many steps, and none deletes a file.
+            while room_bytes(&instance.config) > 0 && refold(historian) {}
             refolded_at = Instant::now();
         }
         let is_done =
