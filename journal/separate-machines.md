@@ -234,3 +234,8 @@ up to 64 KB, 5.7 ms for 256 KB and 13.7 ms for 1 MB. The store's 10 ms for 110 K
 
 Both runs at 4,800 landed on a host that lost 13 to 15% of its time to other tenants. Commits then took so long that batches did not grow, the log became the limit, and
 the node went on taking payments in: 129,000 HTLCs were pending in the worse run, and 226 payments were unresolved after its 20 s drain.
+
+## Five members and real power loss
+
+The lab's power loss is a file system of our own, which drops what we believe a disk drops. The question for other machines: when two of five
+lose their unsynced writes on a real file system, together and under load, is nothing lost, no channel put in doubt, and no operator needed?
