@@ -239,3 +239,13 @@ the node went on taking payments in: 129,000 HTLCs were pending in the worse run
 
 The lab's power loss is a file system of our own, which drops what we believe a disk drops. The question for other machines: when two of five
 lose their unsynced writes on a real file system, together and under load, is nothing lost, no channel put in doubt, and no operator needed?
+
+Six virtual machines ran `282147b`: three hosts of 4 cores, two arbiters of one, and the lab, 3 ms apart. The load was `two-at-once.toml`'s for 230 s, with lifted limits, no relays,
+and peers that could all be dialled. Each of the ten pairs lost power in turn, 19 s apart, and started again 6 s later. The two of a pair went about 0.5 s apart, but for the arbiters,
+which went together. A loss killed the processes and dropped their unsynced writes. The kernel did not reboot.
+
+| Attempts | Takeovers | Lost, failed by the node, or out of balance | Channels in doubt | First forward, median / worst |
+|---|---|---|---|---|
+| 92,145 | 8 | 0 | 0 | 0.68 / 1.13 s |
+
+That is one run. The worst was a successor that lost power in its turn, half a second after it took over. The arbiters' one core was 50 to 70% busy, the network's tunnels included.
