@@ -36,7 +36,9 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [store-process](store-process.md) | The member's disk, threads, parent and connections |
 | [store-cold-start](store-cold-start.md) | Where a slow disk's operations go, and voting from the end of the log |
 | [store-migration](store-migration.md) | Moving from etcd by stopping all three hosts and reading their folders |
-| [five-members](five-members.md) | Recovery with five members, and changes of members. No configuration reaches either yet |
+| [five-members](five-members.md) | Recovery with five members |
+| [arbiters](arbiters.md) | An arbiter's file and certificate, what a write costs, and the runs of five |
+| [changes-of-members](changes-of-members.md) | Adding, removing and replacing machines under load |
 | [planned-stop](planned-stop.md) | A receipt that lets all hosts stop with no channel in doubt |
 | [format-level](format-level.md) | One level for the cluster, so that an upgrade keeps both standbys and can be undone |
 | [stored-types](stored-types.md) | Stored types apart from live ones, tagged fields and golden bytes |
@@ -47,9 +49,10 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [marks-and-room](marks-and-room.md) | Checksummed marks, old heads, and the three tiers of a full store |
 | [takeover](takeover.md) † | Where a takeover's time goes |
 | [health](health.md) | Health judged by progress, logging that cannot block, and uplink outages |
-| [health-by-progress](health-by-progress.md) | Handing over when connections stall: built, and taken out again |
+| [health-by-progress](health-by-progress.md) | Handing over when connections stall: a first version that was taken out, and a second that moves on trial |
 | [history](history.md) † | The ledger and penalty data outside the store |
-| [age](age.md) | History that does not slow with age. Only its part on queries is built |
+| [age](age.md) | History that does not slow with age |
+| [history-tables](history-tables.md), [history-books](history-books.md), [history-copies](history-copies.md) | Its indexes and archive; its books and closes; and its three copies |
 
 ### Channels and the chain
 
@@ -64,7 +67,7 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [attack-audit](attack-audit.md) | An independent review, by a model, against the known attacks |
 | [attack-audit-0.5.0](attack-audit-0.5.0.md) | A second review by a model: a reflected opening, loops, and padded commitments |
 | [unclaimable-htlcs](unclaimable-htlcs.md) | Budgets for small HTLCs and a short wallet, and a full store or disk |
-| [admission](admission.md) | One component decides whether a forward goes, waits or fails; a pool for small HTLCs, and dust by direction |
+| [admission](admission.md) | One component decides whether a forward goes, waits or fails; a pool for small HTLCs, dust by direction, siblings and jamming |
 | [whose-estimate-counts](whose-estimate-counts.md) | Combining the chain sources' fee rates |
 | [source-faults](source-faults.md) | Trying each call of a chain source, and working around one that fails |
 | [hostile-peers](hostile-peers.md) | What peers other than LDK, and a real bitcoind, could have cost |
@@ -80,7 +83,8 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [transport](transport.md) | Reconnecting thousands of peers at once |
 | [floating-address](floating-address.md) | Peers that refuse a second connection; hosts that are cut off. Most connections are now resumed, not reset |
 | [session-resumption](session-resumption.md) | Carrying TCP and BOLT 8 sessions through a takeover |
-| [zones](zones.md) | Takeovers in a routed network, by a tunnel that the node does not use yet |
+| [zones](zones.md) | Takeovers in a routed network, by relays and a tunnel |
+| [zones-entry](zones-entry.md) | Where packets enter, and how permits are recalled |
 | [peer-addresses](peer-addresses.md) | Keeping the address that worked; names and a proxy |
 
 ### Speed

@@ -12,25 +12,23 @@ from web import Json
 from zones import Router, Zone
 
 SERVICES = ("store", "node")
-LAYOUTS = {
-    "floating": [f"--floating-address={FLOATING}/24"],
-    "fixed": ["--no-floating-address"],
-    "routed": ["--entry=routed", f"--entry-address={ROUTED}"],
-}
 
 
 class Cluster(Hub):
-    def __init__(self, program: Path, folder: Path, layout: str, resumes: bool) -> None:
+    def __init__(
+        self, program: Path, folder: Path, floats: bool, resumes: bool, routed: bool = False
+    ) -> None:
         self.program, self.resumes = program, resumes
         self.version = run(program, "--version").strip()
-        addresses = ZONES if layout == "routed" else [f"{SUBNET}.{n}" for n in (1, 2, 3)]
+        addresses = ZONES if routed else [f"{SUBNET}.{n}" for n in (1, 2, 3)]
+        segment = f"--floating-address={FLOATING}/24" if floats else "--no-floating-address"
         run(
             *(program, "init", "--out", folder, "--network", "regtest", "--data-dir", "data"),
             *("--hosts", ",".join(addresses), "--chain"),
             f"http://{bitcoind.USER}:{bitcoind.PASSWORD}@{bitcoind.ADDRESS}:{bitcoind.PORT}",
-            *LAYOUTS[layout],
+            *(["--entry=routed", f"--entry-address={ROUTED}"] if routed else [segment]),
         )
-        kind = Zone if layout == "routed" else Machine
+        kind = Zone if routed else Machine
         self.hosts = [kind(f"host-{n}", n, folder / f"host-{n}") for n in (1, 2, 3)]
         zones = [host for host in self.hosts if isinstance(host, Zone)]
         self.router = Router(zones) if zones else None

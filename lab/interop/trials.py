@@ -51,7 +51,8 @@ class Setup:
         return Bitcoind(self.programs["bitcoind"], self.out / "bitcoind")
 
     def picket(self, layout: str = "floating", resumes: bool = True) -> Cluster:
-        return Cluster(self.programs["picket"], self.out / "picket", layout, resumes)
+        floats, routed = layout == "floating", layout == "routed"
+        return Cluster(self.programs["picket"], self.out / "picket", floats, resumes, routed)
 
     def network(self, chain: Bitcoind, hub: H, names: Iterable[str], pairs: int = 1) -> Network[H]:
         kinds = {
