@@ -50,7 +50,7 @@ That needs no step back in the log, and a penalty does not wait for three weeks 
 ## The lab's history
 
 The lab folds with the node's own code, and logs the result in an epoch of its own, so the node has no way in for a made-up past. One thread took 68 s for 10 million attempts,
-and all tables at once 78 s for 20 million, at a load of about 100 on 32 cores. With 500,000 closes in place of 50,000 that took 230 s, at a load of 140 to 180. We did not find out which of the two was the cause.
+and all tables at once 78 s for 20 million, at a load of about 100 on 32 cores. With 500,000 closes in place of 50,000 that took 230 s, at a load of 140 to 180. Both the load and [pruning](history-tables.md#penalties) were to blame.
 Folding eras side by side would be quicker, but would not give the runs that a node has.
 
 `picket-lab bench age --attempts 20000000`, once, at that load:

@@ -21,6 +21,10 @@ Spans only saves time: where it cannot be read, every era is searched, and the a
 Pruning walks Closes beside the rows that it merges, since both are sorted by channel. It keeps no count of dead rows: an era's are its rows, less those that Spans gives to open channels.
 That count reads all of Spans once an era, which by estimate is 70 MB after a year at full rate.
 
+At first every step walked all of Closes, twice. Keys are random, so 4,000 open channels touch most leaves, and skipping saved little. A close is logged after its channel's HTLCs,
+so a step now reads only the closes of the segments that it merges, and all of them once an era. Were a close ever logged first, its rows would only stay longer.
+Building 20 million attempts with 500,000 closes took 117 s before and 66 s after, in one run of each, side by side at a load of 60 to 90 on 32 cores.
+
 ## Paying
 
 See [packs 5](bugs/packs-5.md). Rebuilding a lost block of Hashes from Own was left out. It helps only if all three hosts lose the one and keep the other, and the rule of dates still applies then.

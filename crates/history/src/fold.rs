@@ -83,6 +83,11 @@ impl<'a> Step<'a> {
         self.before
     }
 
+    /// The first segment of the run that it makes for a table.
+    pub(crate) fn first_merged(&self, table: TableId) -> u64 {
+        self.before.due_runs(table).next().map_or(*self.segments().start(), |run| run.label.first)
+    }
+
     /// Adds `rows` to a table, and merges them with the runs that are due.
     pub fn add<T: Table>(&mut self, rows: impl IntoIterator<Item = T::Row>) -> Result<(), Error> {
         self.add_keeping::<T>(rows, |_| Ok(true))

@@ -21,22 +21,23 @@ pub(crate) fn fold(step: &mut Step) -> Result<(), Error> {
     let before = step.before();
     if step.segments().end().is_multiple_of(ERA_SEGMENTS) {
         for run in worth_rewriting(before)? {
-            let mut is_needed = needed(before);
+            let mut is_needed = needed(before, 1);
             step.rewrite::<Penalty>(run, |(channel, _)| is_needed(*channel))?;
         }
     }
-    let mut is_needed = needed(before);
+    // A close is logged after its channel's HTLCs, so older ones would drop nothing.
+    let mut is_needed = needed(before, step.first_merged(Penalty::ID));
     step.add_keeping::<Penalty>(step.rows::<Penalty>(), |(channel, _)| is_needed(*channel))?;
-    let mut is_needed = needed(before);
+    let mut is_needed = needed(before, step.first_merged(Spans::ID));
     step.add_keeping::<Spans>(step.rows::<Spans>(), |stretch| is_needed(stretch.channel))
 }
 
-/// Tells whether a channel may still need a penalty. It must be asked about channels in their order, and
-/// then reads no block twice.
-fn needed<'a>(folded: &'a Folded) -> impl FnMut(u64) -> Result<bool, Error> + 'a {
+/// Tells whether a channel may still need a penalty, going by the closes from segment `since` on. It must
+/// be asked about channels in their order, and then reads no block twice.
+fn needed<'a>(folded: &'a Folded, since: u64) -> impl FnMut(u64) -> Result<bool, Error> + 'a {
     let asked = Rc::new(Cell::new(0));
     let parts = folded.parts(Closes::ID).iter().filter(|part| part.standing == Standing::Sound);
-    let mut runs = Vec::from_iter(parts.map(|part| {
+    let mut runs = Vec::from_iter(parts.filter(|part| part.run.label.last >= since).map(|part| {
         let asked = asked.clone();
         let is_ahead = move |span: &Span<Closes>| span.last >= asked.get();
         let rows = part.run.scan(folded.blocks(), is_ahead);
@@ -63,7 +64,7 @@ fn worth_rewriting<'a>(folded: &'a Folded) -> Result<Vec<&'a Run>, Error> {
     }
     let spans = folded.parts(Spans::ID).rsplit(|part| part.standing != Standing::Sound).next();
     let spans = Vec::from_iter(spans.into_iter().flatten().map(|part| &part.run));
-    let (mut is_needed, mut needed_rows) = (needed(folded), BTreeMap::<u64, u64>::new());
+    let (mut is_needed, mut needed_rows) = (needed(folded, 1), BTreeMap::<u64, u64>::new());
     for stretch in run::merge::<Spans>(spans.iter().copied(), folded.blocks()) {
         let stretch = stretch?;
         if is_needed(stretch.channel)? {

@@ -89,6 +89,19 @@ fn a_merge_drops_the_htlcs_of_closed_channels_and_no_others() {
 }
 
 #[test]
+fn a_step_reads_no_closes_that_are_older_than_what_it_merges() {
+    let mut host = Host::new();
+    host.close(9);
+    host.fold(64);
+    host.lose(TableId::Closes, 0);
+    [1, 2].into_iter().for_each(|channel| host.retire(channel, htlc(3, 5)));
+    host.close(2);
+    host.fold(128);
+    assert_eq!(host.htlcs(1, 4), ([htlc(3, 5)].into(), true));
+    assert_eq!(host.htlcs(2, 4), ([].into(), true));
+}
+
+#[test]
 fn a_lost_run_is_an_error_and_the_others_are_still_searched() {
     let mut host = Host::new();
     for (last, segments) in [(5, 8), (6, 16), (7, 17)] {
