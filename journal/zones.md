@@ -137,7 +137,7 @@ Commit 4f2afc8 has the parts that are gone. When a standby is the entry and is l
 - **The first trial's tail was not traced to one cause.** With 30 samples its p99 was the slowest channel, on a loaded machine. It also drew each dial's port blindly, and so
   sometimes dialled on the ports of a connection that the peer still held. That is mended, and was not measured alone.
 - **What is left of the tail** is peers 450 ms away, and the 1% of connections that are not at rest. A hub whose input was acknowledged and never logged is reset about 0.4 s after the others.
-  Four such samples of 300 miss the target: 4 of the 40 faults above passed 3 s, all in builds that are not kept.
+  Four such samples of 300 miss the target: 4 of the 40 faults above passed 3 s, so the margin is thin.
 - **A move of 8 s meets its median by under 0.06 s.** Beside two other runs it took 9.16 s. Tunnel and relay each used about 0.25 ms of one thread for a payment on the loaded machine, so they may be the limit. More threads were not tried.
 - **Peers that call all three hosts at once lost every connection,** since they kept the first and we the last. After the first repair, one set-up at full size still timed out, for a reason not found. The window for such calls is now wider, and none of seven has since.
 - **The lab attributes packets by TTL,** and does not open datagrams, since those to a host's own relay never cross the switch. A frozen host drops its packets, so only a frozen parent shows a missing permit check.
