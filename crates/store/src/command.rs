@@ -89,6 +89,10 @@ async fn dispatch(config: &MemberConfig, command: Option<Command>) -> Result<()>
         None => parent::run(config).await,
         Some(Command::Member) => member::run(config).await,
         Some(Command::Init) => {
+            ensure!(
+                config.generation == Default::default(),
+                "this machine joins a cluster that has a store already; just start `picket store`"
+            );
             crate::init(config.clone())?;
             println!(
                 "{} founds the store once `picket store` runs on all {}.",

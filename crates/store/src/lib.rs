@@ -24,7 +24,7 @@ pub use deposits::Deposits;
 pub use disk::{Salvage, check_cluster, found, init, is_founded, salvage};
 pub use log_access::store_options;
 pub use mesh::{
-    Wish, ask_for_change, clock_of, hand_over_segment, report_at, report_of, reports,
+    Wish, ask_for_change, can_dial, clock_of, hand_over_segment, report_at, report_of, reports,
     reports_without, space_of,
 };
 pub use picket_consensus::change::Refusal;

@@ -14,8 +14,10 @@ use picket_consensus::Order;
 use picket_kv::{Address, Change, Endpoint, Seat};
 use picket_mesh::{Bytes, Client, Error};
 use serde::{Deserialize, Serialize};
+use tokio::net::TcpStream;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
 use crate::member::{Event, Events};
 use crate::{DiskSpace, Refusal, Report, missing, segments};
@@ -23,10 +25,12 @@ use crate::{DiskSpace, Refusal, Report, missing, segments};
 const REPORT_PATH: &str = "/v2/report";
 const ORDER_PATH: &str = "/v2/order";
 const CHANGE_PATH: &str = "/v2/change";
+const DIAL_PATH: &str = "/v2/dial";
 const SPACE_PATH: &str = "/v2/space";
 const CLOCK_PATH: &str = "/v2/clock";
 const SEGMENT_PATH: &str = "/v2/segment";
 const ANSWER_WITHIN: Duration = Duration::from_secs(3);
+const DIAL_WITHIN: Duration = Duration::from_secs(2);
 /// A segment takes three syncs.
 const KEEP_WITHIN: Duration = Duration::from_secs(10);
 
@@ -67,6 +71,7 @@ pub fn router(
         .route(SEGMENT_PATH, post(keep_segment))
         .route(ORDER_PATH, post(obey))
         .route(CHANGE_PATH, post(change))
+        .route(DIAL_PATH, post(dial))
         .route(missing::REACH_PATH, post(reach))
         .with_state(Shared { config: config.clone().into(), client: client.into(), report, events })
         .merge(crate::deposits::router(config))
@@ -124,6 +129,22 @@ async fn change(State(shared): State<Shared>, Json(wish): Json<Wish>) -> Json<Re
         drop(answer);
     }
     Json(answered.await.unwrap_or(Err(Refusal::NoLeader)))
+}
+
+async fn dial(State(shared): State<Shared>, Json(address): Json<Address>) -> Json<bool> {
+    let port = Endpoint { address, port: shared.config.ports.of(Service::StorePeer) };
+    Json(matches!(timeout(DIAL_WITHIN, TcpStream::connect(port.to_string())).await, Ok(Ok(_))))
+}
+
+/// Asks the machine at `from` whether it can connect to the members' port at `to`. Neither needs a seat.
+pub async fn can_dial(
+    config: &MemberConfig,
+    client: &Client,
+    from: &Address,
+    to: &Address,
+) -> Result<bool, Error> {
+    let port = Endpoint { address: from.clone(), port: config.ports.of(Service::StoreMesh) };
+    client.post_json(port, DIAL_PATH, to, ANSWER_WITHIN).await
 }
 
 /// Asks the member that leads for a change of members.

@@ -56,6 +56,11 @@ impl<'a> Changer<'a> {
 
     /// Adds two arbiters, or replaces one machine.
     pub(super) fn bring_in(&self, machines: &[Machine], issuing: &Issuing) -> Result<()> {
+        ensure!(
+            machines[0].id != self.member.id,
+            "this machine is {}; run this on a host that stays",
+            self.member.id
+        );
         let (reports, roster) = (self.survey(), self.roster());
         if reports.iter().any(|(id, report)| *id == machines[0].id && report.is_err()) {
             roster.seat(machines[0].id).map(|old| self.gone.set(old.clone()));
@@ -85,6 +90,7 @@ impl<'a> Changer<'a> {
             let ids = Vec::from_iter(machines.iter().map(|it| it.id));
             self.ask(&change, true, is_begun)?;
             self.ensure_spare(&ids)?;
+            after.warning().inspect(|warning| println!("Warning: after this change, {warning}."));
             for seat @ Seat { machine: Machine { id, address, .. }, .. } in &seats {
                 if !folder(*id).join("picket.toml").exists() {
                     newcomer::write(
@@ -103,6 +109,7 @@ impl<'a> Changer<'a> {
             }
             let after = MemberConfig { machines: after, ..self.member.clone() };
             self.await_newcomers(&after, &seats)?;
+            self.await_links(&after, &ids)?;
             self.ensure_spare(&ids)?;
             if let Some(host) = HostId::of(seats[0].machine.id) {
                 self.relieve(host)
@@ -173,13 +180,20 @@ impl<'a> Changer<'a> {
     /// The store's leader guards the quorum, and knows nothing of the history. A host may take hours to copy that,
     /// and no machine that runs may go meanwhile.
     fn ensure_spare(&self, leaving: &[MemberId]) -> Result<()> {
-        if !self.survey().iter().any(|(id, report)| leaving.contains(id) && report.is_ok()) {
+        let (reports, roster) = (self.survey(), self.roster());
+        // A newcomer may already answer at the same address.
+        let runs = |(id, report): &(MemberId, Result<Report, Error>)| {
+            let old = roster.seat(*id).filter(|_| leaving.contains(id));
+            old.zip(report.as_ref().ok()).is_some_and(|(old, it)| it.generation == old.generation)
+        };
+        if !reports.iter().any(runs) {
             return Ok(());
         }
+        // What a silent host lacks is on the other hosts and on both arbiters, of which one can be spared.
+        let is_one_arbiter = matches!(leaving, [id] if HostId::of(*id).is_none());
         for host in HostId::ALL.into_iter().filter(|it| !leaving.contains(&(*it).into())) {
-            // With both arbiters goes what they keep for a host that is away.
             let is_lacking =
-                self.instance(host).map_or(leaving.len() > 1, |it| it.protects == Some(false));
+                self.instance(host).map_or(!is_one_arbiter, |it| it.protects == Some(false));
             ensure!(
                 !is_lacking,
                 "nothing was changed: {host} is not ready, or may lack some of the history. Wait \
@@ -203,7 +217,7 @@ impl<'a> Changer<'a> {
         picket_api::cli::run(handover)
     }
 
-    /// A mistyped address or a closed port must not cost the cluster a member.
+    /// A mistyped address must not cost the cluster a member.
     fn await_newcomers(&self, after: &MemberConfig, seats: &[Seat]) -> Result<()> {
         let client = Client::new(&after.tls()?);
         wait(|| {
@@ -220,6 +234,27 @@ impl<'a> Changer<'a> {
                     Err(error) => Some(format!("the new {id}: {error}")),
                 },
             ))
+        })
+    }
+
+    /// Nor must a firewall, on either side, that keeps a newcomer from a member that stays.
+    fn await_links(&self, after: &MemberConfig, new: &[MemberId]) -> Result<()> {
+        let client = Client::new(&after.tls()?);
+        let obstacle = |pair: [MemberId; 2]| {
+            let [from, to] = pair.map(|id| after.address(id, Service::StorePeer));
+            let asked = picket_store::can_dial(after, &client, &from.address, &to.address);
+            match self.runtime.block_on(asked) {
+                Ok(true) => None,
+                Ok(false) => Some(format!("{to} to be open to {}", from.address)),
+                Err(error) => Some(format!("{}: {error}", pair[0])),
+            }
+        };
+        wait(|| {
+            let staying =
+                self.survey().into_iter().filter(|(id, it)| it.is_ok() && !new.contains(id));
+            let mut pairs =
+                staying.flat_map(|(old, _)| new.iter().flat_map(move |&it| [[old, it], [it, old]]));
+            Ok(pairs.find_map(obstacle))
         })
     }
 

@@ -1,9 +1,10 @@
 //! Changes of members that are refused or interrupted, and machines that return with an old list.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::net::IpAddr;
 use std::path::PathBuf;
-use std::process::{Child, Command};
+use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use picket_config::{HostId, Machine, MemberConfig, MemberId, newcomer};
@@ -106,9 +107,12 @@ async fn each_mistake_and_each_risk_is_refused_before_anything_is_written() {
         (format!("replace host-4 {spare} {flags}"), "a member is host-1"),
         (format!("replace arbiter-4 {spare} {flags}"), "has no arbiters"),
         (
-            format!("replace 2 {spare} --authority-key host-1/host.key --out new"),
+            format!("add-arbiters {spare},{other} --authority-key host-1/host.key --out new"),
             "not this cluster's",
         ),
+        (format!("replace host-1 {spare} {flags}"), "on a host that stays"),
+        // No instance runs here, so nothing shows that the other hosts have the history.
+        (format!("replace 2 {spare} {flags}"), "may lack some of the history"),
         (format!("add-arbiters {spare} {flags}"), "two addresses"),
         (format!("add-arbiters {spare},{spare} {flags}"), "listed twice"),
     ] {
@@ -122,6 +126,27 @@ async fn each_mistake_and_each_risk_is_refused_before_anything_is_written() {
     }
     assert_eq!(fs::read_dir(cluster.beside("new")).unwrap().count(), 0);
     assert_eq!(cluster.roster().await.voters.version, 0);
+}
+
+#[tokio::test]
+async fn a_newcomer_founds_no_store_and_gets_no_seat_while_its_port_is_closed() {
+    let mut cluster = Cluster::at_level_two().await;
+    cluster.kill_host(ALL[2]).await;
+    let line = format!("replace host-3 {} {}", cluster.spare(4), issuing("new"));
+    let mut command = Running(cluster.members(&line).stdout(Stdio::piped()).spawn().unwrap());
+    let mut said = BufReader::new(command.0.stdout.take().unwrap()).lines().map(Result::unwrap);
+    assert!(said.any(|it| it.starts_with("Copy")));
+
+    let path = cluster.beside("new/host-3/picket.toml");
+    let settings = fs::read_to_string(&path).unwrap();
+    fs::write(&path, settings.replace("\n[ports]\n", "\n[ports]\nstore_peer = 9799\n")).unwrap();
+    let _store = cluster.start_new("new/host-3");
+    let outcome = said.find(|it| !it.starts_with("Waiting for the new host-3")).unwrap();
+    assert!(outcome.contains(":9740 to be open to"), "{outcome}");
+    assert_eq!(cluster.roster().await.voters.version, 0);
+
+    let init = Command::new(picket()).args(["store", "init"]).env("PICKET_CONFIG", path).output();
+    assert!(String::from_utf8_lossy(&init.unwrap().stderr).contains("has a store already"));
 }
 
 #[tokio::test]
