@@ -52,6 +52,7 @@ impl Quorum {
     /// Stops a member for `down`. Its disk stays sound if that keeps those that have forgotten a minority.
     pub fn stop(&mut self, id: MemberId, how: Stop, disk: Disk, down: Duration) {
         // A retired machine never recovers, so its disk would count as forgetful for ever.
+        // See journal/bugs/former-members-run-again.md.
         let is_retired = self.hosts[id.index()].generation < self.newest(id).generation;
         let may_forget = self.forgetful().with(id).count() <= self.may_forget() && !is_retired;
         if how == Stop::Reboot

@@ -1,7 +1,7 @@
 //! The members change while the store commits.
 
 use picket_consensus::change::Refusal;
-use picket_kv::{Change, MemberId, Members, Size, Waiting};
+use picket_kv::{Change, MemberId, Members, Phase, Size, Waiting};
 use picket_quorum::{Disk, Stop, ms};
 
 use crate::doubt::takes_notice;
@@ -174,4 +174,37 @@ fn arbiters_that_never_come_have_no_vote_and_can_be_removed() {
     assert_eq!(store.quorum.roster().voters.size, Size::Three);
     finish(store, |_| Change::RemoveArbiters);
     assert_eq!(store.quorum.members(), Members::THREE);
+}
+
+#[test]
+#[should_panic(expected = "known bug: a former set of members")]
+fn three_hosts_from_before_the_arbiters_wait_for_them() {
+    let store = &mut store(7, Members::THREE);
+    let backups = HOSTS.map(|id| store.quorum.back_up(id));
+    finish(store, add);
+    store.quorum.expect_loss();
+    MemberId::ARBITERS.into_iter().for_each(|id| store.quorum.cut_off(id, FOR_GOOD));
+    for id in HOSTS {
+        store.quorum.stop_regardless(id, Stop::PowerLoss, Disk::Old, ms(100));
+    }
+    backups.into_iter().for_each(|backup| store.quorum.put_back(backup));
+    store.wait(A_WHILE);
+    let is_asking = |id| store.quorum.status(id).unwrap().phase == Phase::Asking;
+    assert!(HOSTS.into_iter().all(is_asking), "known bug: a former set of members");
+}
+
+#[test]
+#[should_panic(expected = "known bug: a former set of members")]
+fn two_replaced_machines_give_no_floor_although_one_was_wiped() {
+    let ([a, b, c], store) = (HOSTS, &mut store(8, Members::THREE));
+    let backup = store.quorum.back_up(a);
+    [c, b].into_iter().for_each(|id| finish(store, |it| replace(it, id)));
+    store.quorum.expect_loss();
+    store.quorum.stop(a, Stop::PowerLoss, Disk::Old, ms(500));
+    store.quorum.put_back(backup);
+    [c, b].into_iter().for_each(|id| store.quorum.bring_back(id, FOR_GOOD));
+    store.quorum.stop_regardless(b, Stop::PowerLoss, Disk::Wiped, ms(100));
+    store.wait(A_WHILE);
+    let phase = store.quorum.status(a).unwrap().phase;
+    assert_eq!(phase, Phase::Asking, "known bug: a former set of members");
 }
