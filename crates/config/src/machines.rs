@@ -108,6 +108,11 @@ impl Machines {
         });
     }
 
+    /// Drops where the machine with a DNS name was found, since that name has passed to another.
+    pub fn forget(&self, name: &Address) {
+        self.learned.0.send_if_modified(|facts| facts.found.remove(&name.to_string()).is_some());
+    }
+
     /// Takes a roster that has committed, if it is later than the one known.
     pub fn learn(&self, roster: &Roster) {
         self.learned.0.send_if_modified(|facts| {

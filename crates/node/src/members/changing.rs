@@ -117,6 +117,7 @@ impl<'a> Changer<'a> {
             }
             self.ask(&change, false, is_begun)?;
         }
+        seats.iter().for_each(|it| self.member.machines.forget(&it.machine.address));
         self.await_end(&seats)?;
         for Seat { machine: Machine { id, address, .. }, .. } in &seats {
             println!("{id} is now the machine at {address}. Delete {}.", folder(*id).display());

@@ -16,7 +16,7 @@ use crate::fixture::{ALL, Cluster, eventually, picket, put, spawn};
 const FIRST: HostId = ALL[0];
 
 /// A process that ends with the test.
-struct Running(Child);
+pub struct Running(pub Child);
 
 impl Drop for Running {
     fn drop(&mut self) {

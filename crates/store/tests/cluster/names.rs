@@ -5,24 +5,30 @@ use std::path::Path;
 use std::process::Command;
 
 use picket_config::{Config, HostId};
-use picket_kv::Address;
+use picket_kv::{Address, LEVEL_KEY};
 
-use crate::fixture::{ALL, Cluster, eventually, picket};
+use crate::fixture::{ALL, Cluster, eventually, picket, put, spawn};
+use crate::members::Running;
 
 fn name(host: HostId) -> Address {
     format!("{host}.picket.test").parse().unwrap()
 }
 
-fn start(cluster: &mut Cluster, host: HostId, names: &Path) {
+/// `picket`, with `names` as its hosts file.
+fn picket_with(names: &Path) -> Command {
     let switch = names.with_file_name("nsswitch.conf");
-    let script = r#"mount --bind "$1" /etc/hosts && mount --bind "$2" /etc/nsswitch.conf && exec "$0" store"#;
+    let script = r#"mount --bind "$1" /etc/hosts && mount --bind "$2" /etc/nsswitch.conf && shift 2 && exec "$0" "$@""#;
     let mut command = Command::new("unshare");
     command.args(["--map-root-user", "--mount", "sh", "-c", script]).args([
         &picket(),
         names,
         &switch,
     ]);
-    cluster.start_by(host, &mut command);
+    command
+}
+
+fn start(cluster: &mut Cluster, host: HostId, names: &Path) {
+    cluster.start_by(host, picket_with(names).arg("store"));
 }
 
 #[tokio::test]
@@ -77,4 +83,25 @@ async fn hosts_are_found_by_name_and_a_wrong_or_silent_name_server_changes_nothi
     ALL.into_iter().for_each(|host| start(&mut cluster, host, &silent));
     cluster.write(second, "new").await;
     cluster.all_hold("new").await;
+
+    // The third's successor has its name, at another IP address.
+    cluster.commit(first, put(LEVEL_KEY, "2")).await;
+    for host in ALL {
+        cluster.kill_host(host).await;
+        start(&mut cluster, host, &names);
+        cluster.healthy().await;
+    }
+    cluster.kill_host(third).await;
+    serve([1, 4, 5]);
+    let (settings, out) = (&cluster.config(first).path, folder.path());
+    let mut replace = picket_with(&names);
+    replace.args(["members", "replace", "host-3", &name(third).to_string(), "--out"]).arg(out);
+    replace.arg("--authority-key").arg(settings.with_file_name("../ca.key"));
+    let mut replace = Running(spawn(&mut replace, settings, &out.join("log")));
+    let new = out.join("host-3/picket.toml");
+    eventually("its folder", async || new.exists().then_some(())).await;
+    let _store = Running(spawn(picket_with(&names).arg("store"), &new, &out.join("log")));
+    assert!(
+        eventually("the command's end", async || replace.0.try_wait().unwrap()).await.success()
+    );
 }
