@@ -4,7 +4,6 @@
 
 mod active;
 mod api;
-mod arbiters;
 mod background;
 mod chain;
 mod duties;

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use picket_history::deposit::{Deposit, segment_number, whole_name};
 use picket_history::{Adopted, History};
 
-use crate::arbiters::Arbiter;
+use crate::hosts::Arbiter;
 use crate::instance::Instance;
 
 const CHECK_EVERY: Duration = Duration::from_secs(2);

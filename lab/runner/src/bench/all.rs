@@ -24,7 +24,7 @@ const TARGETS: [&str; 8] = [
 /// Their targets are for hosts of [`BACKLOG_CORES`].
 const BACKLOGS: [&str; 3] = ["freeze-16000", "freeze-even", "backlog"];
 const BACKLOG_CORES: u16 = 4;
-const ZONES: [&str; 7] = [
+const ZONES: [&str; 8] = [
     "zones",
     "zones-slow-move",
     "zones-no-move",
@@ -32,8 +32,9 @@ const ZONES: [&str; 7] = [
     "zones-proxy",
     "zones-proxy-loss",
     "zones-own-loss",
+    "two-at-once",
 ];
-const OTHERS: [&str; 5] = ["crash", "handover", "refusing-peers", "fleet", "soak"];
+const OTHERS: [&str; 6] = ["crash", "handover", "refusing-peers", "fleet", "soak", "aged"];
 
 /// The workloads that have a target for speed or size.
 pub fn speed_workloads() -> Vec<&'static str> {
@@ -45,7 +46,7 @@ pub fn speed_workloads() -> Vec<&'static str> {
 enum Part {
     /// The workloads of the main targets: 12 minutes
     Targets,
-    /// Three routed zones, in each layout: 10 minutes
+    /// Three routed zones, in each layout and with arbiters: 13 minutes
     Zones,
     /// Twenty takeovers of each kind, with and without a floating address: 11 minutes
     Takeovers,

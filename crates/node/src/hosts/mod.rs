@@ -1,5 +1,7 @@
 //! What instances ask each other, over mutual TLS: their marks, their health, and segments of history.
 
+mod arbiters;
+
 use std::io;
 use std::ops::Range;
 use std::pin::Pin;
@@ -17,7 +19,7 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 
-use crate::arbiters::Arbiter;
+pub use self::arbiters::Arbiter;
 
 const SMALL_ANSWER: Duration = Duration::from_secs(1);
 const LARGE_ANSWER: Duration = Duration::from_secs(5);

@@ -8,7 +8,7 @@ use picket_history::{Archive, History, MOST_READ_BYTES, Reply, Source};
 use picket_store::Deposits;
 use tokio::runtime::Handle;
 
-use crate::hosts::io_error;
+use super::io_error;
 
 #[derive(Clone)]
 pub struct Arbiter {
