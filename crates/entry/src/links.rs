@@ -134,7 +134,7 @@ impl Links {
         }
         let Layout::Routed { is_translated } = self.options.layout else { return Some(host) };
         let routed = self.tenure.as_mut()?.routed.as_mut()?;
-        proof.inspect(|&proof| routed.handle_proof(now, host, proof));
+        routed.handle_arrival(now, host, proof);
         (proof != Some(Proof::Knock) && (!is_translated || routed.carrier == Some(host)))
             .then_some(0)
     }
@@ -227,13 +227,14 @@ impl Links {
         }
         let Some(known) = known.filter(|_| !is_parked) else { return };
         let version = (tenure.epoch, self.number);
-        let mut placement = Placement { version, asking: kept, carrier: None, is_moving: false };
+        let mut placement = Placement { version, asking: kept, ..Placement::default() };
         if self.options.layout != Layout::Fixed {
             let routed = tenure.routed.get_or_insert_with(|| Routed::inherit(now, known));
             routed.decide(now, &fit);
             placement.asking = from_fn(|host| routed.wanted == Some(host));
             (placement.carrier, placement.is_moving) =
                 (routed.carrier, routed.moving_since.is_some());
+            (placement.is_gone, placement.passes_knocks) = (routed.is_gone, routed.passes_knocks());
         }
         self.has_news |= placement.asking != known.asking;
         tenure.placement = Some(placement);
@@ -285,7 +286,7 @@ impl Links {
             return Some(path).filter(serves).filter(|_| !self.is_lost(now, path));
         }
         let routed = self.routed()?;
-        routed.carrier.filter(serves).or(routed.presumed(now).filter(serves))
+        routed.present().filter(serves).or(routed.presumed(now).filter(serves))
     }
 
     /// How many paths there are.

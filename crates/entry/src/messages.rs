@@ -15,6 +15,10 @@ pub(crate) struct Placement {
     /// The host at which the routed address was last seen.
     pub carrier: Option<usize>,
     pub is_moving: bool,
+    /// Whether the address has left its carrier, and arrived nowhere.
+    pub is_gone: bool,
+    /// Whether the network is taken to pass knocks.
+    pub passes_knocks: bool,
 }
 
 /// From an instance to a relay.

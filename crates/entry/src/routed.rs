@@ -29,9 +29,13 @@ const PRESUMED: Duration = Duration::from_secs(60);
 pub(crate) struct Routed {
     pub wanted: Option<usize>,
     pub carrier: Option<usize>,
+    /// Whether the address has left the `carrier`, and arrived nowhere.
+    pub is_gone: bool,
     pub moving_since: Option<Time>,
     /// Whether a knock has ever arrived.
     pub hears_knocks: bool,
+    /// The predecessor's word that they pass, which holds until a packet arrives.
+    expects_knocks: bool,
     pub slow_moves: u64,
     asked: Time,
     patience: Duration,
@@ -44,8 +48,10 @@ impl Routed {
         Self {
             wanted: placement.asking.iter().position(|&asks| asks),
             carrier: placement.carrier.filter(|&host| host < HOSTS),
+            is_gone: placement.is_gone,
             moving_since: placement.is_moving.then_some(now),
             hears_knocks: false,
+            expects_knocks: placement.passes_knocks,
             slow_moves: 0,
             asked: now,
             patience: FIRST_PATIENCE,
@@ -53,9 +59,13 @@ impl Routed {
         }
     }
 
-    pub fn handle_proof(&mut self, now: Time, host: usize, proof: Proof) {
-        (self.carrier, self.proven) = (Some(host), now);
-        self.hears_knocks |= proof == Proof::Knock;
+    /// Only a proof shows that the address has come, but any packet that it has yet to leave.
+    pub fn handle_arrival(&mut self, now: Time, host: usize, proof: Option<Proof>) {
+        if proof.is_some() || self.present() == Some(host) && self.wanted != Some(host) {
+            (self.carrier, self.proven) = (Some(host), now);
+            (self.is_gone, self.expects_knocks) = (false, false);
+        }
+        self.hears_knocks |= proof == Some(Proof::Knock);
     }
 
     /// Nobody could knock just now, so the quiet means nothing.
@@ -70,7 +80,8 @@ impl Routed {
     /// `fit` are the hosts that can serve, the best first.
     pub fn decide(&mut self, now: Time, fit: &[usize]) {
         let Some(&best) = fit.first() else { return };
-        let present = self.carrier.filter(|_| !self.hears_knocks || now < self.proven + GONE);
+        self.is_gone |= self.passes_knocks() && now >= self.proven + GONE;
+        let present = self.present();
         match fit.iter().position(|&host| Some(host) == self.wanted) {
             None => self.want(now, present.filter(|host| fit.contains(host)).unwrap_or(best)),
             Some(_) if present == self.wanted || self.moving_since.is_none() => self.asked = now,
@@ -88,8 +99,18 @@ impl Routed {
         }
     }
 
+    pub fn passes_knocks(&self) -> bool {
+        self.hears_knocks || self.expects_knocks
+    }
+
+    /// The host that has the address.
+    pub fn present(&self) -> Option<usize> {
+        self.carrier.filter(|_| !self.is_gone)
+    }
+
+    /// Whether knocks pass must be learnt while the address is still there.
     pub fn needs_knock(&self, now: Time) -> bool {
-        self.moving_since.is_some() || now >= self.proven + QUIET
+        !self.hears_knocks || self.moving_since.is_some() || now >= self.proven + QUIET
     }
 
     /// The host that is taken to have the address, for want of any proof.

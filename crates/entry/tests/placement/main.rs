@@ -136,6 +136,76 @@ fn an_address_that_someone_else_has_moved_or_taken_away_is_fetched_back() {
     }
 }
 
+/// Host 1 has taken over, and peers have not been quiet since.
+fn busy(layout: Layout) -> Zones {
+    let mut zones = Zones::settled(layout, 2);
+    zones.peers_speak = true;
+    zones.start_instance(2);
+    zones.take_over(1);
+    zones.run(2_000);
+    zones
+}
+
+#[test]
+fn a_node_that_was_never_quiet_fetches_its_address_back_too() {
+    let mut zones = busy(TRANSLATED);
+    zones.address_at = None;
+    assert!(zones.ms_until(|it| it.address_at == Some(0)) <= 4_100);
+}
+
+#[test]
+fn a_successor_goes_on_fetching_an_address_that_is_gone() {
+    let mut zones = Zones::settled(TRANSLATED, 1);
+    (zones.address_at, zones.hosts[0].move_ms) = (None, 8_000);
+    zones.run(4_000);
+    zones.start_instance(1);
+    zones.take_over(2);
+    zones.run(5_000);
+    assert_eq!((zones.requests()[0], zones.exit()), (Move, None));
+    assert!(zones.ms_until(carries) <= 2_100);
+}
+
+#[test]
+fn takeovers_just_after_the_address_was_lost_do_not_hide_that() {
+    let mut zones = busy(TRANSLATED);
+    zones.address_at = None;
+    for (old, new) in [(1, 2), (2, 1)] {
+        zones.start_instance(old);
+        zones.take_over(new);
+        zones.run(1_000);
+    }
+    assert!(zones.ms_until(|it| it.address_at == Some(0)) <= 3_100);
+}
+
+/// Only after the dark are both ends made to send again at once.
+#[test]
+fn the_path_is_dark_while_the_address_has_left_a_live_host_and_not_arrived() {
+    for layout in [ROUTED, TRANSLATED] {
+        let mut zones = busy(layout);
+        let now = zones.now;
+        zones.links().move_to(now, 2).unwrap();
+        (zones.address_at, zones.hosts[2].move_ms) = (None, 8_000);
+        zones.run(3_100);
+        assert_eq!((zones.state(0), zones.view().carrying), (Dark, [false; 3]));
+        assert!(zones.ms_until(carries) <= 5_000 && zones.exit() == Some(2));
+    }
+}
+
+/// With translation, a relay that no longer asks calls no packet a proof.
+#[test]
+fn a_host_that_peers_still_reach_carries_through_a_slow_move_without_knocks() {
+    let mut zones = Zones::settled(TRANSLATED, 1);
+    let now = zones.now;
+    zones.links().move_to(now, 1).unwrap();
+    (zones.passes_knocks, zones.hosts[1].move_ms) = (false, NEVER);
+    for _ in 0..8 {
+        zones.run(1_000);
+        let now = zones.now;
+        zones.links().handle_arrival(now, 0, None);
+        assert_eq!(zones.exit(), Some(0));
+    }
+}
+
 #[test]
 fn a_lost_uplink_moves_the_address_unless_peers_still_get_through() {
     for (peers_speak, exit) in [(true, 0), (false, 1)] {

@@ -1,0 +1,20 @@
+# A busy node does not notice that the network has lost its routed address
+
+Rank 2. Fixed, where knocks pass.
+
+**Found** by an independent tester, a model.
+
+**Showed.** Two LND peers paid each other through a handover, and then the route to the address was deleted. Nothing passed for the 70 s that we waited. The move command
+was not run, and `picket entry` said that the host carried the packets. And where a planned move left the address dark for 8 s, the slowest payment took 13.3 to 15.2 s in six runs.
+
+**Cause.** Quiet meant a lost address only once a knock had arrived in that epoch, and only a quiet node knocked. A successor forgot the loss. And a path counted as
+carrying for as long as its last relay answered, so neither end was made to send again when the address returned.
+
+**Fix.** An active has the relays knock until it has heard one. Its successor inherits that, and a loss. A loss makes the path dark.
+The deleted route then cost 4.2 and 4.3 s, and the dark move 8.0 to 8.3 s in four runs. The load average was 60 to 180.
+
+A first version made a path dark that still worked: with translation, a relay that no longer asks calls no packet a proof. Any packet there now shows that the address has yet to leave.
+
+**Test.** `a_node_that_was_never_quiet_fetches_its_address_back_too` and the four after it, in `crates/entry/tests/placement`. Each failed first.
+
+**Left.** Where no knock passes, a lost address still looks like quiet peers. `picket entry check` fails such a network.
