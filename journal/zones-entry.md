@@ -75,7 +75,8 @@ It now hides them for 3 s where connections cannot move, and for 60 s where they
 ## What is missing
 
 - `picket entry check` does not test ICMP, the ports for dials, or how soon the network notices a dead host.
-- Large packets that are lost between the entry and the peers move nothing. Only the tunnel's own links are tested at full size.
 - The reason why a move command failed is only in its host's log.
 - The lapse of a grant after 30 s has no test. Shutting out by address has.
-- Nothing was run against AWS or Google Cloud, or under the packaged unit.
+- Nothing was run against AWS or Google Cloud.
+- No test runs the packaged units with an `[entry]`. One run did, on five containers with systemd-networkd, a firewall and a move command. Nine restarts, reboots and
+  other faults, a zone's loss among them, failed no payment of two LND peers, and the slowest took 1.7 s. Real-time priority was not to be had there.

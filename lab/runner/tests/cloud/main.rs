@@ -19,14 +19,15 @@ fn passes_the_check(rows: usize) {
     assert_eq!(findings.len(), rows);
 }
 
-/// A stranger's connection is not resumed, so the zone that is lost is a standby's.
-fn keeps_a_connection_when_its_zone_is_lost(cloud: &Cloud) {
+/// A stranger's connection is not resumed, so the zone that is lost is a standby's. Returns which.
+fn keeps_a_connection_when_its_zone_is_lost(cloud: &Cloud) -> usize {
     let standby = host_with("status", "role", "standby");
     picket(&format!("entry move {standby}")).unwrap();
     let (mut visitor, began) = (visit(ADDRESS), Instant::now());
     cloud.lose_zone(standby);
     visitor.ping().unwrap();
     println!("answered {:?} after the zone was lost", began.elapsed());
+    standby
 }
 
 #[test]
@@ -43,7 +44,7 @@ fn bird_announces_the_address_and_a_restart_of_its_host_ends_no_connection() {
         };
         let neighbours = HOSTS.map(|host| {
             bird(host, recipe("protocol bgp").replace("ROUTER", &format!("10.0.{host}.1")));
-            format!("protocol bgp {{ local as 65000; neighbor 10.0.{host}.9 as 65001; bfd on; connect delay time 1; ipv4 {{ import all; export none; }}; }}\n")
+            format!("protocol bgp {{ local as 65000; neighbor 10.0.{host}.9 as 65001; bfd on; error wait time 1, 2; connect delay time 1; connect retry time 1; ipv4 {{ import all; export none; }}; }}\n")
         });
         let common =
             "protocol device { }\nprotocol bfd { }\nprotocol kernel { ipv4 { export all; }; }\n";
@@ -58,7 +59,16 @@ fn bird_announces_the_address_and_a_restart_of_its_host_ends_no_connection() {
             visitor.ping().unwrap();
             cloud.wait_until_well();
         }
-        keeps_a_connection_when_its_zone_is_lost(&cloud);
+        let lost = keeps_a_connection_when_its_zone_is_lost(&cloud);
+        until("the lost host's session to end", || {
+            cloud
+                .run(lost, "ss -Ht state established sport 179 or dport 179")
+                .is_empty()
+                .then_some(())
+        });
+        cloud.run(ROUTER, "nft delete table ip fault");
+        until("its relay", || picket("entry").ok().filter(|rows| rows[lost - 1]["defect"] == ""));
+        picket(&format!("entry move {lost}")).unwrap();
     });
 }
 
