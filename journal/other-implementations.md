@@ -44,6 +44,9 @@ after 3.5 to 15 s. Its logs were not kept, so we do not know why. No other took 
 
 - **Core Lightning failed 2,542 payments in the first 100 takeovers.** `xpay` took an HTLC that a reset had
   cut off for a limit of its own channel. With that record cleared after each failure, it failed 45.
+- **Payments failed at the payer in routed zones:** 70 of 10,196. In another 48 takeovers, 21 of 1,450 did. All 18 of Core Lightning's were "Outgoing subdaemon died"
+  on its own channel: a reset came before it had signed the HTLC. ldk-node's 3 found no route, and sent nothing. So none was accepted, but a takeover did fail them.
+  To keep such a connection we would have to log unsigned updates. The trial had not asked whether we failed any forward, and now does.
 - **An LND payer waited for good** for a payment that we had failed, when that failure emptied a closing
   channel. The close went through. By its source, it passes failures on in a goroutine that stops with the
   link. The flow now settles last.

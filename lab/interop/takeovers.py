@@ -12,6 +12,7 @@ from load import Load
 from machines import Machine, expect, run, send, until
 from network import Network, together
 from peer import Peer
+from web import Json
 from zones import Router
 
 FAULTS = ("handover", "crash", "host loss", "freeze")
@@ -83,7 +84,7 @@ def connection(peer: Peer) -> set[tuple[str, str]]:
 
 
 def take_over(network: Network[Cluster], count: int, seed: int) -> list[str]:
-    """Fails on a closed channel, a lost payment or a wrong balance. Returns what it measured."""
+    """Fails on a closed channel, a lost or refused payment or a wrong balance. Returns figures."""
     picket, peers = network.hub, network.peers
     channels = [peer.channels()[0] for peer in peers]
 
@@ -92,7 +93,10 @@ def take_over(network: Network[Cluster], count: int, seed: int) -> list[str]:
         rows = {row["channel"]: row for row in picket.ask("channels")}
         return [rows[channel.short_id]["local_sat"] for channel in channels]
 
-    before = our_balances()
+    def refusals() -> list[Json]:
+        return picket.ask("failures", "--reason", "ours")
+
+    before, refused_before = our_balances(), refusals()
     load = Load(peers, lanes=2, pause_s=0.4)
     waits: dict[tuple[str, str], list[float]] = defaultdict(list)
     kept: Counter[tuple[str, str]] = Counter()
@@ -140,6 +144,9 @@ def take_over(network: Network[Cluster], count: int, seed: int) -> list[str]:
     expect(any(kept.values()) == picket.resumes, f"{kept.total()} connections were kept")
     slips = picket.logged("disconnecting a peer")
     expect(not slips, f"we hung up {len(slips)} times: {slips[:3]}")
+    # Without an address that moves, a peer may stay away for longer than a forward waits.
+    refused = [row for row in refusals() if row not in refused_before]
+    expect(not (refused and picket.resumes), f"we failed {len(refused)} forwards: {refused[:3]}")
     failed = Counter(p.payer.name for p in load.payments if not p.is_paid)
     total = f"{count} takeovers, {len(load.payments)} payments, failed: {dict(failed)}"
     return [total, *describe_waits(load, spans)] + [
