@@ -241,3 +241,19 @@ fn a_packet_that_left_in_time_and_reaches_the_relay_after_the_lease_is_dropped()
         assert!(!connection.is_heard_within(3 * QUIET));
     });
 }
+
+#[test]
+fn a_packet_that_waits_for_arp_still_leaves_after_a_recall() {
+    on_a_host(|| {
+        let relay = start_relay(0);
+        let (active, mut connection) = (Instance::behind(&relay, 0), Connection::open());
+        nft("add table arp mute");
+        nft("add chain arp mute input { type filter hook input priority 0; policy drop; }");
+        ip("neighbour flush dev uplink");
+        assert!(!connection.is_heard_within(QUIET));
+        wait_until("the packet waits", || ip("neighbour show").contains("INCOMPLETE"));
+        relay.recall(active.holder);
+        nft("delete table arp mute");
+        assert!(connection.is_heard_within(PATIENCE), "known bug packet waits for ARP is fixed");
+    });
+}
