@@ -159,7 +159,10 @@ impl Unpacked {
             let refusal = ask(folder, &format!("close --force {}", trouble.in_doubt)).unwrap_err();
             assert!(refusal.contains("vouch"), "{refusal}");
             insist(folder, "the alert", || {
-                let (Ok(said) | Err(said)) = ask_text(folder, "status");
+                // It soon fails, since no peer is here, and still prints its report.
+                let mut status = Command::new(executable("picket").unwrap());
+                status.args(["status", "--json", "--config"]).arg(self.config(Host::ALL[0]).path);
+                let said = String::from_utf8(status.output().unwrap().stdout).unwrap();
                 said.contains("1 force closes are held back").then_some(()).ok_or(said)
             });
             insist(folder, "the check to name the close", || {
