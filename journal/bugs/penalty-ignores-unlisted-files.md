@@ -13,6 +13,6 @@ Fixed before release.
 
 **Fix.** For each run or manifest that it cannot read, a penalty reads every run and segment on its own disk that overlaps it. The sweep keeps those where HTLCs are written off.
 
-**Limit.** Hosts do not list their folders to each other, so such files serve only on the active, and a replaced host lacks them. The runbook says to copy them.
+That left out [the other hosts' disks](unlisted-files-stay-on-one-host.md).
 
 **Tests.** In `crates/history/tests/tables/penalty.rs`, each seen to fail: `the_runs_of_a_lost_manifest_…`, `a_backup_that_took_the_history_before_a_fold_…` and `the_files_that_a_written_off_run_was_made_from_…`.

@@ -38,12 +38,16 @@ pub(crate) fn file_closes(journal: &Journal, fundings: &Fundings) {
 }
 
 /// The closes that have left the state. Read [`State::closes`](crate::State::closes) before taking
-/// `history`, so that one which moves meanwhile is not missed.
+/// `history` and `level`, so that one which moves meanwhile is not missed.
 pub fn final_closes(
     archive: &Archive,
     history: &History,
+    level: Level,
 ) -> Result<BTreeMap<ChannelKey, Close>, Error> {
     let mut closes = BTreeMap::new();
+    if level < Level::TWO {
+        return Ok(closes);
+    }
     archive.closes(history, |channel, close| {
         let close = postcard::from_bytes(close).expect("a verified close decodes");
         closes.insert(ChannelKey(channel), close);

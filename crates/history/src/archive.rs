@@ -103,7 +103,7 @@ pub(crate) struct Found {
 pub struct Archive {
     pub(crate) disk: Arc<Disk>,
     pub(crate) kept: Mutex<Kept>,
-    others: Arc<dyn OtherHosts>,
+    pub(crate) others: Arc<dyn OtherHosts>,
     shelf: Shelf,
     /// Of each unfolded segment that has been read since the process began, by number.
     pub(crate) summaries: Mutex<HashMap<u64, Arc<Summary>>>,

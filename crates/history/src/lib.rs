@@ -59,6 +59,7 @@ pub use others::{OtherHosts, Reply, Source};
 pub use own::{Own, OwnKind, OwnPage};
 pub use parcel::keep_parcel;
 pub use query::Selection;
+pub use salvage::Unlisted;
 pub use segment::Tip;
 pub use shelf::{Draft, MOST_READ_BYTES, Shelf, Stock};
 pub use state::{Adopted, Change, Folding, History, Saving};

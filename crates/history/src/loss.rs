@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use picket_format::Level;
 use serde::{Deserialize, Serialize};
 
 use crate::archive::{Archive, Error};
@@ -47,10 +48,12 @@ pub struct WriteOff {
 }
 
 impl WriteOff {
-    /// The change that writes off the runs, if there are any.
-    pub fn of_runs(&self) -> Option<Change> {
+    /// What to log at `level`, in one record.
+    pub fn changes(&self, level: Level) -> Vec<Change> {
         let roots = Vec::from_iter(self.runs.iter().map(|run| run.root.hash));
-        (!roots.is_empty()).then_some(Change::RunsWrittenOff(roots))
+        let of_runs = (!roots.is_empty()).then_some(Change::RunsWrittenOff(roots));
+        let entries = self.losses.iter().flat_map(|loss| loss.entries(level));
+        entries.map(Change::Add).chain(of_runs).collect()
     }
 
     /// The segments that it writes off whole.
@@ -76,8 +79,10 @@ impl Archive {
         let mut write_off = WriteOff { losses, runs };
 
         let mut after = Some(history.clone());
-        let entries = write_off.losses.iter().map(|loss| Change::Add(Entry::WrittenOff(*loss)));
-        entries.chain(write_off.of_runs()).for_each(|change| History::apply(&mut after, change));
+        write_off
+            .changes(Level::TWO)
+            .into_iter()
+            .for_each(|change| History::apply(&mut after, change));
         let books = self.books(&after.unwrap_or_default(), Books::NO_LINES)?;
         let change_msat = owned_msat(&books) - books.total_msat();
         if let Some(last) = write_off.losses.last_mut() {

@@ -3,6 +3,8 @@
 use std::io;
 use std::ops::Range;
 
+use crate::Unlisted;
+
 /// Takes one machine's answer, on any thread.
 pub type Reply = Box<dyn FnOnce(io::Result<Vec<u8>>) + Send>;
 
@@ -19,6 +21,11 @@ pub trait OtherHosts: Send + Sync {
 
     /// The [`Archive::recorded_hash`](crate::Archive::recorded_hash) of each host that answers and has one.
     fn recorded_hashes(&self, _number: u64) -> Vec<[u8; 32]> {
+        Vec::new()
+    }
+
+    /// The [`Archive::unlisted`](crate::Archive::unlisted) of each host that answers.
+    fn unlisted(&self, _first: u64, _last: u64) -> Vec<Unlisted> {
         Vec::new()
     }
 

@@ -124,12 +124,12 @@ impl Archive {
                 gaps.push(gap.label);
             }
         }
-        self.salvage_htlcs(&gaps, commitments, &mut visit);
+        self.salvage_htlcs(history, &gaps, commitments, &mut visit);
         let mut outcome = errors.into_iter().next().map_or(Ok(()), Err);
 
         let mut take = |entries: &[u8]| entry::visit_retired_htlcs(entries, &mut visit);
         // A damaged copy is better than none, and one may turn up after a write-off.
-        let any_copy = |number| Some(self.find(number, None, history, Wait::Briefly).ok()?.segment);
+        let any_copy = |number| self.unverified_copy(number, history);
         let mut tip =
             |step: Step| step.inspect(|it| losses.extend(&it.0.losses)).map(|it| it.0.tip);
         let steps =

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use crate::archive::{Archive, Error};
 use crate::manifest::{Folded, Manifest, Standing};
-use crate::run::{Run, TableId};
+use crate::run::{Label, Run, TableId};
 use crate::segment::{SEGMENT_BYTES, Segment};
 use crate::state::History;
 
@@ -31,14 +31,19 @@ impl Grace {
 
 impl Folded<'_> {
     /// Whether it has every row of that manifest.
-    fn covers(&self, manifest: &Run) -> bool {
+    pub(crate) fn covers(&self, manifest: &Run) -> bool {
         Manifest::tip_of(manifest).is_some_and(|tip| self.includes(tip).unwrap_or(false))
     }
 
     /// Whether the HTLCs of any of these segments are written off, so that older files may have the last copy.
     fn has_lost_htlcs(&self, first: u64, last: u64) -> bool {
-        let mut parts = self.parts(TableId::Penalty).iter();
-        parts.any(|it| it.standing == Standing::WrittenOff && it.run.label.overlaps(first, last))
+        self.lost_htlcs().any(|label| label.overlaps(first, last))
+    }
+
+    /// The runs of HTLCs that are written off.
+    pub(crate) fn lost_htlcs(&self) -> impl Iterator<Item = Label> {
+        let parts = self.parts(TableId::Penalty).iter();
+        parts.filter(|it| it.standing == Standing::WrittenOff).map(|it| it.run.label)
     }
 
     fn roots(&self) -> impl Iterator<Item = [u8; 32]> {
@@ -101,15 +106,18 @@ impl Archive {
         grace: Grace,
     ) -> io::Result<()> {
         let shelf = self.shelf();
-        for part in logged.all_parts() {
-            if part.standing == Standing::Archived {
-                shelf.remove(&part.run)?;
-            }
-        }
         let mut segments = self.disk.numbers()?;
         segments.retain(|&it| it <= logged.last_segment() && !logged.has_lost_htlcs(it, it));
         let all_bytes = shelf.bytes()? + (segments.len() * SEGMENT_BYTES) as u64;
         let mut spare_bytes = all_bytes.saturating_sub(logged.runs().map(Run::bytes).sum());
+        let archived = logged.all_parts().iter().filter(|it| it.standing == Standing::Archived);
+        for (run, time) in shelf.time_as_archived(archived.map(|part| &part.run)) {
+            if spare_bytes > grace.bytes || time >= grace.time {
+                let bytes = if shelf.holds(run) { run.bytes() } else { 0 };
+                shelf.remove(run)?;
+                spare_bytes = spare_bytes.saturating_sub(bytes);
+            }
+        }
         let mut previous: Option<Folded> = None;
         for file in line {
             if spare_bytes <= grace.bytes && shelf.age(file)? < grace.time {

@@ -56,9 +56,16 @@ impl Journal {
 
     /// Appends `change`, and applies it.
     pub fn change_history(&self, change: Change) {
+        self.change_history_at_once(vec![change]);
+    }
+
+    /// The same for several, in one record, so that a crash leaves all or none.
+    pub fn change_history_at_once(&self, changes: Vec<Change>) {
+        let mut record = Record::default();
+        changes.iter().for_each(|change| record.push(&Item::History(change.clone())));
         let mut history = self.history.state.lock();
-        self.append(&Item::History(change.clone()));
-        History::apply(&mut history, change);
+        self.log.append(record.bytes());
+        changes.into_iter().for_each(|change| History::apply(&mut history, change));
     }
 
     /// Measures the history, and takes the size of the images that nothing measures.

@@ -1,9 +1,9 @@
 //! Final closes leave the state for the history.
 
-use picket_chain::Close;
+use picket_chain::{Close, final_closes};
 use picket_channel::ChannelKey;
 use picket_format::Level;
-use picket_history::Booking;
+use picket_history::{Archive, Booking, Change, Entry, Error, History, OtherHosts};
 use picket_onchain::deadlines::REORG;
 
 use crate::host::{Host, KEY};
@@ -76,4 +76,28 @@ fn level_1_keeps_its_closes_and_leaves_reversals_to_the_reader() {
     log_final_closes(host, 1);
     host.service().wait_for_review();
     assert_eq!(host.service().with_state(|state| state.closes().len()), 1);
+}
+
+struct NoHosts;
+
+impl OtherHosts for NoHosts {
+    fn copies(&self, _: u64) -> Box<dyn Iterator<Item = std::io::Result<Vec<u8>>> + '_> {
+        Box::new(std::iter::empty())
+    }
+}
+
+#[test]
+fn a_lost_segment_fails_the_list_of_closes_only_if_it_could_hold_one() {
+    let (folder, mut history) = (tempfile::tempdir().unwrap(), Some(History::default()));
+    let archive = Archive::new(folder.path().into(), Box::new(NoHosts));
+    let mut after = |changes: Vec<Change>| {
+        changes.into_iter().for_each(|change| History::apply(&mut history, change));
+        history.clone().unwrap()
+    };
+    let filler = Change::Add(Entry::RetiredHtlc { channel: 0, htlc: vec![0; 1 << 20] });
+    let lost = after(vec![filler, Change::Saved(1)]);
+    assert!(final_closes(&archive, &lost, Level::ONE).unwrap().is_empty());
+    assert!(matches!(final_closes(&archive, &lost, Level::TWO), Err(Error::Lost(1))));
+    let written_off = after(archive.write_off(&lost, 0, |_| 0).unwrap().changes(Level::TWO));
+    assert!(final_closes(&archive, &written_off, Level::TWO).unwrap().is_empty());
 }

@@ -5,6 +5,8 @@ use std::sync::mpsc;
 use std::thread::scope;
 use std::time::{Duration, Instant};
 
+use itertools::Itertools;
+
 use super::Shelf;
 use super::copying::Download;
 use super::mending::is_loss;
@@ -44,7 +46,11 @@ enum Flaw {
 pub(super) struct Findings {
     /// By root.
     flaws: HashMap<[u8; 32], Flaw>,
-    /// The roots of the runs that are written off, and of which no machine has any more.
+    /// What other hosts keep for penalties alone.
+    unlisted: Vec<Run>,
+    /// Since when each run has been seen as archived, by root.
+    archived: HashMap<[u8; 32], Instant>,
+    /// The roots of the runs that are written off or unlisted, and of which no machine has any more.
     given_up: HashSet<[u8; 32]>,
     stock: Stock,
     /// `stock` speaks for the runs of the segments up to this one.
@@ -94,7 +100,7 @@ impl Archive {
         let (shelf, folded) = (self.shelf(), self.folded(history));
         let runs = match &folded {
             Ok(folded) => {
-                Vec::from_iter(folded.runs().chain(shelf.remains_to_copy(folded)).cloned())
+                Vec::from_iter(folded.runs().cloned().chain(shelf.remains_to_copy(folded)).unique())
             }
             Err(_) => Vec::from_iter(history.manifest().cloned()),
         };
@@ -109,16 +115,37 @@ impl Archive {
 }
 
 impl Shelf {
-    /// The runs that are written off, and that this disk lacks. Most of their blocks may be sound.
-    fn remains_to_copy<'a>(&self, folded: &'a Folded) -> impl Iterator<Item = &'a Run> {
+    /// The runs that are written off or unlisted, and that this disk lacks. Most of their blocks may be sound.
+    fn remains_to_copy(&self, folded: &Folded) -> impl Iterator<Item = Run> {
+        let unlisted = self.findings.lock().unlisted.clone();
         let parts = folded.all_parts().iter().filter(|part| part.standing == Standing::WrittenOff);
-        parts.map(|part| &part.run).filter(|run| {
+        parts.map(|part| part.run.clone()).chain(unlisted).filter(|run| {
             if self.flaw(run) == Some(Flaw::Lost) {
                 self.findings.lock().given_up.insert(run.root.hash);
             }
             let is_given_up = self.findings.lock().given_up.contains(&run.root.hash);
             run.rows > 0 && !is_given_up && !self.holds(run)
         })
+    }
+
+    /// Has these copied too, though the log's manifest does not list them.
+    pub(crate) fn want_unlisted(&self, runs: Vec<Run>) {
+        self.findings.lock().unlisted = runs;
+    }
+
+    /// Takes all the runs that are archived, and gives each with how long this process has known that.
+    pub(crate) fn time_as_archived<'a>(
+        &self,
+        runs: impl Iterator<Item = &'a Run>,
+    ) -> Vec<(&'a Run, Duration)> {
+        let known = &mut self.findings.lock().archived;
+        let earlier = std::mem::take(known);
+        let timed = |run: &'a Run| {
+            let since = earlier.get(&run.root.hash).copied().unwrap_or_else(Instant::now);
+            known.insert(run.root.hash, since);
+            (run, since.elapsed())
+        };
+        runs.map(timed).collect()
     }
 
     /// As [`stock`](Self::stock), where a manifest that has not been counted yet is missing.

@@ -1,6 +1,8 @@
+use std::time::Duration;
+
 use parquet::file::reader::SerializedFileReader;
 use parquet::record::RowAccessor;
-use picket_history::Forward;
+use picket_history::{Forward, Grace};
 
 use crate::*;
 
@@ -72,4 +74,25 @@ fn archiving_passes_over_all_the_eras_of_a_lost_manifest_at_once() {
     host.apply(host.history.next_archived([Some(1024); 3]).unwrap());
     assert_eq!(host.history.archived(), 1024);
     assert_eq!(host.history.next_archived([Some(1024); 3]), None);
+}
+
+#[test]
+fn archived_runs_stay_for_a_day_unless_room_is_short() {
+    let mut host = Host::new();
+    host.add(Entry::Forward(forward(1)));
+    host.fold(8);
+    let (before, backup) = (host.history.clone(), host.back_up());
+    let run = host.runs(TableId::Forwards).remove(0);
+    host.apply(Change::Archived(8));
+    for over in [Grace { time: Duration::ZERO, ..Grace::USUAL }, Grace { bytes: 0, ..Grace::USUAL }]
+    {
+        host.put_back(&backup);
+        let Host { archive, history, .. } = &host;
+        let file = fs::File::open(archive.shelf().path(&run)).unwrap();
+        file.set_modified(std::time::UNIX_EPOCH).unwrap();
+        archive.sweep(history, Grace::USUAL).unwrap();
+        assert_eq!(archive.forwards(&before, 0..u64::MAX, 0, 9).unwrap(), [forward(1)]);
+        archive.sweep(history, over).unwrap();
+        assert!(!archive.shelf().holds(&run));
+    }
 }

@@ -7,6 +7,7 @@ mod common;
 mod ledger;
 mod own;
 mod penalty;
+mod put_back;
 
 use std::path::PathBuf;
 use std::{fs, io};

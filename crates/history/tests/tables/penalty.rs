@@ -1,5 +1,8 @@
 use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
 
+use picket_history::{Grace, Reply, Source, Unlisted};
 use rand::prelude::*;
 
 use crate::*;
@@ -173,8 +176,53 @@ fn a_backup_that_took_the_history_before_a_fold_and_the_store_after_it_has_all_h
 
 #[test]
 fn the_files_that_a_written_off_run_was_made_from_are_searched_and_kept() {
-    let (mut host, mut all) = with_two_runs();
-    all.insert(htlc(3, 7));
+    assert_eq!(with_unlisted_files().htlcs(1, 4).0, [5, 6, 7].map(|last| htlc(3, last)).into());
+}
+
+/// The one other host that answers.
+#[derive(Clone)]
+struct Other(Arc<Host>);
+
+impl Source for Other {
+    fn ask(&self, name: &str, bytes: Range<u64>, reply: Reply) {
+        reply(self.0.archive.shelf().read(name, bytes));
+    }
+}
+
+impl OtherHosts for Other {
+    fn copies(&self, number: u64) -> Box<dyn Iterator<Item = io::Result<Vec<u8>>> + '_> {
+        Box::new(std::iter::once(self.0.archive.file(number)))
+    }
+
+    fn unlisted(&self, first: u64, last: u64) -> Vec<Unlisted> {
+        vec![self.0.archive.unlisted(&self.0.history, first, last)]
+    }
+
+    fn sources(&self) -> Vec<Box<dyn Source>> {
+        vec![Box::new(self.clone())]
+    }
+}
+
+impl Host {
+    fn blank_beside(other: Host) -> Self {
+        let (folder, history) = (TempDir::new().unwrap(), other.history.clone());
+        let archive = Archive::new(folder.path().into(), Box::new(Other(other.into())));
+        Self { folder, archive, history }
+    }
+
+    /// Copies all that it wants, and then loses the other host.
+    fn outlive_the_other(&mut self) {
+        self.archive.gather_unlisted(&self.history, &|_| true).unwrap();
+        (0..3).for_each(|_| _ = self.archive.copy_runs(&self.history, &|_| true));
+        assert_eq!(self.archive.holding(&self.history).remarks().next(), None);
+        self.archive.sweep(&self.history, Grace::NONE).unwrap();
+        self.restart();
+    }
+}
+
+/// Two runs and a segment have the HTLCs of a run that is written off.
+fn with_unlisted_files() -> Host {
+    let (mut host, _) = with_two_runs();
     host.retire(1, htlc(3, 7));
     host.fold(17);
     let backup = host.back_up();
@@ -183,7 +231,34 @@ fn the_files_that_a_written_off_run_was_made_from_are_searched_and_kept() {
     host.put_back(&backup);
     host.apply(Change::RunsWrittenOff(vec![lost.root.hash]));
     host.fold(72);
-    assert_eq!(host.htlcs(1, 4).0, all);
+    host
+}
+
+#[test]
+fn unlisted_files_are_searched_on_other_hosts() {
+    let blank = Host::blank_beside(with_unlisted_files());
+    assert_eq!(blank.htlcs(1, 4).0, [5, 6, 7].map(|last| htlc(3, last)).into());
+}
+
+#[test]
+fn a_replaced_host_copies_unlisted_files() {
+    let mut blank = Host::blank_beside(with_unlisted_files());
+    blank.outlive_the_other();
+    assert_eq!(blank.htlcs(1, 4).0, [5, 6, 7].map(|last| htlc(3, last)).into());
+}
+
+#[test]
+fn a_replaced_host_copies_the_htlcs_that_an_old_store_never_had() {
+    let (mut host, mut all) = with_two_runs();
+    let (old, backup) = (host.history.clone(), host.back_up());
+    all.insert(htlc(3, 7));
+    host.retire(1, htlc(3, 7));
+    host.fold(24);
+    host.history = old;
+    host.put_back(&backup);
+    let mut blank = Host::blank_beside(host);
+    blank.outlive_the_other();
+    assert_eq!(blank.htlcs(1, 4).0, all);
 }
 
 #[test]

@@ -54,10 +54,8 @@ impl Accounts for Ties {
         if write_off.losses.is_empty() {
             return Err(refused("no segment of the history is lost on all three hosts"));
         }
-        let level = self.active().journal.log.level().get();
-        let entries = write_off.losses.iter().flat_map(|loss| loss.entries(level)).collect();
-        self.active().journal.append_with(Record::default(), entries);
-        write_off.of_runs().into_iter().for_each(|it| self.active().journal.change_history(it));
+        let journal = &self.active().journal;
+        journal.change_history_at_once(write_off.changes(journal.log.level().get()));
         self.committed(async { write_off })
     }
 

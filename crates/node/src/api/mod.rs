@@ -94,7 +94,9 @@ impl Node for Ties {
 
     fn closes(&self) -> Result<BTreeMap<ChannelKey, Close>, Failure> {
         let recent = self.active().chain.with_state(|chain| chain.closes().clone());
-        let mut closes = self.ledger(picket_chain::final_closes)?;
+        let level = self.active().journal.log.level().get();
+        let mut closes =
+            self.ledger(|archive, history| picket_chain::final_closes(archive, history, level))?;
         closes.extend(recent);
         Ok(closes)
     }

@@ -72,6 +72,13 @@ pub fn serve(instance: &Arc<Instance>) -> Result<()> {
             }),
         )
         .route(
+            "/unlisted/{first}/{last}",
+            get(async |State(node): Shared, Path((first, last))| {
+                let list = || node.history.archive.unlisted(&node.history.snapshot(), first, last);
+                Json(tokio::task::block_in_place(list))
+            }),
+        )
+        .route(
             "/history/{number}/hash",
             get(async |State(node): Shared, Path(number)| {
                 Json(tokio::task::block_in_place(|| node.history.archive.recorded_hash(number)))

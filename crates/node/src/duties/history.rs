@@ -19,6 +19,7 @@ pub fn keep(instance: &Arc<Instance>) {
     instance.spawn("history-save", save);
     instance.spawn("history-mend", mend);
     instance.spawn("history-copy", shelving::copy);
+    instance.spawn("history-gather", shelving::gather);
     instance.spawn("history-scrub", shelving::scrub);
     instance.spawn("history-growth", shelving::forecast);
     instance.spawn("deposits", |instance| deposits::keep(instance));

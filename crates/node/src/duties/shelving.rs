@@ -5,6 +5,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use picket_config::{Config, kept_free_bytes};
+use picket_history::History;
 use picket_log::Role;
 use picket_store::DiskSpace;
 use rand::seq::SliceRandom;
@@ -15,6 +16,7 @@ use crate::instance::Instance;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const RETRY_AFTER: Duration = Duration::from_secs(2);
+const GATHER_EVERY: Duration = Duration::from_secs(10 * 60);
 const SCRUB_EVERY: Duration = Duration::from_secs(24 * 60 * 60);
 /// A start has better uses for the disk.
 const FIRST_SCRUB_AFTER: Duration = Duration::from_secs(30);
@@ -44,6 +46,29 @@ pub fn copy(instance: &Arc<Instance>) {
     }
 }
 
+/// Finds the files that other hosts keep for penalties alone, so that this one has them too.
+pub fn gather(instance: &Arc<Instance>) {
+    let (historian, mut pause) = (&instance.history, RETRY_AFTER);
+    let has_room = |bytes| room_bytes(&instance.config).is_none_or(|room| bytes <= room);
+    loop {
+        while !historian.look(History::is_folding) || !has_caught_up(instance) {
+            sleep(LOOK_EVERY);
+        }
+        let history = historian.snapshot();
+        // Copying reports a lost manifest and a full disk.
+        match background::report(|| historian.archive.gather_unlisted(&history, &has_room)) {
+            Ok(true) => pause = GATHER_EVERY,
+            Ok(false) | Err(_) => pause = GATHER_EVERY.min(2 * pause),
+        }
+        sleep(pause);
+    }
+}
+
+fn has_caught_up(instance: &Instance) -> bool {
+    let status = instance.member.status();
+    status.role != Role::Loading && status.lag_batches < MOST_LAG_BATCHES
+}
+
 /// What the history may take before this host is short of space.
 pub fn room_bytes(config: &Config) -> Option<u64> {
     let disk = DiskSpace::under(&config.node_dir().join("history")).ok();
@@ -56,8 +81,7 @@ pub fn forecast(instance: &Arc<Instance>) {
     loop {
         sleep(RETRY_AFTER);
         // Catching up with the log is no growth.
-        let status = instance.member.status();
-        if status.role != Role::Loading && status.lag_batches < MOST_LAG_BATCHES {
+        if has_caught_up(instance) {
             let bytes = instance.history.snapshot().bytes_to_date();
             let time_left = |room| growth.time_left(Instant::now(), bytes, room);
             let time_left = room_bytes(&instance.config).and_then(time_left);

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::anyhow;
 use picket_config::{Config, Service};
 use picket_history::deposit::Key;
-use picket_history::{Reply, Source, Tip};
+use picket_history::{Reply, Source, Tip, Unlisted};
 use picket_log::Report;
 use picket_mesh::{Bytes, Client, Error, StatusCode};
 use picket_store::Deposits;
@@ -194,6 +194,13 @@ impl picket_history::OtherHosts for Hosts {
         self.fetch(number, async |Host { client, address }, path| {
             client.get(address.now(), &path, LARGE_ANSWER).await
         })
+    }
+
+    fn unlisted(&self, first: u64, last: u64) -> Vec<Unlisted> {
+        let path = format!("/unlisted/{first}/{last}");
+        let ask = |other| self.ask_patiently(other, &path);
+        let (one, other) = self.runtime.block_on(async { tokio::join!(ask(0), ask(1)) });
+        one.into_iter().chain(other).collect()
     }
 
     fn copies_patiently(&self, number: u64) -> Box<dyn Iterator<Item = io::Result<Vec<u8>>> + '_> {
