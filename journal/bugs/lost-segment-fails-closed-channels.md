@@ -9,4 +9,4 @@ Fixed before release at level 1, and kept at level 2.
 **Fix.** Level 1 reads no history for it. At level 2 the error stays: nothing says whether the lost segment held a close, and `ClosedChannels` has no field to mark
 a list as partial, so a tool would take a short one for whole. Payments and invoices fail the same way. The list works again once the segment is back or written off.
 
-**Test.** `a_lost_segment_fails_the_list_of_closes_only_if_it_could_hold_one`.
+**Test.** `a_lost_segment_fails_the_list_of_closes_only_if_it_could_hold_one`, seen to fail.

@@ -9,4 +9,4 @@ were not written off. If a copy then turned up, the books counted its sum twice.
 
 **Fix.** `WriteOff::changes` gives all of it, and the node logs that as one record. No stored form changes.
 
-**Test.** `folding::conversion_is_refused_for_a_small_disk_…` in the operator tests reads the log, and requires every loss in the record that has the roots.
+**Test.** `folding::conversion_is_refused_for_a_small_disk_…` in the operator tests reads the log, and requires every loss in the record that has the roots. It was seen to fail.

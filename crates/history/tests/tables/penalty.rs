@@ -274,3 +274,16 @@ fn a_lost_run_is_folded_again_from_a_backup_that_lacks_the_later_segments() {
     while host.archive.refold(&host.history).unwrap() {}
     assert!(host.archive.shelf().holds(&lost));
 }
+
+#[test]
+#[should_panic(expected = "known bug: segments past an old store's tip")]
+fn a_segment_that_an_old_store_never_had_is_searched() {
+    let (mut host, mut all) = with_two_runs();
+    let old = host.history.clone();
+    all.insert(htlc(3, 7));
+    host.retire(1, htlc(3, 7));
+    host.fold(17);
+    host.history = old;
+    host.restart();
+    assert_eq!(host.htlcs(1, 4).0, all, "known bug: segments past an old store's tip");
+}
