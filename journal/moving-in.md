@@ -1,0 +1,221 @@
+# Moving in from LND
+
+This is a design. Only the trial in `experiments/lnd-export` has been built, and no Rust has read an export yet.
+
+## The problem
+
+An operator with 4,000 channels can come to Picket only by closing them, which takes about 55 days and gives up the node's id. Mainnet is refused,
+and the seed lies in plain text on three hosts. We want the channels moved in under five minutes offline. If both programs ever act on a channel, or Picket
+starts from an old state, that channel is lost.
+
+## The trial
+
+A hub between two LNDs opens channels both ways, forwards, pays, and closes one. The exporter reads it through LND 0.21.2's packages. `prove.py` then makes the proofs
+from the export and BOLT 3 alone, with Picket's fields (gross balance, compact revocations, retired HTLCs) and none of LND's code.
+
+```sh
+cd experiments/lnd-export
+go build -tags kvdb_etcd,kvdb_postgres,kvdb_sqlite -o /tmp/bin/ . github.com/lightningnetwork/lnd/cmd/lnd
+PATH=/tmp/bin:$PATH unshare -n ./trial.sh postgres /tmp/trial
+```
+
+It needs root, bitcoind, lncli, jq, Python's coincurve, the backend's server, and in `$LND` a build with `invoicesrpc` for the peers. LND is an ordinary
+module dependency, with its replacement of protobuf repeated. `results.txt` has the last run. SQLite and Postgres each ran with and without native SQL.
+
+| | bbolt | SQLite | Postgres | etcd |
+|---|---|---|---|---|
+| All eight proofs hold. Fees, paid hashes and the set of channels equal LND's own answers | Yes | Yes | Yes | Yes |
+| A pending HTLC is refused by name | Yes | Yes | Yes | Yes |
+| Marked, LND exits as it starts. Unmarked, it forwards again | Yes | Yes | Yes | Yes |
+| The export has the same bytes after the mark | Yes | Yes | Yes | Yes |
+| A *running* LND that gets the tombstone alone | Its lock refuses | **Forwards** | **Forwards** | **Forwards** |
+| With the fence too, it fails to forward, and refuses force closes | | Yes | Yes | Yes |
+| Reading one revoked state, ms | 0.012 to 0.022 | 0.091 to 5 | 0.51 to 7 | 6.6 to 22 |
+
+The times are of channels with 9 states or more, and none had 40. They are from one thread, on 32 cores with a load of up to 440, so trust only their order of magnitude.
+
+| Proof | What is checked |
+|---|---|
+| 1 | Each secret gives its public key, and the node's gives its id |
+| 2 | The funding output is unspent, with the right script and amount, at the scid's place |
+| 3 | Both commitments, rebuilt, have LND's ids, and the peer's signature on ours verifies |
+| 4 | The balances add up to the capacity, to the millisatoshi |
+| 5 | Our `channel_reestablish` has LND's numbers and secret |
+| 6 | The next commitment, with a made-up HTLC, has LND's id and HTLC number. Nobody signs it |
+| 7 | Every revoked commitment, rebuilt from the rows and the peer's secret, has the id that LND logged |
+| 8 | The announcement, rebuilt, verifies with all four stored signatures |
+
+### Wrong guesses, and other finds
+
+- **LND's tombstone is not enough.** LND reads it once, as it starts, and only bbolt has a lock. So the mark also *fences* each channel with `ChanStatusLocalDataLoss`,
+  which LND checks in the transaction that would advance it. The fenced LND sent its peer a warning, and the channel worked after the undo. Other paths may send an `error`,
+  on which some peers close. So the fence is a last guard, and LND must still be stopped.
+- **A stale export passes all eight proofs.** They show that a state once was. Only the state machine below shows that it is the latest.
+- **Old HTLCs cannot be read while the node is offline.** At a millisecond each, five minutes are 300,000 states, which a busy hub makes within the hour. They must go ahead.
+- **LND has no call that builds a commitment unsigned.** A signer without keys, which notes the id and fails, gets it before LND stores anything.
+- **LND keeps the three limits on HTLCs with the side that offers, and Picket with the side that accepts.** Delay, reserve and dust limit are not swapped. No proof would notice
+  swapped limits, so the trial asks for uneven values and looks for them.
+- **`OptionNoMigration` skips the tombstone,** so the exporter can read a marked database. But the trial is not read-only: it opens the backends as LND does, which creates missing ones,
+  the key ring can open a write transaction, and the SQL graph refuses `NoMigration`. The real exporter must check the schema versions first, skip SQL migrations, and roll back every write but the mark's.
+
+### What the proofs miss
+
+Each field of a channel was changed in turn, numbers by one. These went unnoticed:
+
+| Field | If it is wrong | Guard |
+|---|---|---|
+| Reserves, dust limits, the three limits on HTLCs, upfront scripts | A refused update or close. A dust limit breaks a signature later | Compare with the census, which comes from LND's API by other code. Probation, also for the peer's script |
+| The peer's next HTLC number | Its first HTLC fails the channel | Require it equal in both of LND's commitments. Probation |
+| `revoked_last` | Nothing, as no signature of ours is outstanding | |
+| The peer's id, on an unannounced channel | It never connects | The census |
+| The peer's delay, if it never had a balance | Its first balance breaks a signature | The census |
+| The expiry of an HTLC that the peer offered | Nothing: it is not in the script | |
+| A row's last commitment, past the last revoked one | A row that matches no output | Refuse it |
+
+Not tried: other implementations' channels, the older revocation log and the one without amounts, aliases and zero-conf, twin HTLCs, a wallet with a password,
+LND's leader election, sealing, and any size. The trial refuses both of those logs, and zero-conf.
+
+## The options
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Who reads LND | Go, on LND's packages. One code path read all six setups | Rust: four backends, and btcwallet's own variant of BIP 32. LND's API: it gives no secrets |
+| Which keys | Each channel's leaf keys | LND's seed: Picket would need that BIP 32, and two ways to make a commitment seed |
+| The mark | Tombstone and fence | The tombstone alone: see above. Renaming files or revoking a database's user: it differs by backend, and LND may start afresh under the same id |
+| Who decides between going live and undoing | LND's database, in one transaction | Picket's log alone: a store that is put back would offer an undo after Picket has signed |
+| When the keys move | First | With the mark, so that Picket could not sign sooner: copying them to three hosts and a safe would then fall into the five minutes |
+| Pending HTLCs | Refused | Importing them needs circuits, forwarding packages and onions, and gives the undoable steps deadlines |
+
+To drain, the operator restarts LND with `--rejecthtlc` and stops paying, invoicing and opening. The census lists what is left. A peer that is away with an HTLC holds the move up until it is back or the channel is closed.
+**That time forwards nothing either, and nothing bounds it.** Report it beside the five minutes. LND also updates fees unasked, so a stop can catch an update under way: start it, and stop again.
+
+## The export
+
+An export is an [age](https://age-encryption.org) file, encrypted to a key that follows from the cluster's seed. Both languages have the library, and it streams. Inside is the line `picket export 1`, and then
+length-delimited protobuf from one `.proto`. JSON would double the size, and postcard has no schema that Go can share.
+
+| Record | Fields |
+|---|---|
+| Header | Kind, genesis hash, node id, cluster id, LND's schema versions and backend, its last block, the census's token |
+| Keys | The node's secret. For each funding outpoint, five secrets and the commitment seed |
+| Revoked | Outpoint, a range of up to 4,096 commitments, the peer's compact secrets up to its end, and the rows: direction, hash160, expiry, first, last. As evidence, each commitment's id and amounts, or LND's scripts where it kept no amounts |
+| Paid | LND's index, hash, preimage, amount, fee, times |
+| Channel | `Terms`; scid and aliases; gross balance; both numbers and fee rates; the peer's signature, two points and compact secrets; `Counters`; `revoked_last`; the announcement and both last `channel_update`s, as wire bytes. Evidence for proofs 3 to 6 |
+| Peer, Node | Addresses. Our last `node_announcement` |
+| Obstacle | Each unmovable channel, pending close, sweep, coin, circuit, payment in flight or accepted invoice |
+| End | The count of each, the *digest* of the Channel records, and the node key's signature over all before, since age does not say who wrote a file |
+
+A policy travels as its signed `channel_update`. That proves itself, and brings the inbound fee and the timestamp that the next must exceed. The importer refuses an unknown version or record, a record over 16 MiB, and a missing End.
+No signed commitment is ever written out.
+
+There are three kinds. `keys` has only Keys. `history` has Revoked and Paid, from where Picket says that it stands. Both hold only what never changes, so they may come from a running LND, or from a snapshot of bbolt.
+`state` has everything that Picket still lacks, and comes only from the stopped, live database. A small node needs no `history`.
+
+## Exactly one acts
+
+The cluster is new, at level 2, and made by `picket init --moving-in`. Its *phase* is a record in the log. An *attempt* is a random number, drawn when a dry import passes.
+
+| Phase | LND's database | Picket may | Who can defend on chain |
+|---|---|---|---|
+| Awaiting | Unmarked. LND runs | Take history, and use its own wallet. It neither listens nor dials | LND |
+| Proved | Unmarked. LND is stopped | Also watch every funding | LND, by starting |
+| Trial | Marked | Also connect and reestablish. No signature, gossip or `error`, and no broadcast for a channel | Either, after one command |
+| Committing | Marked, then final | The same. It refuses to undo | Picket, by repeating the command |
+| Live | Final | Everything, each channel once it is released | Picket |
+| Void | Marked, then unmarked | As in Awaiting | LND, by repeating the command |
+
+A mark names the cluster and the attempt. A *receipt* is the node key's signature over those, whether the mark is final, a challenge that the active has just drawn, and the digest **as read again after the fence**.
+A *permit* follows from the seed, the attempt and its purpose, and the active gives it out only after the phase has committed. The mark holds the hashes of the permits to finish and to undo. These guard against mistakes, and not against someone who holds the keys.
+
+| Command | Steps, each safe to repeat after a kill |
+|---|---|
+| `picket import prove` | Makes all proofs, compares with the census, and requires no obstacle, room under the ceiling, whole history, and the keys on all three hosts. Stages the channels over many records, and one last record adopts them: Proved |
+| `picket import try` | The exporter checks the digest, and marks. A receipt with the proved digest: Trial. With another digest, only undo is left |
+| `picket import commit` | Committing. With that permit the exporter makes the mark final. A final receipt: Live |
+| `picket import undo` | A fresh receipt shows that no mark is final. Void drops the channels and refuses the attempt for ever. With that permit the exporter notes the undo in the mark, lifts the fences, and deletes the tombstone |
+
+`picket import` runs the exporter as a child, so the operator carries no receipts by hand.
+
+- Picket signs only after a final mark, and nothing removes one. LND runs only without a mark. Making it final and beginning its removal exclude each other, in one row of one database.
+- A store that is put back could forget Live or Void. So a takeover in doubt turns Trial and Committing into Proved, and a fresh receipt tells which way the move went. A final one leads to Live with every channel in doubt, as after any old store.
+- If Picket is lost for good during Trial, nothing gives out a permit. The way out is `picket recover`. A flag that forces the undo was rejected: it is what a tired operator would use.
+- Proof 2 holds at a tip that the adopting record names, and the chain service scans from there. Before Live a spent funding pages the operator, who has the channel's delay to finish either way. `commit` must go through in that case too.
+
+**An old copy** can be exported and marked while the real database stays free. So the census, which is otherwise read-only, has a last run that leaves a random token in LND as a cancelled invoice. The export must hold it,
+and no channel may be older than that census saw it. The exporter also refuses while LND's API answers. A copy taken after the token remains possible, so in Trial Picket **hears the peer first**: it sends `channel_reestablish` only once the peer's agrees.
+Today's `name_channel` speaks first, and an old state would make the peer close. One peer that proves us behind blocks `commit`, and does not halt the node.
+**Nothing can stop a backup of LND that is restored later.** The runbook must have those destroyed.
+
+**Doubt is not probation.** `peer_agreed` lifts doubt at the first reestablish, which is before any update could show a wrong limit. So in Trial agreement is only noted, and each imported channel has a flag of its own.
+While it is set, a `Violation::Fail` hangs up, as for a resumed session, and a peer's `error` closes nothing. It ends once an HTLC has settled each way, or by command. An HTLC's deadline still closes a channel that is out of doubt, or probation would lose that HTLC.
+A peer may repeat updates that LND never took. Trial ignores them, and Live begins by reconnecting. `commit --only` releases a few channels first.
+
+## What is stored
+
+**Keys.** The `keys` export is itself the file `imported.keys`, beside the seed, so the log and `channels.json` still hold no channel's secrets. A later one may only add channels. `Config::keys` loads it, and `Keys::node_secret` and `Keys::channel` look there first.
+Takeovers, verifiers, the chain and `picket recover` all get their keys by that call. An imported `ChannelKey` is a keyed hash of the funding outpoint, so it is the same in every attempt.
+
+`Keys::channel` derives something for any key, so a host without the file would sign wrongly. The log therefore holds the node's id and the file's hash, and such a host does not take over.
+Putting the hash into `cluster.id` was rejected: a channel opened while the history is being copied would need a new cluster.
+
+**Penalty data and paid hashes.**
+
+| Option | For | Against |
+|---|---|---|
+| Runs that one record adopts, as [age.md](age.md) foresaw | Each row is written once | A manifest no longer follows from the segments, which refolding, eras and the sweep rely on |
+| Runs outside the manifest | The same | Copying, mending, pruning, write-offs and recovery each need a second path |
+| **Ordinary entries, through the log** | No new table. All of those work as built | Each row passes the store, and is written four times |
+
+Speed does not decide it, as the history goes ahead. Folding did 603 MB in 165 s in the one conversion that was measured, which would be some 80,000 rows a second at 45 bytes an entry. One thread read LND's states no faster.
+
+Rows are `Entry::RetiredHtlc`, and payments are `Entry::Own` with no booking. Each record also moves that channel's cursor, so a kill neither skips nor repeats, and `prove` requires every cursor to equal its count of revocations.
+An HTLC that spans two ranges gets two rows. Proof 7 is made for every state as it comes. The importer waits whenever folding lags. The rows stay true after an undo, so they stay, and **Void must not log `Entry::Closed`**, which would prune them.
+Payments that LND has deleted cannot be known, and open invoices cannot be paid. The census says both.
+
+**The rest,** all at level 2: an `Item` for the phase, one for cursors and one for a staged channel, each also in checkpoints; `LinkField`s for probation and further aliases; and an opening line in the books for each balance, at Live.
+`Channel::shutdown` must use `terms.local.upfront_script`, and take a peer's promised script that is not segwit. Delays and limits stay as agreed, and an expiry delta below Picket's least is raised and reported.
+
+## The sealed seed
+
+`seed.age` is encrypted to two age keys: the hosts', and a recovery key that never lies on a host. The first comes from the systemd credential `picket.unseal`, or from the output of `files.unseal_command`.
+A passphrase would need someone at each restart. Our own envelope on ring would be small, but with age the operator can open the copy without Picket. The imported keys open with the seed, so there is one thing to unseal.
+
+- `Config::seed` reads the file at each call. It must unseal once for each process, with a time limit, and never in a takeover.
+- The store's member needs no seed, so it goes on voting. The instance's *parent* does, for the releaser and the tunnel. It must stay up, say `sealed` in health, and try again. Until then that host has no relay.
+- `init` writes the copy for the safe, and `picket seed check` opens it with the recovery key alone. Mainnet takes no funds, and `prove` does not pass, until the log has that check for the present files.
+- `picket seed seal` needs level 2, since 0.6.0 could not start afterwards. It reads the new file back before it deletes the old. The seed stays the same, so old disks and backups still hold it.
+- Sealing protects disks and backups. It does not protect against root on a running host.
+
+## Mainnet
+
+`Network::Mainnet` needs a sealed seed. The ceiling is a shared setting, 0.5 BTC at first. *Funds* are the wallet, our gross balances and offered HTLCs, and what closes still owe us.
+One function answers for opening, accepting and `prove`, and counts the opens under way. Forwards, claims, closes and withdrawals never ask it. Nor does `commit`, which must not fail once LND is marked. A deposit cannot be refused, so passing the ceiling raises an alert.
+
+LND's coins move by an ordinary transaction, and its reserve for anchors goes last, after the drain. An undo must tell the operator to send that back.
+
+## The plan
+
+Piece 0 lands first. After it the three engineers share no file. Paths are under `crates/`, unless they begin with `lab`, `tools`, `packaging` or `docs`.
+
+| Piece | Needs | Files | Test |
+|---|---|---|---|
+| **Exporter** | | | |
+| 0. The format, and a small real fixture | | `import/proto/export.proto`, `import/fixtures`, `tools/lnd-export/{main,write,channel}.go` | The fixture has uneven limits, twin and dust HTLCs, an unused channel and an upfront script |
+| E1. Reading only, and obstacles | 0 | `tools/lnd-export/{open,keys,obstacles}.go` | Each backend's contents are unchanged. A wrong path creates nothing. Each obstacle is named, and another schema is refused |
+| E2. The mark | 0 | `tools/lnd-export/{mark,receipt}.go` | A kill after each write. Finishing races undoing. A running LND, and its standby |
+| E3. History, channels in parallel | 0 | `tools/lnd-export/{revoked,paid}.go` | All three kinds of log. Any cut gives each commitment the same HTLCs |
+| E4. The census, in Go for LND's client | 0 | `tools/lnd-export/census.go` | Recorded answers with each type of channel |
+| E5. The whole move | All | `lab/interop/moving.py`, `docs/operating/moving-in.md` | 200 channels to LND, Core Lightning and ldk-node: time offline, undo, second import, takeovers, closes, an old cheat |
+| **Importer** | | | |
+| I1. The model | | `lab/sim/tests/moving_model.rs` | With kills and a store put back, never two act, and one always can. Each rule fails it when left out |
+| I2. Phases and staging | I1 | `router/src/{moving,state,record}.rs`, `router/src/stored`, `router/src/shard/checkpoint.rs` | Golden bytes. A takeover or a trim after each record leaves all channels or none |
+| I3. Trial and probation | I2 | `router/src/shard/{probation,messages,quarrels,doubt,closing,announcing}.rs`, `node/src/takeover.rs` | In Trial only an agreeing reestablish leaves. No field that the proofs miss closes a channel |
+| I4. History, chain and books | I2 | `node/src/duties/importing.rs`, `chain/src/{fundings.rs,books,service}` | A cheat from before the import is punished whole, also after an undo, and if it was mined in Trial |
+| I5. The commands | I3, K2, E2 | `api/src/{moving.rs,cli/moving.rs}`, `node/src/api/moving.rs`, `lab/runner/tests/moving` | The fixture on a cluster, with a kill at each step. An old export and an old receipt are refused |
+| **Keys** | | | |
+| K1. Imported keys and channels | | `channel/src/keys.rs`, `channel/src/channel/{imported,closing}.rs`, `channel/src/revocations.rs` | A channel rebuilt from its parts pays, and closes to its promised script |
+| K2. Reader and proofs | 0, K1 | `import/src/{read,proofs,revoked,census}.rs` | Each field of the fixture is damaged in turn, and those unnoticed are a fixed list. A benchmark of 4,000 channels |
+| K3. The sealed seed | K2 | `config/src/{sealed,secrets,init,newcomer}.rs`, `node/src/parent.rs`, `recovery/src/command.rs`, `packaging` | A sealed host says so, and votes. Recovery from the safe's copy alone, imported channels too |
+| K4. Mainnet | K3 | `config/src/{settings,shared}.rs`, `router/src/{ceiling.rs,shard/opening.rs}`, `lab/simchain` | Mainnet's genesis, prefixes, heights and graph size. Past the ceiling opens fail, and penalties and withdrawals work |
+
+The largest open risk is the five minutes on etcd and Postgres. `state` is read three times, the fence is a transaction for each channel, and 4,000 peers must reconnect. E2 should time its part first.
