@@ -74,6 +74,7 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [reading-the-specifications](reading-the-specifications.md) | The code against the BOLTs, LDK and bitcoind's calls |
 | [real-software](real-software.md) | First trials against a real bitcoind, Core Lightning and Electrum |
 | [other-implementations](other-implementations.md) | LND, Core Lightning, Eclair and ldk-node as peers, and LND's etcd cluster as a rival |
+| [moving-in](moving-in.md) | Importing a live LND node: a trial of the export, and a design. Not built |
 | [total-loss](total-loss.md) | Recovery from the seed |
 
 ### Peer connections

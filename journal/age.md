@@ -183,7 +183,7 @@ The old reader, that record and the votes below a gap are not dead: level 1 and 
 ### Not built
 
 - Rebuilding a manifest that all hosts have lost, with the files that it replaced. Each run says what it is, so a command could. Today the write-off gives up all that it listed, except for penalties.
-- Importing from LND. An importer would write runs with the same writer, and one record would adopt them together with the channels. The manifest's rows would need an origin.
+- Importing from LND, which [has its own design](moving-in.md).
 
 ## The four wrong answers
 

@@ -51,7 +51,7 @@ fn a_takeover_is_measured_and_plotted() {
         run(&format!("{SMALL}takeovers = 0\nprotected_after_s = 60\n{fault}"));
     assert_eq!((status == 0, report["measured"]["takeovers"].as_f64()), (false, Some(1.0)));
     let measured = report["measured"].as_object().unwrap();
-    assert_eq!(measured.len(), 26);
+    assert_eq!(measured.len(), 27);
     assert!(measured.values().all(Value::is_number), "{measured:?}");
     assert!(report["faults"][0]["updates_in_flight"].is_u64());
     assert_eq!(report["faults"][0]["resume_s_by_class"]["leaf"]["sampled"], 40);

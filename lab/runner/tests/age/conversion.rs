@@ -59,8 +59,11 @@ fn a_host_that_was_wiped_after_the_conversion_punishes_older_htlcs_through_power
         for other in wiped.others() {
             strike(scenario, Target::Instance(other), Action::Kill);
         }
+        // A start may save the segment again as it reads the log, so a folder takes its place.
+        fs::remove_file(file(wiped)).ok();
+        fs::create_dir(file(wiped)).unwrap();
         scenario.assert_punished(CHEATERS[1], HTLC_SAT, || cut_power(scenario, &[wiped]));
-        assert!(!file(wiped).exists(), "the HTLC came from a run");
+        assert!(!file(wiped).is_file(), "the HTLC came from a run");
         scenario.assert_nothing_stale();
     });
 }

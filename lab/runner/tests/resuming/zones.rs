@@ -59,6 +59,8 @@ fn a_lost_host_ends_only_the_connections_at_its_own_address_and_those_are_dialle
         let scenario = start("entry = 'own'", &[loss], true);
         let pay_all = || (0..PEERS).step_by(2).for_each(|it| scenario.pay(it, it + 1, 10_000));
         pay_all();
+        // Time for the last revocations to be logged: a takeover resets a connection that is not at rest.
+        std::thread::sleep(Duration::from_secs(3));
         let (entries, earlier) = (scenario.testbed.entries(), disconnected(&scenario).len());
         let lost = scenario.testbed.inject(&[loss])[0].hosts[0];
         let there =
