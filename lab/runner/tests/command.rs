@@ -52,7 +52,9 @@ fn a_takeover_is_measured_and_plotted() {
     assert_eq!((status == 0, report["measured"]["takeovers"].as_f64()), (false, Some(1.0)));
     let measured = report["measured"].as_object().unwrap();
     assert_eq!(measured.len(), 27);
-    assert!(measured.values().all(Value::is_number), "{measured:?}");
+    // Without relays, every connection enters at the active's host.
+    let unmeasured = measured.iter().filter(|(_, value)| !value.is_number());
+    assert_eq!(Vec::from_iter(unmeasured.map(|(name, _)| name)), ["outage_elsewhere_p50_s"]);
     assert!(report["faults"][0]["updates_in_flight"].is_u64());
     assert_eq!(report["faults"][0]["resume_s_by_class"]["leaf"]["sampled"], 40);
     assert!(page.contains("<svg") && page.contains("fault 1"));

@@ -3,13 +3,21 @@
 use std::process::Command;
 
 /// Each fault needs a process of its own, because the switch is read once.
+fn first_violation(fault: &str, workload: &str, from_seed: u32) -> Option<String> {
+    let mut sim = Command::new(env!("CARGO_BIN_EXE_picket-sim"));
+    sim.env("PICKET_SABOTAGE", fault).args([
+        workload,
+        "--count=200",
+        &format!("--seed={from_seed}"),
+    ]);
+    let output = sim.output().unwrap();
+    (!output.status.success()).then(|| String::from_utf8_lossy(&output.stdout).into())
+}
+
 #[track_caller]
 fn assert_caught(fault: &str, workload: &str, violation: &str) {
-    let mut sim = Command::new(env!("CARGO_BIN_EXE_picket-sim"));
-    let output =
-        sim.env("PICKET_SABOTAGE", fault).args([workload, "--count=200"]).output().unwrap();
-    let verdict = String::from_utf8_lossy(&output.stdout);
-    assert!(!output.status.success() && verdict.contains(violation), "{fault}: {verdict}");
+    let verdict = first_violation(fault, workload, 0).expect("the fault went unnoticed");
+    assert!(verdict.contains(violation), "{fault}: {verdict}");
 }
 
 #[test]
@@ -69,7 +77,11 @@ fn a_write_that_overlooks_a_notice_that_is_being_weighed_is_seen() {
 
 #[test]
 fn a_start_that_trusts_the_pages_of_a_failed_sync_loses_a_write() {
-    assert_caught("cache_is_trusted", "store", "commit");
+    // It also loses votes and entries, and a run ends at whichever comes first.
+    assert_caught("cache_is_trusted", "store", "Store(");
+    let mut verdicts =
+        (0..10).filter_map(|run| first_violation("cache_is_trusted", "store", 200 * run));
+    assert!(verdicts.any(|verdict| verdict.contains("lose a committed write")));
 }
 
 #[test]
