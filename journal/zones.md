@@ -133,7 +133,7 @@ Commit 4f2afc8 has the parts that are gone. When a standby is the entry and is l
 | Our packets are dropped in the dark | 1.49 / 2.45 | 8.69 / 16.65 |
 
 - **Keeping our packets has shown no gain.** It stays because parking and a change of relay would otherwise lose segments of resumed sockets, which know no round trip.
-- **The 16 s are not explained.** No connection ended, and the slow payments were all as late, so one busy connection probably sat out its back-off.
+- **The 16 s** were one or two busy peers that sat out their back-off, because they had [missed an ACK as the dark began](bugs/ack-lost-in-the-dark.md).
 - **The first trial's tail was not traced to one cause.** With 30 samples its p99 was the slowest channel, on a loaded machine. It also drew each dial's port blindly, and so
   sometimes dialled on the ports of a connection that the peer still held. That is mended, and was not measured alone.
 - **What is left of the tail** is peers 450 ms away, and the 1% of connections that are not at rest. A hub whose input was acknowledged and never logged is reset about 0.4 s after the others.
@@ -150,7 +150,7 @@ Piece 1 fixes the settings' names first. The others can then go side by side.
 | | Piece | Where | Done when |
 |---|---|---|---|
 | 1 | **Settings and the parent.** Built: [where packets enter](zones-entry.md) | | Done |
-| 2 | **Connections behind the tunnel.** Built. The 16 s after a slow move with no takeover remain | `endpoint/entries.rs` | 11 s at p99 |
+| 2 | **Connections behind the tunnel.** Built. A slow move with no takeover is still to be timed again on an idle machine | `endpoint/entries.rs` | 11 s at p99 |
 | 3 | **Where packets enter.** Built, in `crates/entry` | | Done |
 | 4 | **Proof of fencing.** Built, in the model, the simulation and the lab | | Done |
 | 5 | **[Health by progress](health-by-progress.md)** is built. It narrows the three older bugs, and ends none whole | `succession`, `node/health` | Large packets lost, fence 3, votes 1 and votes 4 |

@@ -6,6 +6,7 @@
 //! A standby calls [`endpoints`] ahead of time, so that a takeover only has to
 //! [open](Prepared::open) them and name the peers to [keep](Endpoint::keep_connected).
 
+mod backoff;
 mod connection;
 mod control;
 mod crowd;

@@ -6,9 +6,9 @@ use picket_log::{Pass, Position};
 
 use super::Floating;
 use super::keeper::Notice;
-use super::packets::doublings;
 use super::repair::{Negotiated, Timestamps};
 use super::routes::{Record, Rest, Route, RouteId, Saved};
+use crate::backoff::doublings;
 use crate::noise::KeyUses;
 use crate::socket::Offsets;
 

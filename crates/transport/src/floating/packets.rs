@@ -2,38 +2,24 @@
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddrV4};
-use std::time::Duration;
 
-use etherparse::icmpv4::DestUnreachableHeader;
-use etherparse::{Icmpv4Type, PacketBuilder, PacketBuilderStep, TcpHeader, TcpOptionElement};
+use etherparse::{PacketBuilder, PacketBuilderStep, TcpHeader, TcpOptionElement};
 use picket_log::Pass;
 use socket2::{Domain, Protocol, Socket, Type};
 
 use super::routes::Route;
+use crate::backoff::{TIME_TO_LIVE, WINDOW, unreachable};
 use crate::socket::Offsets;
 
-const TIME_TO_LIVE: u8 = 64;
 /// Room for a burst of ACKs while the next hop's hardware address is being resolved.
 const SEND_BUFFER_BYTES: usize = 8 << 20;
 /// How far back a bare ACK starts: behind what the peer has received, so that it must answer, and
 /// within the window that a stateful firewall on the way allows.
 const BEHIND_BYTES: u32 = 4 << 10;
-/// What Linux adds to a round trip before it first retransmits, at least.
-const LEAST_TIMEOUT: Duration = Duration::from_millis(200);
-/// Linux's wait stops growing at two minutes.
-const MOST_DOUBLINGS: u32 = 9;
-/// A firewall takes this, scaled, as our window.
-const WINDOW: u16 = 512;
 
 pub struct Packets {
     addresses: Vec<Ipv4Addr>,
     ip: Socket,
-}
-
-/// How often a peer that is `round_trip` away may have doubled its wait to retransmit.
-pub fn doublings(dark_for: Duration, round_trip: Duration) -> u32 {
-    let timeouts = dark_for.div_duration_f64(LEAST_TIMEOUT + round_trip) as u32;
-    timeouts.saturating_add(1).ilog2().min(MOST_DOUBLINGS)
 }
 
 impl Packets {
@@ -85,16 +71,8 @@ impl Packets {
         received: u32,
         doublings: u32,
     ) -> io::Result<()> {
-        let (ours, theirs) = (self.local(route).octets(), route.remote.ip().octets());
-        let (mut undelivered, mut report) = (Vec::new(), Vec::new());
-        PacketBuilder::ipv4(theirs, ours, TIME_TO_LIVE)
-            .tcp(route.remote.port(), route.local_port, received, WINDOW)
-            .write(&mut undelivered, &[])
-            .map_err(io::Error::other)?;
-        PacketBuilder::ipv4(ours, theirs, TIME_TO_LIVE)
-            .icmpv4(Icmpv4Type::DestinationUnreachable(DestUnreachableHeader::Host))
-            .write(&mut report, &undelivered)
-            .map_err(io::Error::other)?;
+        let ours = SocketAddrV4::new(self.local(route), route.local_port);
+        let report = unreachable(ours, route.remote, received)?;
         (0..doublings).try_for_each(|_| self.send_to(route, &report))
     }
 
@@ -143,17 +121,4 @@ fn raw_socket(address: Ipv4Addr, protocol: Protocol) -> io::Result<Socket> {
     socket.set_freebind_v4(true)?;
     socket.bind(&SocketAddrV4::new(address, 0).into())?;
     Ok(socket)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_near_peer_has_backed_off_more_often_than_a_far_one() {
-        let ms = Duration::from_millis;
-        let by_distance = |dark| [30, 120, 450].map(|away| doublings(ms(dark), ms(away)));
-        let expected = [[0, 0, 0], [2, 2, 1], [5, 4, 3], [9, 9, 9]];
-        assert_eq!([200, 1_250, 8_250, u64::MAX].map(by_distance), expected);
-    }
 }

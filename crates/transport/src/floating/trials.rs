@@ -21,11 +21,12 @@ use nix::poll::{PollFd, PollFlags, poll};
 use picket_log::{Gate, GateState};
 use socket2::Socket;
 
-use super::packets::{doublings, sniffer};
+use super::packets::sniffer;
 use super::repair::{Negotiated, Timestamps};
 use super::routes::Route;
 use super::{Passage, Shared};
 use crate::ConnId;
+use crate::backoff::doublings;
 use crate::socket::Offsets;
 
 /// Linux answers a stray segment at most twice a second.

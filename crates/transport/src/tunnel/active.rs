@@ -238,15 +238,24 @@ impl State {
     /// Gives input to the kernel, and says whether more is ready.
     fn deliver(&mut self, mut device: &File) -> bool {
         self.gate.as_ref().is_some_and(|gate| gate.state() == GateState::Open)
-            && (0..PACKETS_PER_TURN)
-                .all(|_| self.inbound.pop_front().map(|it| device.write(&it)).is_some())
+            && (0..PACKETS_PER_TURN).all(|_| {
+                let Some(packet) = self.inbound.pop_front() else { return false };
+                _ = device.write(&packet);
+                if let Some(arrival) = packets::arrival(&packet)
+                    && let Some(path) =
+                        self.paths.iter().position(|it| it.inner == *arrival.ours.ip())
+                {
+                    self.outbound[path].note_arrival(arrival, Time::now());
+                }
+                true
+            })
     }
 
     /// Says whether any has changed.
     fn update_paths(&mut self) -> bool {
         let (now, mut has_changed) = (Time::now(), false);
         for (index, path) in self.paths.iter_mut().enumerate() {
-            self.outbound[index].follow(self.links.carrier(now, index));
+            self.outbound[index].follow(self.links.carrier(now, index), now);
             let state = self.links.state(now, index);
             if state != path.state {
                 let after_ms = now.since(path.since).as_millis() as u64;

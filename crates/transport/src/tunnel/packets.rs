@@ -6,6 +6,7 @@ use etherparse::checksum::Sum16BitWords;
 use etherparse::{IpNumber, Ipv4HeaderSlice, TcpHeaderSlice, icmpv4};
 
 use super::MTU;
+use super::waiting::Arrival;
 
 const ICMP_HEADER_BYTES: usize = 8;
 
@@ -51,6 +52,14 @@ pub(super) fn destination(packet: &[u8]) -> Option<Ipv4Addr> {
 pub(super) fn segment(packet: &[u8]) -> Option<(Ipv4Addr, TcpHeaderSlice<'_>)> {
     let (IpNumber::TCP, length) = header(packet)? else { return None };
     address(packet, Way::Outbound).zip(TcpHeaderSlice::from_slice(&packet[length..]).ok())
+}
+
+/// Names an inbound segment, if it has data.
+pub(super) fn arrival(packet: &[u8]) -> Option<Arrival> {
+    let ((sender, tcp), ours) = (segment(packet)?, end_of_segment(packet, Way::Inbound)?);
+    let (theirs, sequence) = (SocketAddrV4::new(sender, tcp.source_port()), tcp.sequence_number());
+    let has_data = packet.len() > header(packet)?.1 + tcp.slice().len();
+    has_data.then_some(Arrival { ours, theirs, sequence })
 }
 
 fn end_of_segment(packet: &[u8], way: Way) -> Option<SocketAddrV4> {

@@ -2,16 +2,34 @@
 //!
 //! TCP would send them again by itself, but only after as long again as the dark had lasted, one
 //! segment at first, and on a resumed connection after three seconds at the least.
+//!
+//! ICMP errors go ahead of them, for the last segments that came before the dark. A peer that missed
+//! the ACK of one has merged it with later bytes and backed off. It heeds only an error that quotes
+//! that segment, and none at all once the ACK has come, which leaves the later bytes waiting.
 
 use std::collections::VecDeque;
+use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use picket_log::Time;
+
+use crate::backoff::{doublings, unreachable};
 
 /// At most 40 MB. Beyond it, new packets are dropped.
 pub(super) const MOST_PACKETS: usize = 32_000;
 /// A relay that answers has got what was sent this long before.
 const ON_ITS_WAY: Duration = Duration::from_millis(100);
+/// Linux delays an ACK by at most this.
+const ACK_DELAY: Duration = Duration::from_millis(200);
+/// Beyond it, the oldest are forgotten.
+const MOST_ARRIVALS: usize = 2_000;
+
+/// A peer's segment with data.
+pub(super) struct Arrival {
+    pub ours: SocketAddrV4,
+    pub theirs: SocketAddrV4,
+    pub sequence: u32,
+}
 
 /// The outbound packets of one path.
 #[derive(Default)]
@@ -21,9 +39,18 @@ pub(super) struct Waiting {
     unsent: VecDeque<Vec<u8>>,
     /// They went to a relay that may have been dead by then.
     unconfirmed: VecDeque<(Time, Vec<u8>)>,
+    /// Their ACKs may not have reached a relay.
+    arrivals: VecDeque<(Time, Arrival)>,
 }
 
 impl Waiting {
+    pub fn note_arrival(&mut self, arrival: Arrival, now: Time) {
+        if self.arrivals.len() >= MOST_ARRIVALS {
+            self.arrivals.pop_front();
+        }
+        self.arrivals.push_back((now, arrival));
+    }
+
     pub fn push(&mut self, packet: &[u8]) {
         if self.unsent.len() + self.unconfirmed.len() >= MOST_PACKETS {
             self.unconfirmed.pop_front();
@@ -54,12 +81,26 @@ impl Waiting {
     pub fn confirm(&mut self, host: usize, now: Time) {
         let is_there = |(sent, _): &mut (Time, _)| *sent + ON_ITS_WAY <= now;
         while self.carrier == Some(host) && self.unconfirmed.pop_front_if(is_there).is_some() {}
+        let is_acked = |(came, _): &mut (Time, _)| *came + ACK_DELAY + ON_ITS_WAY <= now;
+        while self.carrier == Some(host) && self.arrivals.pop_front_if(is_acked).is_some() {}
     }
 
     /// When a relay no longer carries the path, what it may have missed is sent again.
-    pub fn follow(&mut self, carrier: Option<usize>) {
+    pub fn follow(&mut self, carrier: Option<usize>, now: Time) {
         if std::mem::replace(&mut self.carrier, carrier) != carrier {
             self.unconfirmed.drain(..).rev().for_each(|(_, packet)| self.unsent.push_front(packet));
+            if carrier.is_some() {
+                self.hurry_peers(now);
+            }
+        }
+    }
+
+    fn hurry_peers(&mut self, now: Time) {
+        for (came, Arrival { ours, theirs, sequence }) in self.arrivals.drain(..).rev() {
+            let Ok(report) = unreachable(ours, theirs, sequence) else { continue };
+            for _ in 0..doublings(now.since(came), Duration::ZERO) {
+                self.unsent.push_front(report.clone());
+            }
         }
     }
 }
@@ -84,7 +125,7 @@ mod tests {
     #[test]
     fn what_a_silent_relay_may_have_missed_goes_again_ahead_of_what_has_waited() {
         let mut waiting = Waiting::default();
-        waiting.follow(Some(0));
+        waiting.follow(Some(0), at(0));
         for ms in [0, 50, 120] {
             waiting.push(&[ms]);
             assert_eq!(sent(&mut waiting, at(ms)), [ms]);
@@ -93,7 +134,7 @@ mod tests {
         waiting.confirm(1, at(250));
         waiting.push(&[200]);
         assert!(!waiting.send(9, at(200), |_| false));
-        waiting.follow(Some(1));
+        waiting.follow(Some(1), at(250));
         assert_eq!(sent(&mut waiting, at(250)), [50, 120, 200]);
     }
 

@@ -79,6 +79,8 @@ impl Instance {
 struct Connection {
     ours: TcpStream,
     peers: TcpStream,
+    /// Another socket of the peer's, not yet connected.
+    spare: Socket,
 }
 
 impl Connection {
@@ -87,16 +89,16 @@ impl Connection {
             unshare(CloneFlags::CLONE_NEWNET).unwrap();
             ip(&format!("link add eth0 up type veth peer uplink netns {}", std::process::id()));
             ip(&format!("address add {PEERS_ADDRESS}/24 dev eth0"));
-            Socket::new(Domain::IPV4, Type::STREAM, None).unwrap()
+            [(); 2].map(|()| Socket::new(Domain::IPV4, Type::STREAM, None).unwrap())
         };
-        let peers = thread::spawn(make_peer).join().unwrap();
+        let [peers, spare] = thread::spawn(make_peer).join().unwrap();
         ip("link set uplink up");
         ip(&format!("route add {PEERS_ADDRESS} dev uplink"));
         let listener = TcpListener::bind((INNER, PORT)).unwrap();
         peers.connect_timeout(&SocketAddr::from((ADDRESS, PORT)).into(), PATIENCE).unwrap();
         let (ours, caller) = listener.accept().unwrap();
         assert_eq!(caller.ip(), PEERS_ADDRESS);
-        Self { ours, peers: peers.into() }
+        Self { ours, peers: peers.into(), spare }
     }
 
     fn is_heard_within(&mut self, patience: Duration) -> bool {
@@ -165,6 +167,32 @@ fn a_restart_of_the_relay_and_the_loss_of_all_rules_end_no_connection() {
         ip("rule delete priority 97");
         active.tunnel.restore_routes().unwrap();
         connection.echoes_a_megabyte();
+    });
+}
+
+/// Left alone, the peer would send again after about 6.5 s, and then after 13 s.
+#[test]
+fn a_peer_that_missed_an_ack_as_the_dark_began_does_not_sit_out_its_backoff() {
+    on_a_host(|| {
+        let first = start_relay(0);
+        let (mut active, mut connection) = (Instance::behind(&first, 0), Connection::open());
+        connection.peers.set_nodelay(true).unwrap();
+        // The shut gate keeps the first byte from our kernel until its ACK has no way out.
+        active.keeper.park();
+        connection.peers.write_all(&[1]).unwrap();
+        sleep(QUIET / 2);
+        drop(first);
+        active.keeper.open_until(Time::NEVER);
+        connection.peers.write_all(&[2]).unwrap();
+        sleep(Duration::from_secs(8));
+
+        let second = start_relay(1);
+        active.join(&second, 1, 1);
+        wait_until("the relay asks for the address", || second.request() != Request::Withdraw);
+        // Its call shows that the address has moved.
+        _ = connection.spare.connect_timeout(&SocketAddr::from((ADDRESS, PORT)).into(), PATIENCE);
+        connection.ours.set_read_timeout(Some(10 * QUIET)).unwrap();
+        connection.ours.read_exact(&mut [0; 2]).expect("the peer sends again at once");
     });
 }
 
