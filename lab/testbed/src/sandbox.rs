@@ -13,7 +13,7 @@ use std::{env, fs, process, thread};
 use anyhow::{Context, Result};
 use nix::sys::prctl::set_pdeathsig;
 use nix::sys::signal::Signal;
-use nix::unistd::geteuid;
+use nix::unistd::{geteuid, setsid};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use crate::address::{BRIDGE, LAB_ADDRESS, LAB_MAC, PEER_RANGE, SUBNET_PREFIX};
@@ -58,6 +58,9 @@ pub fn enter() -> Result<()> {
 /// statement.
 pub fn isolated(test: impl FnOnce()) {
     if is_inside() {
+        // Linux may divide the cores among sessions first. Each service of each host has one, so
+        // the peers of all tests together would otherwise get no more time than a single service.
+        setsid().expect("the sandbox's shell makes no process groups");
         set_up_network().expect("the lab's network is set up");
         return test();
     }

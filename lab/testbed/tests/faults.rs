@@ -211,3 +211,9 @@ fn a_faults_table_is_checked_field_by_field() {
         assert!(parse(rest).unwrap_err().to_string().contains(complaint), "{rest}");
     }
 }
+
+/// A session that began outside the namespace has the number 0 in it.
+#[test]
+fn a_test_has_a_session_of_its_own() {
+    isolated(|| assert_ne!(nix::unistd::getsid(None).unwrap().as_raw(), 0));
+}
