@@ -1,6 +1,6 @@
 # A limit undoes an interceptor's settlement
 
-Rank 1 for a tool that pays out on the question, as a swap service does. Fixed before any release had it.
+Rank 1 for a tool that pays out on the question, as a swap service does. Fixed before any release had it, but for what stays.
 
 **Found** by an independent tester, a model, with LND at both ends and a Python client of `HtlcInterceptor`.
 

@@ -1,6 +1,6 @@
 # One source's absurd estimate ruled a claim while the other gave none
 
-Rank 1. Fixed.
+Rank 1. Fixed, up to a bound.
 
 **Found** by a tester, a model, by reading the fix for [a fee on one source's word](fee-on-one-source.md).
 

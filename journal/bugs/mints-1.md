@@ -1,6 +1,6 @@
 # mints 1: dust both ways between two Picket nodes blocks itself for 10 s
 
-Rank 2. Fixed. It came from the fix of [purse 2](purse-2.md).
+Rank 2. Fixed, but for rings. It came from the fix of [purse 2](purse-2.md).
 
 **Found** by an independent tester, a model, on 540ff9c.
 

@@ -1,6 +1,6 @@
 # Files that no manifest lists served only their own host
 
-Fixed before release.
+Fixed before release, but for the limits below.
 
 **Found** by a model, on a cluster, after [the first fix](penalty-ignores-unlisted-files.md).
 

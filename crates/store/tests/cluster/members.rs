@@ -151,6 +151,15 @@ async fn a_newcomer_founds_no_store_and_gets_no_seat_while_its_port_is_closed() 
 
 #[tokio::test]
 async fn a_host_from_before_both_others_were_replaced_finds_the_new_ones_and_the_old_ones_stop() {
+    put_back_the_last_of_the_first_hosts(false).await;
+}
+
+#[tokio::test]
+async fn so_it_does_if_the_old_ones_start_with_it() {
+    put_back_the_last_of_the_first_hosts(true).await;
+}
+
+async fn put_back_the_last_of_the_first_hosts(start_together: bool) {
     let mut cluster = Cluster::at_level_two().await;
     cluster.back_up(FIRST);
     let mut running = Vec::new();
@@ -174,10 +183,13 @@ async fn a_host_from_before_both_others_were_replaced_finds_the_new_ones_and_the
     cluster.kill_host(FIRST).await;
     fs::remove_dir_all(&cluster.config(FIRST).data_dir).unwrap();
     cluster.restore(FIRST);
+    FIRST.others().into_iter().filter(|_| start_together).for_each(|host| cluster.start(host));
     cluster.start(FIRST);
     cluster.holds(FIRST, "new").await;
     for host in FIRST.others() {
-        cluster.start(host);
+        if !start_together {
+            cluster.start(host);
+        }
         let config = &cluster.config(host).path;
         eventually("it to be told", async || {
             MemberConfig::load(config).unwrap().ensure_member().err()

@@ -54,13 +54,22 @@ fn the_loss_of_a_standby_at_which_packets_enter_ends_no_connection() {
 
 #[test]
 fn a_lost_host_ends_only_the_connections_at_its_own_address_and_those_are_dialled() {
+    lose_a_host_with_its_own_address(true);
+}
+
+#[test]
+fn payments_go_on_if_that_host_is_lost_before_the_connections_rest() {
+    lose_a_host_with_its_own_address(false);
+}
+
+fn lose_a_host_with_its_own_address(is_at_rest: bool) {
     isolated(|| {
         let loss = Fault::new(Target::EntryHost, Action::PowerLoss, 600.0);
         let scenario = start("entry = 'own'", &[loss], true);
         let pay_all = || (0..PEERS).step_by(2).for_each(|it| scenario.pay(it, it + 1, 10_000));
         pay_all();
         // Time for the last revocations to be logged: a takeover resets a connection that is not at rest.
-        std::thread::sleep(Duration::from_secs(3));
+        std::thread::sleep(Duration::from_secs(if is_at_rest { 3 } else { 0 }));
         let (entries, earlier) = (scenario.testbed.entries(), disconnected(&scenario).len());
         let lost = scenario.testbed.inject(&[loss])[0].hosts[0];
         let there =
@@ -68,6 +77,7 @@ fn a_lost_host_ends_only_the_connections_at_its_own_address_and_those_are_dialle
         pay_all();
         let mut ended = disconnected(&scenario).split_off(earlier);
         ended.sort();
+        ended.retain(|peer| is_at_rest || there.contains(peer));
         assert!(!there.is_empty() && ended == there, "{ended:?} ended, of {there:?}");
         scenario.assert_safe();
     });
