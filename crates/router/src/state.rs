@@ -131,7 +131,7 @@ pub struct State {
     pub(crate) replays: Replays,
     /// Empty in every shard but its home.
     pub(crate) own: Book,
-    /// The channels that the latest batch of the log force-closed.
+    /// The channels that the latest batch of the log closed.
     last_closed: BTreeSet<ChannelKey>,
     /// Those of the batch before. To an [`Item::Doubt`] that is read from the log, that was the last one.
     closed_before: BTreeSet<ChannelKey>,
@@ -143,7 +143,10 @@ impl State {
     pub fn apply(&mut self, item: Item) {
         match item {
             Item::Channel(key, event) => {
-                if matches!(event, Event::Closed(Closure::Forced)) {
+                if let Event::Closed(closure) = &event
+                    && (*closure == Closure::Forced
+                        || self.link(key).is_none_or(|it| !it.channel.is_closed()))
+                {
                     self.last_closed.insert(key);
                 }
                 let Some(link) = self.links.get_mut(&key) else { return };
@@ -199,7 +202,8 @@ impl State {
     pub fn doubt(&mut self) -> Record {
         let stands = |key: &ChannelKey, link: &Link| {
             let is_recent = self.last_closed.contains(key);
-            (link.is_forced() && !link.in_doubt && !is_recent).then_some(Item::Vouched(*key))
+            (link.channel.is_closed() && !link.in_doubt && !is_recent)
+                .then_some(Item::Vouched(*key))
         };
         let standing = self.links.iter().filter_map(|(key, link)| stands(key, link));
         let mut record = Record::default();

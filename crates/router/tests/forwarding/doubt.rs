@@ -163,7 +163,7 @@ fn a_waiting_forward_from_a_stopped_channel_that_lost_its_funding_is_never_offer
 }
 
 /// As a successor does whose last batch begins with the record `last_batch` of the log.
-fn restart_in_doubt_after(node: &mut Fixture, last_batch: usize) {
+pub fn restart_in_doubt_after(node: &mut Fixture, last_batch: usize) {
     let mut state = State::default();
     for (index, record) in node.log.iter().enumerate() {
         if index == last_batch {

@@ -6,7 +6,7 @@ use picket_history::Reason;
 use picket_onchain::Finding;
 use picket_router::{Bounds, Limit, Policy, PolicyChange};
 
-use crate::doubt::restart_in_doubt;
+use crate::doubt::{restart_in_doubt, restart_in_doubt_after};
 use crate::fixture::*;
 use crate::take_over_and_reconnect;
 use crate::waiting::{ends, limits, payment};
@@ -152,4 +152,24 @@ fn a_forward_that_a_closed_sibling_holds_is_failed_before_it_costs_the_incoming_
     node.turn(PAYER, |shard| shard.set_chain(view(tip, true)));
     node.wait(12);
     assert_eq!(ends(&node), (0, vec![Reason::OnChain]));
+}
+
+/// The last batch may be one that the lost state never had.
+#[test]
+fn a_sibling_that_closed_before_the_last_batch_holds_no_forward() {
+    for is_in_last_batch in [false, true] {
+        let mut node = Fixture::new();
+        let twin = node.open_twin();
+        node.hang_up(RECEIVER);
+        node.peers[RECEIVER].twin = None;
+        node.pay(Payment::new(2));
+        node.settle();
+        let before_close = node.log.len();
+        node.turn(RECEIVER, |shard| shard.handle_finding(twin, Finding::Spent));
+        let last_batch = if is_in_last_batch { before_close } else { node.log.len() };
+        restart_in_doubt_after(&mut node, last_batch);
+        [PAYER, RECEIVER].into_iter().for_each(|peer| node.connect(peer));
+        node.wait(2);
+        assert_eq!(node.peers[PAYER].outcomes, paid()[..usize::from(!is_in_last_batch)]);
+    }
 }
