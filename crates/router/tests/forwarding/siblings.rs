@@ -4,7 +4,7 @@ use picket_channel::*;
 use picket_format::Level;
 use picket_history::Reason;
 use picket_onchain::Finding;
-use picket_router::{Bounds, Limit, Policy, PolicyChange};
+use picket_router::{Bounds, Item, Limit, Policy, PolicyChange, Record};
 
 use crate::doubt::{restart_in_doubt, restart_in_doubt_after};
 use crate::fixture::*;
@@ -167,6 +167,7 @@ fn a_sibling_that_closed_before_the_last_batch_holds_no_forward() {
         let before_close = node.log.len();
         node.turn(RECEIVER, |shard| shard.handle_finding(twin, Finding::Spent));
         let last_batch = if is_in_last_batch { before_close } else { node.log.len() };
+        node.log.push(Record::of(&Item::Barrier).bytes().to_vec());
         restart_in_doubt_after(&mut node, last_batch);
         [PAYER, RECEIVER].into_iter().for_each(|peer| node.connect(peer));
         node.wait(2);
