@@ -36,8 +36,11 @@ fn old_forwards_leave_once_all_three_hosts_have_archived_them() {
             let file = folder(host).join("archive/forwards-000001.parquet");
             scenario.eventually("the file", || file.exists().then_some(()));
         }
-        scenario
-            .eventually("the runs to go", || (!Host::ALL.into_iter().any(has_run)).then_some(()));
+        scenario.eventually("a query to be sent to the file", || {
+            let answer = scenario.ask(Host::ALL[0], "forwards --since 1970-01-01");
+            answer.err().filter(|refusal| refusal.to_string().contains("forwards-000001.parquet"))
+        });
+        assert!(Host::ALL.into_iter().all(has_run), "the runs stay for a day");
         scenario.time_payment(0, 1);
         assert_eq!(picket(scenario, "forwards").len(), 1);
         picket(scenario, "balance");
