@@ -108,6 +108,21 @@ The named wallet without the pool was not run. These runs are from before [a loa
 So that workload is not cured. What is left in its way is the terms of its channels, by elimination the slots of the hot ones. A forward that waits for a slot keeps its incoming cover,
 so a line also takes the node past the peak that was stated.
 
+## At full size
+
+`2b1bbd6` against `2cbad27`, which adds siblings, shares and the [window in overload](overload.md#a-window-for-each-sender). Three runs each in turn, on an idle machine of 32 cores, on the shipped limits.
+
+| | Before | After | Wanted |
+|---|---|---|---|
+| The rush: refused; p99 in ms | 0; 163, 118, 202 | 0; 126, 118, 125 | 0; 400 |
+| `capacity.toml`: completed a second | 4,787; 4,932; 4,868 | 4,958; 4,956; 4,949 | 4,900 |
+| Its p99, s | 7.2; 4.3; 4.6 | **2.4; 2.3; 2.4** | 0.25 |
+| 2,800 offered: completed a second; 99% of channels, s | 408, 400, 256; 69, 69, 71 | **413, 466, 459; 59, 66, 64** | 5 s |
+| 7,000 offered | 183, 151, 74; 91, 93, 101 | **152, 156, 172; 78, 78, 80** | 10 s |
+
+In overload all three instances shared two cores, and the lab had so few that 11 of those 12 runs were invalid. The valid one missed just as far. The first and third runs
+before lost CPU to other tenants. No limit refuses a payment in `capacity.toml`, and what its slowest wait for has not been traced.
+
 ## Sibling channels
 
 | Option | Verdict, by argument |

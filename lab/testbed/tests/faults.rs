@@ -23,6 +23,8 @@ fn under_fault(target: Target, action: Action, during: impl FnOnce(&Testbed, &St
         let options = Options::new(std::env::temp_dir().join("cluster"), rpc_url(CHAIN_ADDRESS));
         let testbed = Testbed::start(Options { faults: vec![fault], ..options }).unwrap();
         sleep(Duration::from_secs(1));
+        // The lead moves to the active's host about now, which a fault must not be credited with.
+        eventually(|| testbed.store_leader() == Some(testbed.epoch().host));
         let epoch = testbed.epoch().epoch;
         let struck = testbed.inject(&[fault]).remove(0);
         during(&testbed, &struck, epoch);
