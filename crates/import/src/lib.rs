@@ -1,0 +1,1 @@
+//! The export of an LND node. Its format is `proto/export.proto`.
