@@ -71,8 +71,21 @@ impl Entries {
         self.open.contains(&key) && !self.unfunded.contains(&key)
     }
 
+    fn bearers(&self, scid: ShortChannelId) -> impl Iterator<Item = ChannelKey> {
+        self.names.get(&scid).into_iter().flatten().copied()
+    }
+
     fn bearer(&self, scid: ShortChannelId) -> Option<ChannelKey> {
-        self.names.get(&scid)?.iter().copied().max_by_key(|key| self.is_open(*key))
+        self.bearers(scid).max_by_key(|key| self.is_open(*key))
+    }
+
+    fn revealed(
+        &self,
+        among: impl Iterator<Item = ChannelKey>,
+        hash: PaymentHash,
+    ) -> Option<(ChannelKey, Preimage)> {
+        let shown = |key| Some((key, *self.doubted.get(&key)?.get(&hash)?));
+        among.filter_map(shown).min_by_key(|(key, _)| *key)
     }
 
     /// The channels over which a forward to `scid` may have left: all of the next peer's.
@@ -187,8 +200,7 @@ impl Directory {
         hash: PaymentHash,
     ) -> Option<(ChannelKey, Preimage)> {
         let entries = self.entries.read();
-        let shown = |key| Some((key, *entries.doubted[&key].get(&hash)?));
-        entries.doubted_exits(scid).into_iter().filter_map(shown).min_by_key(|(key, _)| *key)
+        entries.revealed(entries.doubted_exits(scid).into_iter(), hash)
     }
 
     /// The other end of a channel.
@@ -242,16 +254,21 @@ impl Directory {
         self.entries.read().unfunded.contains(&key)
     }
 
-    /// Whether the state of the channel that payers know by `scid` may be old. A close does not
+    /// Whether the state of any channel that has been known by `scid` may be old. A close does not
     /// end that: the commitment on the chain may hold HTLCs that the state lacks.
     pub(crate) fn is_doubted(&self, scid: ShortChannelId) -> bool {
-        self.find(scid).is_some_and(|(_, key)| self.entries.read().doubted.contains_key(&key))
+        let entries = self.entries.read();
+        entries.bearers(scid).any(|key| entries.doubted.contains_key(&key))
     }
 
-    /// The preimage with which the peer has claimed an HTLC on that channel, while it is doubted.
-    pub(crate) fn revealed(&self, scid: ShortChannelId, hash: PaymentHash) -> Option<Preimage> {
-        let (_, key) = self.find(scid)?;
-        self.entries.read().doubted.get(&key)?.get(&hash).copied()
+    /// The preimage with which the peer has claimed an HTLC on such a channel, and on which.
+    pub(crate) fn revealed(
+        &self,
+        scid: ShortChannelId,
+        hash: PaymentHash,
+    ) -> Option<(ChannelKey, Preimage)> {
+        let entries = self.entries.read();
+        entries.revealed(entries.bearers(scid), hash)
     }
 
     pub(crate) fn note_revealed(&self, key: ChannelKey, preimage: Preimage) {

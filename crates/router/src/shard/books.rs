@@ -39,25 +39,25 @@ impl Stock {
     }
 }
 
-/// The forwards whose incoming HTLC has ended ahead of the outgoing one.
+/// The forwards and own attempts that have ended at their source, ahead of the outgoing HTLC.
 pub(crate) fn ended_ahead(state: &State) -> HashSet<Source> {
     let is_open = |source: &Source| {
         let htlc = state.link(source.channel).and_then(|it| it.channel.incoming_htlc(source.htlc));
-        htlc.is_some_and(|htlc| !htlc.is_settled())
+        htlc.is_some_and(|htlc| !htlc.is_settled()) || state.own.onion(*source).is_some()
     };
     undecided(state).map(|(source, _)| source).filter(|source| !is_open(source)).collect()
 }
 
 fn undecided(state: &State) -> impl Iterator<Item = (Source, Msat)> {
     let outgoing = state.links().flat_map(|link| link.channel.outgoing());
-    let forwards = outgoing.filter(|htlc| !htlc.is_resolved() && !htlc.source.is_own());
-    forwards.map(|htlc| (htlc.source, htlc.amount))
+    outgoing.filter(|htlc| !htlc.is_resolved()).map(|htlc| (htlc.source, htlc.amount))
 }
 
 impl Shard {
     /// Between turns, this is what the log says.
     pub fn stock(&self) -> Stock {
-        let mut stock = Stock { undecided: undecided(&self.state).collect(), ..Stock::default() };
+        let forwards = undecided(&self.state).filter(|(source, _)| !source.is_own());
+        let mut stock = Stock { undecided: forwards.collect(), ..Stock::default() };
         for link in self.state.links() {
             let (key, channel) = (link.channel.key(), &link.channel);
             stock.channels.push((key, channel.worth(), channel.first_worth()));
@@ -87,14 +87,15 @@ impl Shard {
         outcome: &Outcome,
         (amount, delivered): (Msat, Msat),
     ) {
-        let was_collected = self.collected.remove(&source);
+        // A preimage may have gone ahead of a close, which then fails the HTLC.
+        let is_collected =
+            self.collected.remove(&source) || matches!(outcome, Outcome::Fulfilled(_));
         let htlc = self.channel(key).and_then(|channel| channel.outgoing_htlc(id));
         let (hash, is_paid) = (htlc.map(|htlc| htlc.hash), htlc.is_some_and(|htlc| htlc.is_paid()));
-        let is_fulfilled = matches!(outcome, Outcome::Fulfilled(_));
-        if source.is_own() && is_fulfilled {
+        if source.is_own() && is_collected {
             self.book_payment(key, hash, (amount, delivered));
         }
-        if !is_paid && (is_fulfilled || was_collected && !source.is_own()) {
+        if !is_paid && is_collected {
             let line = self.line(key, Kind::HtlcCredit, amount.0 as i64, hash);
             self.remember(Entry::Booking(Booking::Credit((source.channel.0, source.htlc.0), line)));
         }

@@ -168,8 +168,7 @@ impl Shard {
             let Some(&(hash, _)) = self.state.own.onions.get(&id) else { continue };
             let path = &self.attempt(hash, id).path;
             let (own::Hop { scid, amount, .. }, delivered) = (path.hops[0], path.amount());
-            let claimed = self.directory.revealed(scid, hash).zip(self.directory.find(scid));
-            if let Some((preimage, (_, key))) = claimed {
+            if let Some((key, preimage)) = self.directory.revealed(scid, hash) {
                 self.book_payment(key, Some(hash), (amount, delivered));
                 self.book_lost_forward(key, amount, hash);
                 self.close_attempt(hash, id, Ok(preimage));

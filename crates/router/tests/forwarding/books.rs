@@ -4,9 +4,11 @@
 use picket_channel::{FailureCode, HtlcId, Msat, Outcome, Source};
 use picket_history::{Booking, Books, Change, Entry, Kind, Reason};
 use picket_onchain::Finding;
+use picket_router::own::Status;
 use picket_router::{HtlcStep, Item, Record, Shard, Stock};
 
 use crate::fixture::*;
+use crate::own::{statuses, to_receiver};
 
 /// Follows a fixture's log.
 #[derive(Default)]
@@ -79,6 +81,38 @@ fn a_forward_that_a_close_cuts_off_at_any_step_is_booked_however_the_chain_decid
         // The fixture delivers mail last, so the first takeover loses every unsigned preimage.
         let is_never_collected = takeovers == 1 && matches!(outcome, Outcome::Failed(_));
         assert_eq!(credits == 0, is_never_collected, "{outcome:?}, {takeovers}");
+    }
+}
+
+#[test]
+fn a_payment_that_a_close_cuts_off_is_booked_if_it_succeeded_although_the_chain_fails_its_htlc() {
+    let (hash, amount) = (Payment::new(2).preimage.hash(), Msat(183_001));
+    for takes_over in [false, true] {
+        let mut cut_off = 0;
+        for steps in 0.. {
+            let mut node = Fixture::new();
+            node.send(hash, &to_receiver(&node, amount)).unwrap();
+            if !(0..steps).all(|_| node.step()) {
+                break;
+            }
+            let key = node.key(RECEIVER);
+            node.turn(RECEIVER, |shard| shard.handle_finding(key, Finding::Spent));
+            node.hang_up(RECEIVER);
+            node.settle();
+            if takes_over {
+                node.take_over();
+            }
+            let failed = Outcome::Failed(FailureCode::PermanentChannelFailure.into());
+            let finding = Finding::HtlcResolved(HtlcId(0), failed);
+            node.turn(RECEIVER, |shard| shard.handle_finding(key, finding));
+            node.settle();
+            let is_paid = matches!(statuses(&node)[..], [Status::Succeeded(_)]);
+            let lines = Books::of(node.books.bookings).lines;
+            let count = |kind| lines.iter().filter(|it| it.kind == kind).count();
+            assert_eq!(count(Kind::Payment), usize::from(is_paid), "{steps}, {takes_over}");
+            cut_off += count(Kind::HtlcCredit);
+        }
+        assert!(cut_off > 0);
     }
 }
 

@@ -23,7 +23,7 @@ const KNOWN: Preimage = Preimage([2; 32]);
 const UNKNOWN: Preimage = Preimage([3; 32]);
 const INCORRECT_DETAILS: u16 = 0x400f;
 
-fn to_receiver(node: &Fixture, amount: Msat) -> Path {
+pub fn to_receiver(node: &Fixture, amount: Msat) -> Path {
     let node = node.channel(RECEIVER).peer();
     let hops = vec![Hop { node, scid: scid(RECEIVER), amount, expiry: EXPIRY }];
     Path { hops, secret: Some([1; 32]), total: AMOUNT, ..Path::default() }

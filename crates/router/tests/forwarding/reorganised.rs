@@ -3,8 +3,11 @@
 use picket_channel::*;
 use picket_history::Reason;
 use picket_onchain::Finding;
+use picket_router::own::Status;
+use picket_router::{Item, Record};
 
 use crate::fixture::*;
+use crate::own::{statuses, to_receiver};
 use crate::waiting::ends;
 
 #[test]
@@ -42,4 +45,26 @@ fn a_forward_that_the_chain_did_not_decide_in_time_fails_as_on_chain_whoever_has
         node.wait(11);
         assert_eq!(ends(&node), (0, vec![Reason::OnChain]));
     }
+}
+
+#[test]
+fn a_payment_that_a_lost_state_may_have_sent_waits_for_its_channel_whoever_has_its_id_now() {
+    let (mut node, preimage) = (Fixture::new(), Payment::new(2).preimage);
+    node.hang_up(RECEIVER);
+    node.send(preimage.hash(), &to_receiver(&node, Msat(6_000_000))).unwrap();
+    node.settle();
+    node.log.push(Record::of(&Item::Doubt).bytes().to_vec());
+    node.take_over();
+    node.connect(PAYER);
+    node.settle();
+    let key = node.key(RECEIVER);
+    node.turn(RECEIVER, |shard| shard.handle_finding(key, Finding::Spent));
+    node.confirm(PAYER, scid(RECEIVER));
+    node.wait(5);
+    assert_eq!((statuses(&node), &node.peers[PAYER].received[..]), (vec![], &[][..]));
+
+    let claimed = Finding::HtlcResolved(HtlcId(0), Outcome::Fulfilled(preimage));
+    node.turn(RECEIVER, |shard| shard.handle_finding(key, claimed));
+    node.wait(5);
+    assert_eq!(statuses(&node), [Status::Succeeded(preimage)]);
 }
