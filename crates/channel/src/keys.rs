@@ -1,10 +1,15 @@
-//! Every secret key of the node, derived from its seed.
+//! Every secret key of the node: derived from its seed, or imported from LND.
 //!
 //! The derivation is a stored format: a change to it loses the coins of every open channel.
 //!
 //! Only [`Keys::node_secret`] and [`Keys::channel`] give out a secret, and no other code knows how one
-//! is derived. Keys from another source belong behind those two.
+//! is derived.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bitcoin::OutPoint;
+use bitcoin::consensus::serialize;
 use bitcoin::secp256k1::SecretKey;
 use lightning::ln::chan_utils::build_commitment_secret;
 use ring::hmac;
@@ -23,9 +28,16 @@ pub struct Keys {
     root: hmac::Key,
     node_secret: SecretKey,
     node_id: NodeId,
+    imported: Option<Arc<Imported>>,
 }
 
-/// One channel's secrets. They follow from the seed and the [`ChannelKey`] alone.
+/// The channels' secrets that came with an imported identity.
+struct Imported {
+    channels: BTreeMap<ChannelKey, ChannelSecrets>,
+    digest: [u8; 32],
+}
+
+/// One channel's secrets. Unless it was imported, they follow from the seed and its [`ChannelKey`].
 #[derive(Clone)]
 pub struct ChannelSecrets {
     /// Signs commitments and closes, and spends our anchor.
@@ -47,7 +59,50 @@ impl Keys {
     pub fn from_seed(seed: &[u8; 32]) -> Keys {
         let root = hmac::Key::new(hmac::HMAC_SHA256, seed);
         let node_secret = curve::secret(derive(&root, "node", 0));
-        Keys { root, node_secret, node_id: curve::public_key(&node_secret).into() }
+        Keys { root, node_secret, node_id: curve::public_key(&node_secret).into(), imported: None }
+    }
+
+    /// Takes on another node's identity, and the secrets of its channels by their funding outputs.
+    /// Later channels still derive theirs from the seed.
+    pub fn with_imported(
+        self,
+        node_secret: SecretKey,
+        channels: BTreeMap<OutPoint, ChannelSecrets>,
+    ) -> Keys {
+        let mut all = node_secret.secret_bytes().to_vec();
+        for (funding, it) in &channels {
+            let keys =
+                [it.funding, it.revocation_base, it.payment, it.delayed_payment_base, it.htlc_base];
+            all.extend(serialize(funding));
+            all.extend(keys.iter().flat_map(SecretKey::secret_bytes).chain(it.commitment_seed));
+        }
+        let digest = keyed_hash(&self.root, "imported keys", &all);
+        let by_key = channels.into_iter().map(|(funding, it)| (self.key_of(funding), it));
+        let imported = Some(Arc::new(Imported { channels: by_key.collect(), digest }));
+        Keys { node_secret, node_id: curve::public_key(&node_secret).into(), imported, ..self }
+    }
+
+    /// The key of the channel with this funding output, if its secrets were imported.
+    pub fn imported_key(&self, funding: OutPoint) -> Option<ChannelKey> {
+        Some(self.key_of(funding)).filter(|&key| self.is_imported(key))
+    }
+
+    /// Whether the channel's secrets were imported.
+    pub fn is_imported(&self, key: ChannelKey) -> bool {
+        self.imported_secrets(key).is_some()
+    }
+
+    /// Stands for all the imported secrets, if there are any, and gives none away.
+    pub fn imported_digest(&self) -> Option<[u8; 32]> {
+        self.imported.as_ref().map(|imported| imported.digest)
+    }
+
+    fn key_of(&self, funding: OutPoint) -> ChannelKey {
+        ChannelKey(first_u64(keyed_hash(&self.root, "imported channel", &serialize(&funding))))
+    }
+
+    fn imported_secrets(&self, key: ChannelKey) -> Option<&ChannelSecrets> {
+        self.imported.as_ref()?.channels.get(&key)
     }
 
     /// The key that authenticates connections, peels onions and signs gossip.
@@ -62,6 +117,9 @@ impl Keys {
 
     /// The secrets of one channel. Takes only hashing.
     pub fn channel(&self, key: ChannelKey) -> ChannelSecrets {
+        if let Some(imported) = self.imported_secrets(key) {
+            return imported.clone();
+        }
         let secret = |purpose| curve::secret(derive(&self.root, purpose, key.0));
         ChannelSecrets {
             funding: secret("funding"),
@@ -85,9 +143,7 @@ impl Keys {
     }
 
     pub(crate) fn alias(&self, key: ChannelKey) -> ShortChannelId {
-        let bytes = derive(&self.root, "alias", key.0);
-        let draw = u64::from_be_bytes(std::array::from_fn(|index| bytes[index]));
-        ShortChannelId(FIRST_ALIAS + draw % ALIASES)
+        ShortChannelId(FIRST_ALIAS + first_u64(derive(&self.root, "alias", key.0)) % ALIASES)
     }
 }
 
@@ -117,8 +173,16 @@ fn derive(root: &hmac::Key, purpose: &str, index: u64) -> [u8; 32] {
     {
         return secret;
     }
-    let input = [b"picket channel keys v1/", purpose.as_bytes(), &index.to_be_bytes()].concat();
+    keyed_hash(root, purpose, &index.to_be_bytes())
+}
+
+fn keyed_hash(root: &hmac::Key, purpose: &str, subject: &[u8]) -> [u8; 32] {
+    let input = [b"picket channel keys v1/", purpose.as_bytes(), subject].concat();
     hmac::sign(root, &input).as_ref().try_into().expect("HMAC-SHA256 gives 32 bytes")
+}
+
+fn first_u64(hash: [u8; 32]) -> u64 {
+    u64::from_be_bytes(std::array::from_fn(|index| hash[index]))
 }
 
 impl ChannelSecrets {

@@ -38,8 +38,8 @@ mod vectors;
 
 pub use address::PeerAddress;
 pub use channel::{
-    Awaited, Balances, Channel, Claim, Closure, Counters, LocalCommitment, Owed, Signing, Work,
-    stored,
+    Awaited, Balances, Channel, Claim, Closure, Counters, LocalCommitment, Owed, Parts, Signing,
+    Unsound, Work, stored,
 };
 pub use effects::{Effects, Notice, Refusal, Violation};
 pub use env::Env;
@@ -61,5 +61,6 @@ pub use message::{
 pub use onion::Onion;
 pub use opening::{Opening, Progress, Proposal};
 pub use payer::{Fault, Hop, Path, Sealed};
+pub use revocations::Revocations;
 pub use terms::{Basepoints, Party, Side, Terms};
 pub use units::{CommitmentNumber, Feerate, Height, Msat};

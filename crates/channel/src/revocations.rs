@@ -8,10 +8,11 @@ use bitcoin::secp256k1::SecretKey;
 use lightning::ln::chan_utils::build_commitment_secret;
 use serde::{Deserialize, Serialize};
 
-use crate::CommitmentNumber;
+use crate::{CommitmentNumber, curve};
 
+/// The secrets of all the peer's revoked commitments.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Revocations {
+pub struct Revocations {
     /// Commitments below this number are revoked.
     count: u64,
     /// One for each set bit of `count`, highest first. The secret for bit `b` derives those of a
@@ -20,6 +21,12 @@ pub(crate) struct Revocations {
 }
 
 impl Revocations {
+    /// The secrets of the commitments before `next`, if `roots` are as many as those take.
+    pub fn of(next: CommitmentNumber, roots: Vec<[u8; 32]>) -> Option<Revocations> {
+        (next <= CommitmentNumber::MAX && roots.len() == next.0.count_ones() as usize)
+            .then_some(Revocations { count: next.0, roots })
+    }
+
     /// The oldest commitment that is not revoked.
     pub fn next(&self) -> CommitmentNumber {
         CommitmentNumber(self.count)
@@ -36,22 +43,32 @@ impl Revocations {
         newest_first.zip(0..).all(|(root, bit)| build_commitment_secret(secret, 1 << bit) == *root)
     }
 
+    /// Adds the next secret.
     pub fn push(&mut self, secret: [u8; 32]) {
         self.roots.truncate(self.roots.len() - self.superseded());
         self.roots.push(secret);
         self.count += 1;
     }
 
+    /// The secret of commitment `number`, if that is revoked.
     pub fn get(&self, number: CommitmentNumber) -> Option<SecretKey> {
-        let runs = (0..u64::BITS).rev().map(|bit| self.count & 1 << bit).filter(|&run| run != 0);
-        let mut end = 0;
-        for (run, root) in runs.zip(&self.roots) {
-            end += run;
-            if number.0 < end {
-                let secret = build_commitment_secret(root, end - 1 - number.0);
-                return SecretKey::from_slice(&secret).ok();
-            }
-        }
-        None
+        SecretKey::from_slice(&self.bytes(number.0)?).ok()
     }
+
+    /// Stands for all the secrets that it has of commitments before `next`. It is zeros for none.
+    pub fn digest(&self, next: CommitmentNumber) -> [u8; 32] {
+        let roots = run_ends(next.0).filter_map(|end| self.bytes(end - 1));
+        roots.fold([0; 32], |digest, root| curve::hash_pair(&digest, &root))
+    }
+
+    fn bytes(&self, number: u64) -> Option<[u8; 32]> {
+        let (end, root) = run_ends(self.count).zip(&self.roots).find(|&(end, _)| number < end)?;
+        Some(build_commitment_secret(root, end - 1 - number))
+    }
+}
+
+/// Where each run ends, among `count` commitments.
+fn run_ends(count: u64) -> impl Iterator<Item = u64> {
+    let bits = (0..u64::BITS).rev().filter(move |bit| count >> bit & 1 == 1);
+    bits.map(move |bit| count >> bit << bit)
 }

@@ -42,7 +42,8 @@ impl Channel {
     /// when those that it has are settled. Does nothing if that has begun.
     pub fn shutdown(&mut self, env: &Env, effects: &mut Effects) {
         if self.shutdown.is_none() && !self.is_closed() && !self.stopped {
-            self.emit(Event::Shutdown(env.close_script.into()), effects);
+            let script = self.terms.local.upfront_script.as_deref().unwrap_or(env.close_script);
+            self.emit(Event::Shutdown(script.into()), effects);
             self.send_shutdown(effects);
         }
     }
@@ -70,10 +71,12 @@ impl Channel {
         Shutdown { scriptpubkey: script, .. }: Shutdown,
         effects: &mut Effects,
     ) -> Result<(), Violation> {
-        if self.terms.remote.upfront_script.as_ref().is_some_and(|upfront| *upfront != script) {
+        let promised = self.terms.remote.upfront_script.as_ref();
+        if promised.is_some_and(|upfront| *upfront != script) {
             return Err(Violation::Warn("the script in `shutdown` is not the upfront one".into()));
         }
-        if !is_close_script(&script) {
+        // An imported channel's promise may be older than that rule.
+        if promised.is_none() && !is_close_script(&script) {
             return Err(Violation::Decline(
                 "the script in `shutdown` is not a segwit script".into(),
             ));
@@ -109,10 +112,11 @@ impl Channel {
     }
 
     /// Whether `closing` could be hurried past the commitment that holds a failed HTLC, if one does.
-    /// That takes an output of ours for a child to spend.
+    /// That takes an output of ours for a child to spend, which a promised script is not.
     fn can_hurry(&self, closing: &Transaction) -> bool {
         self.outgoing.iter().all(|htlc| htlc.resolved)
-            || closing.output.iter().any(|it| Some(&it.script_pubkey) == self.shutdown.as_ref())
+            || self.terms.local.upfront_script.is_none()
+                && closing.output.iter().any(|it| Some(&it.script_pubkey) == self.shutdown.as_ref())
     }
 
     fn owes_proposal(&self) -> bool {

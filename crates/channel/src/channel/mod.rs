@@ -7,6 +7,7 @@ mod enforce;
 mod exposure;
 mod feerate;
 mod funding;
+mod imported;
 mod receive;
 mod reestablish;
 mod rest;
@@ -37,6 +38,7 @@ use crate::{
 pub use claim::Claim;
 pub use closing::Awaited;
 pub(crate) use closing::is_close_script;
+pub use imported::{Parts, Unsound};
 pub use signatures::Signing;
 pub(crate) use signatures::{sign_commitment, verify_commitment};
 pub use work::{Owed, Work};

@@ -25,10 +25,15 @@ impl Channel {
     }
 
     fn send_reestablish(&self, effects: &mut Effects) {
+        effects.messages.push(encode(&self.reestablish()));
+    }
+
+    /// The `channel_reestablish` that it would send.
+    pub fn reestablish(&self) -> ChannelReestablish {
         let next_revocation = self.remote.revocations.next();
         let last_revoked = next_revocation.0.checked_sub(1).map(CommitmentNumber);
         let last_secret = last_revoked.and_then(|number| self.revocation_secret(number));
-        effects.messages.push(encode(&ChannelReestablish {
+        ChannelReestablish {
             channel_id: self.id().into(),
             next_local_commitment_number: self.local.number.next().0,
             next_remote_commitment_number: next_revocation.0,
@@ -37,7 +42,7 @@ impl Channel {
             my_current_per_commitment_point: self.terms.local.keys.payment.key(),
             next_funding: None,
             my_current_funding_locked: None,
-        }));
+        }
     }
 
     /// Forgets the peer's unsigned updates, as the peer does.

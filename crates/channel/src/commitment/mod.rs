@@ -6,8 +6,10 @@
 
 mod keyring;
 mod keys;
+mod revoked;
 mod scripts;
 
+use arrayvec::ArrayVec;
 use bitcoin::absolute::LockTime;
 use bitcoin::hashes::Hash;
 use bitcoin::secp256k1::PublicKey;
@@ -22,6 +24,7 @@ use serde::{Deserialize, Serialize};
 
 pub use keyring::Keyring;
 pub use keys::{CommitmentKeys, HtlcKeys, htlc_secret};
+pub use revoked::RevokedCommitment;
 pub use scripts::{anchor_script, funding_script, htlc_script, to_local_script, to_remote_script};
 
 use self::scripts::P2wsh;
@@ -168,7 +171,7 @@ impl Commitment {
         contents: &Contents,
         keys: CommitmentKeys,
     ) -> Commitment {
-        let (owner, other) = (contents.owner, contents.owner.other());
+        let owner = contents.owner;
         let to_local_script = to_local_script(&keys, terms.party(owner).delay);
         let to_local = P2wsh::of(&to_local_script);
 
@@ -179,16 +182,9 @@ impl Commitment {
             outputs.push((P2wsh::of(&script).output(htlc.amount.floor()), Some((*htlc, script))));
         }
         let htlc_count = outputs.len();
-        for (side, script) in [(owner, to_local), (other, keyring.bases(other).to_remote)] {
-            let value = contents.payout(terms, side);
-            let has_output = value >= terms.party(owner).dust_limit;
-            if has_output {
-                outputs.push((script.output(value), None));
-            }
-            if has_output || htlc_count > 0 {
-                outputs.push((keyring.bases(side).anchor.output(ANCHOR), None));
-            }
-        }
+        let payouts = [owner, owner.other()].map(|side| contents.payout(terms, side));
+        let balances = balance_outputs(terms, keyring, (owner, to_local), payouts, htlc_count);
+        outputs.extend(balances.into_iter().map(|output| (output, None)));
         let expiry = |htlc: &Option<(Htlc, _)>| htlc.as_ref().map(|(htlc, _)| htlc.expiry);
         outputs
             .sort_by(|(a, a_htlc), (b, b_htlc)| a.cmp(b).then(expiry(a_htlc).cmp(&expiry(b_htlc))));
@@ -199,10 +195,7 @@ impl Commitment {
             output.push(paid);
             htlcs.extend(htlc.map(|(htlc, script)| HtlcOutput { htlc, vout, script }));
         }
-        let obscured = contents.number.0 ^ keyring.obscuring_factor;
-        let sequence = Sequence(0x80 << 24 | (obscured >> 24) as u32);
-        let lock_time = 0x20 << 24 | obscured as u32 & 0xff_ffff;
-        let transaction = spend(terms.funding, sequence, lock_time, output);
+        let transaction = numbered_spend(terms, keyring, contents.number, output);
         let txid = transaction.compute_txid();
         Commitment {
             owner,
@@ -229,6 +222,41 @@ impl Commitment {
         let (transaction, value) = (self.htlc_transaction(output), output.htlc.amount.floor());
         digest(&transaction, &output.script, value, EcdsaSighashType::SinglePlusAnyoneCanPay)
     }
+}
+
+/// The anchors and both sides' own outputs. The owner's payout comes first.
+fn balance_outputs(
+    terms: &Terms,
+    keyring: &Keyring,
+    (owner, to_local): (Side, P2wsh),
+    payouts: [Amount; 2],
+    htlc_outputs: usize,
+) -> ArrayVec<TxOut, 4> {
+    let (mut outputs, other) = (ArrayVec::new(), owner.other());
+    let scripts = [(owner, to_local), (other, keyring.bases(other).to_remote)];
+    for ((side, script), value) in scripts.into_iter().zip(payouts) {
+        let has_output = value >= terms.party(owner).dust_limit;
+        if has_output {
+            outputs.push(script.output(value));
+        }
+        if has_output || htlc_outputs > 0 {
+            outputs.push(keyring.bases(side).anchor.output(ANCHOR));
+        }
+    }
+    outputs
+}
+
+/// The spend of the funding output that hides `number`.
+fn numbered_spend(
+    terms: &Terms,
+    keyring: &Keyring,
+    number: CommitmentNumber,
+    output: Vec<TxOut>,
+) -> Transaction {
+    let obscured = number.0 ^ keyring.obscuring_factor;
+    let sequence = Sequence(0x80 << 24 | (obscured >> 24) as u32);
+    let lock_time = 0x20 << 24 | obscured as u32 & 0xff_ffff;
+    spend(terms.funding, sequence, lock_time, output)
 }
 
 fn spend(input: OutPoint, sequence: Sequence, lock_time: u32, output: Vec<TxOut>) -> Transaction {

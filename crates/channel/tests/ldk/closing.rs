@@ -13,7 +13,7 @@ const WARNING: u16 = 1;
 const SHUTDOWN: u16 = 38;
 const CLOSING_SIGNED: u16 = 39;
 
-fn start_close(network: &mut Network, link: usize, by: Side) {
+pub fn start_close(network: &mut Network, link: usize, by: Side) {
     match by {
         Side::Local => {
             network.hub.with(link, |channel, env, effects| channel.shutdown(env, effects))
@@ -25,14 +25,14 @@ fn start_close(network: &mut Network, link: usize, by: Side) {
     }
 }
 
-fn our_close(network: &Network, link: usize) -> Option<Transaction> {
+pub fn our_close(network: &Network, link: usize) -> Option<Transaction> {
     match network.channel(link).closure() {
         Some(Closure::Cooperative(transaction)) => Some(transaction.clone()),
         _ => None,
     }
 }
 
-fn their_close(network: &Network, link: usize) -> Option<Transaction> {
+pub fn their_close(network: &Network, link: usize) -> Option<Transaction> {
     let funding = network.channel(link).terms().funding;
     let broadcasts = network.peers[link].host.broadcasts.lock().unwrap();
     broadcasts.iter().find(|spend| spend.input[0].previous_output == funding).cloned()
@@ -46,7 +46,7 @@ fn assert_pays_hub(network: &Network, link: usize, close: &Transaction) {
     assert_eq!(network.channel(link).terms().commitment_number(close), None);
 }
 
-fn roles() -> impl Iterator<Item = (usize, Side)> {
+pub fn roles() -> impl Iterator<Item = (usize, Side)> {
     LINKS.into_iter().flat_map(|link| [(link, Side::Local), (link, Side::Remote)])
 }
 

@@ -9,6 +9,7 @@ mod closing;
 mod data_loss;
 mod fee_rises;
 mod hub;
+mod imported;
 mod network;
 mod payments;
 mod peer;
