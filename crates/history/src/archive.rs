@@ -5,11 +5,12 @@ use std::collections::HashMap;
 use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 
 use crate::caller::Interest;
-use crate::disk::Disk;
+use crate::disk::{Disk, aside_name};
 use crate::entry;
 use crate::keeping::Kept;
 use crate::loss;
@@ -109,6 +110,8 @@ pub struct Archive {
     pub(crate) summaries: Mutex<HashMap<u64, Arc<Summary>>>,
     /// The manifest that was last asked for.
     pub(crate) listing: Mutex<Arc<Listing>>,
+    /// Whether this disk had all that both other hosts keep for penalties, when it last asked them.
+    pub(crate) has_gathered: AtomicBool,
 }
 
 impl Archive {
@@ -122,6 +125,7 @@ impl Archive {
             others,
             summaries: Mutex::default(),
             listing: Mutex::default(),
+            has_gathered: false.into(),
         }
     }
 
@@ -288,7 +292,7 @@ impl Archive {
         let fetched = |copy: io::Result<Vec<u8>>| {
             take(copy.map_err(|why| have_all_answered &= why.kind() == ErrorKind::NotFound).ok()?)
         };
-        let aside = tip.and_then(|tip| take(self.disk.read_aside(tip).ok()?));
+        let aside = tip.and_then(|tip| take(self.disk.read_aside(&aside_name(tip)).ok()?));
         let copies = || match wait {
             Wait::Briefly => self.others.copies(number),
             Wait::Patiently => self.others.copies_patiently(number),

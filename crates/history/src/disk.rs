@@ -8,13 +8,16 @@ use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
+use tempfile::NamedTempFile;
 
 use crate::hashes;
 use crate::segment::{Segment, Tip};
+use crate::shelf::file_in;
 
 /// After this long a reader turns to the other hosts.
 const READ_WITHIN: Duration = Duration::from_secs(2);
 const WRITE_WITHIN: Duration = Duration::from_secs(10);
+const HASHES_PER_READ: usize = 1_000;
 /// The folder for files that another segment has displaced.
 const ASIDE: &str = "aside";
 
@@ -54,10 +57,35 @@ impl Disk {
         self.reading(move || fs::read(path))
     }
 
-    /// The file that `tip` names, if it was set aside. It is unverified.
-    pub(crate) fn read_aside(&self, tip: Tip) -> io::Result<Vec<u8>> {
-        let path = self.aside(tip.number, &label(&tip.hash));
+    /// A file that was set aside. It is unverified.
+    pub(crate) fn read_aside(&self, name: &str) -> io::Result<Vec<u8>> {
+        let path = file_in(&self.folder.join(ASIDE), name)?;
         self.reading(move || fs::read(path))
+    }
+
+    pub(crate) fn aside_names(&self) -> io::Result<Vec<String>> {
+        let name = |name: String| name.ends_with(".segment").then_some(name);
+        self.list(self.folder.join(ASIDE), name)
+    }
+
+    /// Keeps another host's file of that name beside those that were set aside here.
+    pub(crate) fn write_aside(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let folder = self.folder.join(ASIDE);
+        self.writing(|| {
+            fs::create_dir_all(&folder)?;
+            self.synced_draft(bytes)?.persist(file_in(&folder, name)?)?;
+            folder.ancestors().take(3).try_for_each(|folder| File::open(folder)?.sync_all())
+        })
+    }
+
+    /// What is recorded of those segments.
+    pub(crate) fn read_hashes(&self, numbers: &[u64]) -> impl Iterator<Item = Tip> {
+        numbers.chunks(HASHES_PER_READ).flat_map(|numbers| {
+            let (folder, numbers) = (self.folder.clone(), numbers.to_vec());
+            let tip = move |number| Some(Tip { number, hash: hashes::read(&folder, number).ok()? });
+            self.reading(|| Ok(Vec::from_iter(numbers.into_iter().filter_map(tip))))
+                .unwrap_or_default()
+        })
     }
 
     pub(crate) fn read_hash(&self, number: u64) -> io::Result<[u8; 32]> {
@@ -98,32 +126,35 @@ impl Disk {
     /// only after its sync, and the next try begins with a new one.
     pub(crate) fn write(&self, segment: &Segment) -> io::Result<()> {
         self.writing(|| {
-            fs::create_dir_all(&self.folder)?;
-            let mut draft = tempfile::NamedTempFile::new_in(&self.folder)?;
-            draft.write_all(segment.bytes())?;
-            draft.as_file().sync_all()?;
+            let draft = self.synced_draft(segment.bytes())?;
             self.set_aside_unless_same(segment)?;
             draft.persist(self.path(segment.tip().number))?;
             self.folder.ancestors().take(2).try_for_each(|folder| File::open(folder)?.sync_all())
         })
     }
 
+    fn synced_draft(&self, bytes: &[u8]) -> io::Result<NamedTempFile> {
+        fs::create_dir_all(&self.folder)?;
+        let mut draft = NamedTempFile::new_in(&self.folder)?;
+        draft.write_all(bytes)?;
+        draft.as_file().sync_all().map(|()| draft)
+    }
+
     /// A file that differs may be the only copy of another history, which the operator may yet put
     /// back. So none is ever overwritten.
     fn set_aside_unless_same(&self, segment: &Segment) -> io::Result<()> {
         let number = segment.tip().number;
-        let label = match fs::read(self.path(number)) {
+        let name = match fs::read(self.path(number)) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
             Ok(bytes) if bytes == segment.bytes() => return Ok(()),
-            Ok(bytes) => label(&Segment::hashed(number, bytes).tip().hash),
+            Ok(bytes) => aside_name(Segment::hashed(number, bytes).tip()),
             Err(_) => {
-                format!(
-                    "unread-{}",
-                    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos()
-                )
+                let unix_ns = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
+                format!("{number:010}.unread-{unix_ns}.segment")
             }
         };
-        let (folder, kept) = (self.folder.join(ASIDE), self.aside(number, &label));
+        let folder = self.folder.join(ASIDE);
+        let kept = folder.join(name);
         fs::create_dir_all(&folder)?;
         File::open(&self.folder)?.sync_all()?;
         fs::rename(self.path(number), &kept)?;
@@ -133,12 +164,17 @@ impl Disk {
 
     /// Those of all the files.
     pub(crate) fn numbers(&self) -> io::Result<Vec<u64>> {
-        let number = |file: fs::DirEntry| {
-            file.file_name().to_str()?.strip_suffix(".segment")?.parse::<u64>().ok()
-        };
-        let folder = self.folder.clone();
+        self.list(self.folder.clone(), |name| name.strip_suffix(".segment")?.parse().ok())
+    }
+
+    fn list<T: Send + 'static>(
+        &self,
+        folder: PathBuf,
+        parse: fn(String) -> Option<T>,
+    ) -> io::Result<Vec<T>> {
+        let parse = move |file: fs::DirEntry| parse(file.file_name().into_string().ok()?);
         self.reading(move || {
-            fs::read_dir(folder)?.filter_map(|file| file.map(number).transpose()).collect()
+            fs::read_dir(folder)?.filter_map(|file| file.map(parse).transpose()).collect()
         })
     }
 
@@ -150,13 +186,14 @@ impl Disk {
         self.writes.has_waited(WRITE_WITHIN) || self.reads.has_waited(WRITE_WITHIN)
     }
 
-    fn aside(&self, number: u64, label: &str) -> PathBuf {
-        self.folder.join(ASIDE).join(format!("{number:010}.{label}.segment"))
-    }
-
     pub(crate) fn path(&self, number: u64) -> PathBuf {
         self.folder.join(format!("{number:010}.segment"))
     }
+}
+
+/// What that segment's file is called once it is set aside.
+pub(crate) fn aside_name(Tip { number, hash }: Tip) -> String {
+    format!("{number:010}.{}.segment", label(&hash))
 }
 
 pub(crate) fn label(hash: &[u8; 32]) -> String {

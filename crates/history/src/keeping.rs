@@ -139,6 +139,8 @@ impl Archive {
             let Err(error) = checked else { continue };
             if matches!(error, Error::Disk { .. } | Error::Unreadable { .. }) {
                 fault = Some(error.to_string());
+                // The file that is still there may be another history's, which its recorded hash shows.
+                vouched.retain(|tip| tip.number != number);
             }
             // A segment stays lost until a good copy has been seen.
             let is_lost = match error {

@@ -22,6 +22,7 @@ mod disk;
 mod entry;
 mod failures;
 mod fold;
+mod foreign;
 mod hashes;
 mod holding;
 mod keeping;

@@ -29,6 +29,11 @@ pub trait OtherHosts: Send + Sync {
         Vec::new()
     }
 
+    /// Some host's [`Archive::foreign_segment`](crate::Archive::foreign_segment).
+    fn foreign_segment(&self, _name: &str) -> Option<Vec<u8>> {
+        None
+    }
+
     /// Those that may have runs.
     fn sources(&self) -> Vec<Box<dyn Source>> {
         Vec::new()

@@ -110,8 +110,6 @@ impl Archive {
                 commitments.iter().flat_map(|it| penalty::visit(folded, *it, &mut visit)),
             )
         };
-        // The log may be an old one. A row that it never had does no harm.
-        self.strays(history).iter().for_each(|stray| _ = search(stray));
         let folded = self.folded(history);
         let mut losses = Vec::from_iter(folded.iter().flat_map(Folded::losses).copied());
         // What stands in for the runs of a lost manifest has no rows, and so gives no error.
@@ -124,7 +122,6 @@ impl Archive {
                 gaps.push(gap.label);
             }
         }
-        self.salvage_htlcs(history, &gaps, commitments, &mut visit);
         let mut outcome = errors.into_iter().next().map_or(Ok(()), Err);
 
         let mut take = |entries: &[u8]| entry::visit_retired_htlcs(entries, &mut visit);
@@ -151,6 +148,7 @@ impl Archive {
         let folded_as_empty = BTreeSet::from_iter(losses.iter().map(|loss| loss.segment));
         let copies = folded_as_empty.range(..=history.folded()).copied().filter_map(any_copy);
         copies.for_each(|segment| take(segment.entries()));
+        self.salvage_htlcs(history, &gaps, commitments, &mut visit);
         outcome
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! Nothing vouches for what it finds. A penalty needs no proof, since a wrong row matches no output.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
+use std::sync::atomic::Ordering::Relaxed;
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -22,6 +23,8 @@ pub struct Unlisted {
     segments: Vec<u64>,
     /// Each manifest of another history, followed by the runs that a penalty reads.
     strays: Vec<Vec<Run>>,
+    /// The names of the segments of other histories.
+    foreign: Vec<String>,
 }
 
 impl Unlisted {
@@ -36,6 +39,7 @@ impl Unlisted {
             runs: runs.filter(|run| is_wanted(run.label.first, run.label.last)).cloned().collect(),
             segments: segments.filter(|it| is_wanted(*it, *it)).collect(),
             strays: all.iter().flat_map(|it| it.strays.clone()).collect(),
+            foreign: all.iter().flat_map(|it| &it.foreign).unique().cloned().collect(),
         }
     }
 }
@@ -61,9 +65,14 @@ impl Archive {
             let tables = [TableId::Manifest, TableId::Penalty, TableId::Spans];
             Vec::from_iter(stray.runs().filter(|run| tables.contains(&run.label.table)).cloned())
         };
-        let mut strays = Vec::from_iter(self.strays(history).iter().map(for_penalties));
+        let strays = self.strays(history);
+        // To a host that has yet to read the log, every segment would look foreign.
+        let has_read_log = *history != History::default();
+        let foreign =
+            if has_read_log { self.foreign_segments(history, &strays) } else { Vec::new() };
+        let mut strays = Vec::from_iter(strays.iter().map(for_penalties));
         strays.retain(|files| history.is_folding() && !history.may_adopt(&files[0]));
-        Unlisted { strays, ..self.overlapping(first, last) }
+        Unlisted { strays, foreign, ..self.overlapping(first, last) }
     }
 
     fn overlapping(&self, first: u64, last: u64) -> Unlisted {
@@ -74,11 +83,11 @@ impl Archive {
         runs.retain(|run| run.label.overlaps(first, last));
         let mut segments = self.disk.numbers().unwrap_or_default();
         segments.retain(|number| (first..=last).contains(number));
-        Unlisted { runs, segments, strays: Vec::new() }
+        Unlisted { runs, segments, ..Unlisted::default() }
     }
 
     /// Asks the other hosts what they keep for penalties alone. It copies such segments, and leaves such
-    /// runs to [`copy_runs`](Self::copy_runs). Returns whether both have answered.
+    /// runs to [`copy_runs`](Self::copy_runs). Returns whether both have answered, and this disk has it all.
     pub fn gather_unlisted(
         &self,
         history: &History,
@@ -86,27 +95,41 @@ impl Archive {
     ) -> Result<bool, Error> {
         let (logged, mut answers) = (self.folded(history)?, 0);
         let gaps = Vec::from_iter(logged.lost_htlcs());
-        let Unlisted { runs, segments, mut strays } = Unlisted::within(&gaps, |first, last| {
-            let all = self.others.unlisted(first, last);
-            answers = all.len();
-            all
-        });
+        let Unlisted { runs, segments, mut strays, foreign } =
+            Unlisted::within(&gaps, |first, last| {
+                let all = self.others.unlisted(first, last);
+                answers = all.len();
+                all
+            });
         let is_foreign = |manifest: &Run| !history.may_adopt(manifest) && !logged.covers(manifest);
         strays.retain(|files| files.first().is_some_and(is_foreign));
-        self.shelf().want_unlisted(strays.into_iter().flatten().chain(runs).unique().collect());
+        let runs = Vec::from_iter(strays.into_iter().flatten().chain(runs).unique());
+        let mut has_all = answers == 2 && runs.iter().all(|run| self.shelf().holds(run));
+        self.has_gathered.store(false, Relaxed);
+        self.shelf().want_unlisted(runs);
 
+        let keep = |write: &dyn Fn() -> io::Result<()>| {
+            let full = || Err(ErrorKind::StorageFull.into());
+            let outcome = has_room(SEGMENT_BYTES as u64).then(write).unwrap_or_else(full);
+            outcome.map_err(|source| self.failed(source))
+        };
         let held = self.disk.numbers().unwrap_or_default();
         let lacking = segments.into_iter().filter(|number| !held.contains(number));
         for segment in lacking.filter_map(|number| self.unverified_copy(number, history)) {
-            let room =
-                has_room(SEGMENT_BYTES as u64).then_some(()).ok_or(ErrorKind::StorageFull.into());
-            room.and_then(|()| self.disk.write(&segment)).map_err(|source| self.failed(source))?;
+            keep(&|| self.disk.write(&segment))?;
         }
-        Ok(answers == 2)
+        for name in foreign.iter().filter(|name| self.foreign_segment(name).is_err()) {
+            match self.others.foreign_segment(name) {
+                Some(bytes) => keep(&|| self.disk.write_aside(name, &bytes))?,
+                None => has_all = false,
+            }
+        }
+        self.has_gathered.store(has_all, Relaxed);
+        Ok(has_all)
     }
 
-    /// Reads each run and each segment that overlaps one of `gaps`, on any host, whether or not a manifest
-    /// lists it.
+    /// Reads the files of other histories, since the log may be an old one, and each file that overlaps one
+    /// of `gaps`. It asks the other hosts only if there is a gap, or if they may have more of the former.
     pub(crate) fn salvage_htlcs(
         &self,
         history: &History,
@@ -114,18 +137,30 @@ impl Archive {
         commitments: &[(u64, u64)],
         visit: &mut impl FnMut(u64, &[u8]),
     ) {
-        if gaps.is_empty() {
-            return;
-        }
-        let Unlisted { runs, segments, .. } = Unlisted::within(gaps, |first, last| {
-            [vec![self.overlapping(first, last)], self.others.unlisted(first, last)].concat()
+        let own_strays = self.strays(history);
+        let foreign = self.foreign_segments(history, &own_strays);
+        let Unlisted { runs, segments, strays, foreign } = Unlisted::within(gaps, |first, last| {
+            let mut all = vec![Unlisted { foreign, ..self.overlapping(first, last) }];
+            if !gaps.is_empty() || !self.has_gathered.load(Relaxed) {
+                all.extend(self.others.unlisted(first, last));
+            }
+            all
         });
+        let manifests = strays.iter().filter_map(|files| files.first()).unique();
+        let uncopied = manifests.filter(|file| !self.shelf().holds(file));
+        let uncopied = uncopied.filter_map(|file| Folded::unlogged(file, self.shelf()).ok());
+        let strays = Vec::from_iter(own_strays.into_iter().chain(uncopied));
         for commitment in commitments {
+            strays.iter().for_each(|stray| _ = penalty::visit(stray, *commitment, visit));
             penalty::visit_runs(&runs, self.shelf(), *commitment, visit);
         }
-        for segment in segments.into_iter().filter_map(|it| self.unverified_copy(it, history)) {
-            entry::visit_retired_htlcs(segment.entries(), visit);
-        }
+        let foreign = foreign.iter().filter_map(|name| {
+            let file =
+                self.foreign_segment(name).ok().or_else(|| self.others.foreign_segment(name));
+            Segment::well_formed(0, file?)
+        });
+        let segments = segments.into_iter().filter_map(|it| self.unverified_copy(it, history));
+        segments.chain(foreign).for_each(|it| entry::visit_retired_htlcs(it.entries(), visit));
     }
 
     /// The first file of that number that decodes, here or on another machine.

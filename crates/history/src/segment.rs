@@ -12,7 +12,7 @@ const FORMAT_VERSION: u8 = 1;
 const HEADER_BYTES: usize = 33;
 
 /// The end of a chain of segments. It vouches for every byte of every segment up to it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Tip {
     /// How many segments the chain has, which is also the number of the last.
     pub number: u64,

@@ -36,7 +36,7 @@ impl Folded<'_> {
     }
 
     /// Whether the HTLCs of any of these segments are written off, so that older files may have the last copy.
-    fn has_lost_htlcs(&self, first: u64, last: u64) -> bool {
+    pub(crate) fn has_lost_htlcs(&self, first: u64, last: u64) -> bool {
         self.lost_htlcs().any(|label| label.overlaps(first, last))
     }
 

@@ -198,6 +198,10 @@ impl OtherHosts for Other {
         vec![self.0.archive.unlisted(&self.0.history, first, last)]
     }
 
+    fn foreign_segment(&self, name: &str) -> Option<Vec<u8>> {
+        self.0.archive.foreign_segment(name).ok()
+    }
+
     fn sources(&self) -> Vec<Box<dyn Source>> {
         vec![Box::new(self.clone())]
     }
@@ -257,6 +261,7 @@ fn a_replaced_host_copies_the_htlcs_that_an_old_store_never_had() {
     host.history = old;
     host.put_back(&backup);
     let mut blank = Host::blank_beside(host);
+    assert_eq!(blank.htlcs(1, 4).0, all, "before the copy");
     blank.outlive_the_other();
     assert_eq!(blank.htlcs(1, 4).0, all);
 }
@@ -275,9 +280,8 @@ fn a_lost_run_is_folded_again_from_a_backup_that_lacks_the_later_segments() {
     assert!(host.archive.shelf().holds(&lost));
 }
 
-#[test]
-#[should_panic(expected = "known bug: segments past an old store's tip")]
-fn a_segment_that_an_old_store_never_had_is_searched() {
+/// Its log has lost segment 17, which has an HTLC.
+fn with_an_old_store() -> (Host, BTreeSet<Htlc>) {
     let (mut host, mut all) = with_two_runs();
     let old = host.history.clone();
     all.insert(htlc(3, 7));
@@ -285,5 +289,41 @@ fn a_segment_that_an_old_store_never_had_is_searched() {
     host.fold(17);
     host.history = old;
     host.restart();
-    assert_eq!(host.htlcs(1, 4).0, all, "known bug: segments past an old store's tip");
+    (host, all)
+}
+
+#[test]
+fn a_segment_that_an_old_store_never_had_is_searched_before_and_after_another_takes_its_number() {
+    let (mut host, all) = with_an_old_store();
+    assert_eq!(host.htlcs(1, 4).0, all, "past the tip");
+    host.seal(17);
+    assert_eq!(host.htlcs(1, 4).0, all, "in the place of one that is not saved yet");
+    host.fold(24);
+    assert_eq!(host.htlcs(1, 4).0, all, "set aside");
+}
+
+#[test]
+fn such_a_segment_is_searched_by_a_host_that_was_away_until_its_number_was_folded() {
+    let ((mut away, all), (mut other, _)) = (with_an_old_store(), with_two_runs());
+    other.fold(24);
+    let mut runs = other.back_up();
+    runs.retain(|(path, _)| path.extension().is_some_and(|it| it == "run"));
+    for (path, _) in &mut runs {
+        *path = away.archive.shelf().folder().join(path.file_name().unwrap());
+    }
+    away.put_back(&runs);
+    away.history = other.history;
+    assert_eq!(away.htlcs(1, 4), (all, true));
+}
+
+#[test]
+fn a_replaced_host_finds_such_a_segment_on_another_and_copies_it() {
+    for segments in [16, 24] {
+        let (mut host, all) = with_an_old_store();
+        host.fold(segments);
+        let mut blank = Host::blank_beside(host);
+        assert_eq!(blank.htlcs(1, 4).0, all);
+        blank.outlive_the_other();
+        assert_eq!(blank.htlcs(1, 4).0, all);
+    }
 }

@@ -79,6 +79,12 @@ pub fn serve(instance: &Arc<Instance>) -> Result<()> {
             }),
         )
         .route(
+            "/foreign/{name}",
+            get(async |State(node): Shared, Path::<String>(name)| {
+                history_file(|| node.history.archive.foreign_segment(&name))
+            }),
+        )
+        .route(
             "/history/{number}/hash",
             get(async |State(node): Shared, Path(number)| {
                 Json(tokio::task::block_in_place(|| node.history.archive.recorded_hash(number)))

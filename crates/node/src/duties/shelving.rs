@@ -5,7 +5,6 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use picket_config::{Config, kept_free_bytes};
-use picket_history::History;
 use picket_log::Role;
 use picket_store::DiskSpace;
 use rand::seq::SliceRandom;
@@ -51,7 +50,7 @@ pub fn gather(instance: &Arc<Instance>) {
     let (historian, mut pause) = (&instance.history, RETRY_AFTER);
     let has_room = |bytes| room_bytes(&instance.config).is_none_or(|room| bytes <= room);
     loop {
-        while !historian.look(History::is_folding) || !has_caught_up(instance) {
+        while !has_caught_up(instance) {
             sleep(LOOK_EVERY);
         }
         let history = historian.snapshot();

@@ -203,6 +203,14 @@ impl picket_history::OtherHosts for Hosts {
         one.into_iter().chain(other).collect()
     }
 
+    fn foreign_segment(&self, name: &str) -> Option<Vec<u8>> {
+        let path = format!("/foreign/{name}");
+        self.patient.iter().find_map(|Host { client, address }| {
+            let file = client.get_unless_silent(address.now(), &path, LARGE_ANSWER);
+            self.runtime.block_on(file).ok().map(Vec::from)
+        })
+    }
+
     fn copies_patiently(&self, number: u64) -> Box<dyn Iterator<Item = io::Result<Vec<u8>>> + '_> {
         self.fetch(number, async |Host { client, address }, path| {
             client.get_unless_silent(address.now(), &path, LARGE_ANSWER).await

@@ -99,9 +99,14 @@ fn conversion_is_refused_for_a_small_disk_and_folding_goes_on_once_all_is_writte
         // No manifest lists this file any more. A host asks for such files as it starts.
         let [keeper, starter] = scenario.testbed.active().others();
         fs::write(history(scenario, keeper).join(&htlcs), &backup).unwrap();
+        fs::write(history(scenario, keeper).join("0000000099.segment"), "foreign").unwrap();
         scenario.testbed.restart(starter, Service::Node, None).unwrap();
         let copy = history(scenario, starter).join(&htlcs);
         scenario.eventually("its copy", || fs::read(&copy).ok().filter(|it| *it == backup));
+        scenario.eventually("a copy of the segment past the tip", || {
+            let mut aside = fs::read_dir(history(scenario, starter).join("aside")).ok()?.flatten();
+            aside.find(|file| fs::read(file.path()).is_ok_and(|it| it == b"foreign"))
+        });
         for host in scenario.testbed.active().others() {
             scenario
                 .eventually("a whole standby", || scenario.passes(host, "standby").then_some(()));
