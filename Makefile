@@ -5,6 +5,7 @@ SHELL := bash
 .NOTPARALLEL:
 .PHONY: build deb demo quick test check interop protocol-tests simulate bench lint tools test-tools
 .PHONY: build-test-node build-test-lab build-test-sim build-test-releases build-ldk-peer
+.PHONY: exporter exporter-messages
 
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 BIN := $(TARGET)/release
@@ -13,6 +14,9 @@ NODE := --locked --release -p picket --target-dir $(TARGET)/node
 LAB := --locked --release --workspace --exclude picket
 SIM := --locked --release -p picket-sim -p picket-quorum --features sabotage \
 	--test sabotage --test members --test planned_stop --target-dir $(TARGET)/sim
+# The exporter is Go. LND's packages leave out each backend that no tag names.
+GO := CGO_ENABLED=0 GOFLAGS='-buildvcs=false -trimpath -tags=kvdb_etcd,kvdb_postgres,kvdb_sqlite' \
+	go -C tools/lnd-export
 # The BOLTs' test vectors are beside the repository. Without them their tests show as skipped.
 VECTORS ?= $(wildcard ../shared/bolt-vectors)
 export PATH := $(PATH):$(TARGET)/tools/bin:/usr/sbin:/sbin
@@ -22,9 +26,16 @@ build: tools
 	cargo build --locked --release -p picket
 	cargo build --locked --release -p picket-lab
 
-deb: tools
+exporter: exporter-messages
+	$(GO) build -ldflags=-s -o $(BIN)/picket-lnd-export
+
+exporter-messages: tools
+	@scripts/install-tools $(TARGET)/tools exporter
+	$(GO) generate main.go
+
+deb: tools exporter
 	cargo build --locked --release -p picket
-	packaging/build-deb $(BIN)/picket $(TARGET)/debian
+	packaging/build-deb $(BIN)/picket $(BIN)/picket-lnd-export $(TARGET)/debian
 
 demo: build
 	$(BIN)/picket-lab demo --report $(TARGET)/reports/demo.json
@@ -37,7 +48,7 @@ quick: test-tools lint
 	cargo nextest run $(LAB) -E 'not ($(SLOW))'
 	for workload in counters store together payments; do $(BIN)/picket-sim $$workload --count 100; done
 
-test: test-tools build-test-node build-test-lab build-test-sim build-test-releases
+test: test-tools exporter build-test-node build-test-lab build-test-sim build-test-releases
 	python3 -m unittest discover lab/check
 	cargo nextest run $(NODE) --no-tests=pass
 	cargo nextest run $(LAB)
@@ -78,12 +89,12 @@ check: build
 # Other Lightning programs as peers. One whose path is not given is reported as not run.
 BITCOIND := $(TARGET)/tools/bin/bitcoind
 LDK := --manifest-path lab/interop/ldk/Cargo.toml
-interop: test-tools build-ldk-peer $(BITCOIND)
+interop: test-tools exporter build-ldk-peer $(BITCOIND)
 	cargo build $(NODE)
 	python3 lab/interop $(TARGET)/interop/$(shell date +%FT%H%M%S) --seed $(SEED) \
 		--picket $(TARGET)/node/release/picket --ldk $(TARGET)/ldk/debug/ldk-peer \
 		--bos "$$(command -v bos)" --bitcoind $(BITCOIND) $(LND:%=--lnd %) $(CLN:%=--cln %) $(ECLAIR:%=--eclair %) \
-		$(ETCD:%=--etcd %) $(OPTIONS)
+		--exporter $(BIN)/picket-lnd-export $(ETCD:%=--etcd %) $(OPTIONS)
 
 # LNPROTOTEST is a checkout of that suite. It needs a node whose keys it knows.
 protocol-tests: tools $(BITCOIND)
@@ -124,11 +135,13 @@ bench: build
 	$(BIN)/picket-lab bench --out $(TARGET)/bench all $(PARTS)
 
 # A folder of its own lets this run beside a build.
-lint: tools
+lint: tools exporter-messages
 	scripts/install-tools $(TARGET)/tools lint
 	cargo fmt --all --check
 	cargo fmt $(LDK) --check
 	cargo clippy --locked --workspace --all-targets --target-dir $(TARGET)/lint -- -D warnings
+	gofmt -d tools/lnd-export
+	$(GO) vet
 	$(TARGET)/tools/bin/tsc --noEmit --allowJs --checkJs --noUnusedLocals --target es2023 \
 		crates/api/src/watch/page.js
 	$(TARGET)/tools/python/bin/ruff format --check --no-cache lab/check lab/interop

@@ -11,7 +11,7 @@ import machines
 from race import Race
 from trials import KINDS, MEASUREMENTS, TAKEOVERS, TRIALS, Setup
 
-PROGRAMS = ("picket", "bitcoind", "etcd", "bos", *KINDS)
+PROGRAMS = ("picket", "bitcoind", "etcd", "bos", "exporter", *KINDS)
 NAMESPACES = ("--map-root-user", "--net", "--pid", "--kill-child", "--mount-proc")
 
 
@@ -45,6 +45,8 @@ def lacking(trial: str, programs: dict[str, Path]) -> list[str]:
     if trial == "rebalancing":
         peers = ["ldk", "bos"]
     hub = ["lnd", "etcd"] if trial == "race-lnd" else ["picket"]
+    if trial == "fixture":
+        hub = ["lnd", "exporter"]
     return [name for name in (*hub, "bitcoind", *peers) if name not in programs]
 
 

@@ -13,6 +13,7 @@ from bitcoind import Bitcoind
 from cln import CoreLightning
 from cluster import Cluster
 from eclair import Eclair
+from fixture import Fixture
 from flows import Flows
 from hub import Hub
 from ldk import LdkNode
@@ -152,10 +153,19 @@ def race(setup: Setup, name: str) -> Iterator[bool]:
             yield judge(what, measure)
 
 
+def record_fixture(setup: Setup, _: str) -> Iterator[bool]:
+    yield judge("the fixture", Fixture(setup.programs, setup.chain(), setup.out).record)
+
+
 TRIALS: dict[str, Callable[[Setup, str], Iterator[bool]]] = {
     **dict.fromkeys(KINDS, flows),
     **dict.fromkeys(TAKEOVERS, takeovers),
     "rebalancing": rebalancing,
 }
 # These only measure, so they run when they are named.
-MEASUREMENTS = {"connections": connections, "race-picket": race, "race-lnd": race}
+MEASUREMENTS = {
+    "connections": connections,
+    "race-picket": race,
+    "race-lnd": race,
+    "fixture": record_fixture,
+}

@@ -1,0 +1,95 @@
+"""An LND that will move to Picket, and what its operator does to it beforehand."""
+
+import shutil
+import signal
+import time
+from pathlib import Path
+
+from bitcoind import Bitcoind
+from lnd import Lnd, encode
+from machines import Machine, run, send, until
+from peer import PORT, Peer
+from web import Json
+
+PASSWORD = "correct horse"
+
+
+class Leaving(Lnd):
+    """As in service, its wallet has a password, and lnd.conf says where its database is."""
+
+    def __init__(
+        self, program: Path, machine: Machine, chain: Bitcoind, exporter: Path, database: str = ""
+    ) -> None:
+        super().__init__(program, machine, chain)
+        self.options: list[str] = []
+        self.census = self.folder / "census"
+        self.unlock = f"--wallet-unlock-password-file={self.folder}/password"
+        self.exporter = machine.inside(exporter, f"--lnddir={self.folder}", self.unlock)
+        (self.folder / "password").write_text(f"{PASSWORD}\n")
+        (self.folder / "lnd.conf").write_text(
+            f"[Application Options]\nno-macaroons=true\n[Bitcoin]\nbitcoin.regtest=true\n{database}"
+        )
+
+    def command(self) -> list[str | Path]:
+        own = ["--wallet-unlock-allow-create", "--protocol.option-scid-alias", "--maxbackoff=2s"]
+        usual = [option for option in super().command() if option != "--noseedbackup"]
+        return [*usual, self.unlock, *own, *self.options]
+
+    def identity(self) -> tuple[str, str] | None:
+        if self.call("/v1/state")["state"] == "NON_EXISTING":
+            words = self.call("/v1/genseed")["cipher_seed_mnemonic"]
+            wallet = {"cipher_seed_mnemonic": words, "wallet_password": encode(PASSWORD.encode())}
+            self.call("/v1/initwallet", wallet)
+        return super().identity()
+
+    def stop(self) -> None:
+        process = self.machine.programs.pop("peer")
+        send([process.pid], signal.SIGTERM)
+        process.wait()
+
+    def copy(self, to: Path) -> Path:
+        """Call it while LND is stopped or idle."""
+        shutil.copytree(self.folder, to)
+        return to
+
+    def connect(self, peer: Peer) -> None:
+        if all(row["pub_key"] != peer.id for row in self.call("/v1/peers")["peers"]):
+            address = {"pubkey": peer.id, "host": f"{peer.machine.address}:{PORT}"}
+            self.call("/v1/peers", {"addr": address})
+
+    def open_batch(self, channels: list[tuple[Peer, Json]]) -> None:
+        """Each has the fields of LND's `BatchOpenChannel`."""
+        for peer in {peer for peer, _ in channels}:
+            self.connect(peer)
+        rows = [{"node_pubkey": encode(bytes.fromhex(peer.id))} | it for peer, it in channels]
+        self.call("/v1/channels/batch", {"channels": rows, "sat_per_vbyte": 2})
+
+    def wait_until_idle(self) -> None:
+        def is_idle() -> bool:
+            before = self.numbers()
+            time.sleep(2)
+            return before == self.numbers() and not any(it.htlcs for it in self.channels())
+
+        until(f"{self.name}'s updates to end", is_idle)
+
+    def numbers(self) -> list[str]:
+        return [row["num_updates"] for row in self.call("/v1/channels")["channels"]]
+
+    def send_all(self, address: str) -> None:
+        """By PSBT, since `sendcoins` keeps back the reserve for anchors."""
+        coins = self.call("/v1/utxos?max_confs=1000000")["utxos"]
+        points = [coin["outpoint"] | {"txid_bytes": ""} for coin in coins]
+        for point in points:
+            self.call("/v2/wallet/utxos/lease", {"id": encode(b"1" * 32), "outpoint": point})
+        inputs = [{"txid": point["txid_str"], "vout": point["output_index"]} for point in points]
+        psbt = self.chain.call("createpsbt", inputs, [{address: 0.00001}])
+        template = {"psbt": psbt, "existing_output_index": 0}
+        funded = self.call("/v2/wallet/psbt/fund", {"coin_select": template, "sat_per_vbyte": 2})
+        signed = self.call("/v2/wallet/psbt/finalize", {"funded_psbt": funded["funded_psbt"]})
+        self.call("/v2/wallet/tx", {"tx_hex": signed["raw_final_tx"]})
+
+    def take_census(self) -> str:
+        return run(*self.exporter, "--census", self.census, "census")
+
+    def stamp(self) -> None:
+        run(*self.exporter, "--census", self.census, "stamp")

@@ -1,0 +1,163 @@
+package main
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/lightningnetwork/lnd/kvdb"
+	"github.com/lightningnetwork/lnd/kvdb/etcd"
+	"github.com/lightningnetwork/lnd/kvdb/sqlbase"
+	"github.com/lightningnetwork/lnd/lncfg"
+	"github.com/lightningnetwork/lnd/sqldb"
+	"go.etcd.io/bbolt"
+)
+
+const (
+	lockTimeout    = time.Second
+	connectTimeout = 10 * time.Second
+)
+
+// Where each backend keeps one of LND's key-value databases.
+type place struct{ folder, boltFile, sqliteFile, namespace string }
+
+func (o *options) channelsPlace() place {
+	return place{o.graphDir(), lncfg.ChannelDBName, lncfg.SqliteChannelDBName, lncfg.NSChannelDB}
+}
+
+func (o *options) walletPlace() place {
+	return place{o.chainDir(), lncfg.WalletDBName, lncfg.SqliteChainDBName, lncfg.NSWalletDB}
+}
+
+// LND's drivers create whatever is missing, so each case looks first.
+func openBackend(config *lncfg.DB, at place, writes bool) (kvdb.Backend, error) {
+	sqlbase.Init(workers)
+	switch config.Backend {
+	case lncfg.SqliteBackend:
+		if err := requireFile(filepath.Join(at.folder, at.sqliteFile)); err != nil {
+			return nil, err
+		}
+		settings := lncfg.GetSqliteConfigKVDB(config.Sqlite)
+		// The mark must be on the disk before its receipt leaves, whatever LND was told.
+		settings.PragmaOptions = []string{"synchronous=full"}
+		return kvdb.Open(kvdb.SqliteBackendName, ctx, settings, at.folder, at.sqliteFile, at.namespace)
+	case lncfg.PostgresBackend:
+		if err := requireTable(config.Postgres.Dsn, at.namespace+"_kv"); err != nil {
+			return nil, err
+		}
+		return kvdb.Open(kvdb.PostgresBackendName, ctx, lncfg.GetPostgresConfigKVDB(config.Postgres), at.namespace)
+	case lncfg.EtcdBackend:
+		if err := requireEtcd(config.Etcd); err != nil {
+			return nil, fmt.Errorf("reaching etcd at %q: %w", config.Etcd.Host, err)
+		}
+		return kvdb.Open(kvdb.EtcdBackendName, ctx, config.Etcd.CloneWithSubNamespace(at.namespace))
+	}
+	path := filepath.Join(at.folder, at.boltFile)
+	if err := requireFile(path); err != nil {
+		return nil, err
+	}
+	// Without its list of free pages, bbolt reads the whole file each time that it is opened for writing.
+	const noFreelistSync = false
+	backend, err := kvdb.Open(kvdb.BoltBackendName, path, noFreelistSync, lockTimeout, !writes)
+	if errors.Is(err, bbolt.ErrTimeout) {
+		return nil, fmt.Errorf("%s is in use; stop LND, or take keys and history from a snapshot", path)
+	}
+	return backend, err
+}
+
+func openNativeSQL(o *options) (*sqldb.BaseDB, *sqldb.QueryConfig, error) {
+	if o.DB.Backend == lncfg.PostgresBackend {
+		if err := requireTable(o.DB.Postgres.Dsn, "migration_tracker"); err != nil {
+			return nil, nil, err
+		}
+		store, err := sqldb.NewPostgresStore(o.DB.Postgres)
+		if err != nil {
+			return nil, nil, err
+		}
+		return store.BaseDB, &o.DB.Postgres.QueryConfig, nil
+	}
+	path := filepath.Join(o.graphDir(), lncfg.SqliteNativeDBName)
+	if err := requireFile(path); err != nil {
+		return nil, nil, err
+	}
+	store, err := sqldb.NewSqliteStore(o.DB.Sqlite, path)
+	if err != nil {
+		return nil, nil, err
+	}
+	return store.BaseDB, &o.DB.Sqlite.QueryConfig, nil
+}
+
+func missing(cause error) error {
+	return fmt.Errorf("LND's database is not there (%w); give the --lnddir, network and --db options that LND runs with", cause)
+}
+
+func requireFile(path string) error {
+	info, err := os.Stat(path)
+	if err != nil {
+		return missing(err)
+	}
+	if info.Size() == 0 {
+		return missing(fmt.Errorf("%s is empty", path))
+	}
+	return nil
+}
+
+func requireTable(dsn, table string) error {
+	db, err := sql.Open("pgx", dsn)
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+	limited, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	var exists bool
+	if err := db.QueryRowContext(limited, "SELECT to_regclass($1) IS NOT NULL", table).Scan(&exists); err != nil {
+		return fmt.Errorf("reaching Postgres: %w", err)
+	}
+	if !exists {
+		return missing(fmt.Errorf("no table %s", table))
+	}
+	return nil
+}
+
+// LND's driver would wait for ever.
+func requireEtcd(config *etcd.Config) error {
+	limited, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	client, _, _, err := etcd.NewEtcdClient(limited, *config)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	_, err = client.Get(limited, lncfg.NSChannelDB)
+	return err
+}
+
+var errReadOnly = errors.New("LND's code tried to write while it was only to read")
+
+// All of LND's code gets the database through this, but for the mark's.
+type readOnly struct{ kvdb.Backend }
+
+func (readOnly) Update(func(kvdb.RwTx) error, func()) error { return errReadOnly }
+func (readOnly) BeginReadWriteTx() (kvdb.RwTx, error)       { return nil, errReadOnly }
+
+// Makes LND's writes part of a transaction of ours.
+type within struct {
+	kvdb.Backend
+	tx kvdb.RwTx
+}
+
+func (w within) Update(write func(kvdb.RwTx) error, _ func()) error { return write(w.tx) }
+
+// Reads a value in one transaction, which a backend may repeat.
+func view[T any](db kvdb.Backend, read func(kvdb.RTx) (T, error)) (value T, err error) {
+	err = db.View(func(tx kvdb.RTx) (err error) {
+		value, err = read(tx)
+		return err
+	}, func() {})
+	return value, err
+}
