@@ -35,7 +35,7 @@ pub fn parse_fee_rate(sat_per_vb: f64) -> Result<FeeRate, Status> {
 }
 
 pub fn parse_address(text: &str, config: &Config) -> Result<Address, Status> {
-    let network: Network = config.network.name().parse().expect("the names agree");
+    let network: Network = config.network.bitcoin();
     (text.parse::<Address<_>>().and_then(|to| to.require_network(network)))
         .map_err(|_| Status::invalid_argument(format!("{text:?} is not an address on {network}")))
 }

@@ -17,6 +17,8 @@ use crate::file::Document;
 use crate::names::{of_arbiter, of_host};
 use crate::{ApiName, Config, FORMAT, Files, FloatingAddress, HostId, Network, Secret};
 
+const MOVING_IN: &str = "# The node's id comes from LND. Do not change it.\nmoving_in = true\n";
+
 /// Write the configuration, certificates, tokens and seed of a new cluster's machines
 #[derive(Clone, clap::Args)]
 pub struct Args {
@@ -56,6 +58,9 @@ pub struct Args {
     /// The name announced to the network
     #[arg(long, default_value = "picket")]
     pub alias: String,
+    /// Wait for an LND node to move in, with its id and its channels: see `picket import`
+    #[arg(long)]
+    pub moving_in: bool,
 }
 
 impl Args {
@@ -74,6 +79,7 @@ impl Args {
             chain: vec![chain.to_owned()],
             data_dir: "data".into(),
             alias: "picket".into(),
+            moving_in: false,
         }
     }
 
@@ -204,6 +210,7 @@ fn render(args: &Args, host: HostId, id: &str, chain: &str) -> String {
         network = args.network,
         data_dir = quoted(&args.data_dir.replace("{host}", &number)),
         id = id,
+        moving_in = if args.moving_in { MOVING_IN } else { "" },
         machines = render_machines(args),
         floating_address = args.floating_address.map_or("none".into(), |at| at.to_string()),
         api_names = list("api_names", args.api_names.iter().map(|name| &name.0)),

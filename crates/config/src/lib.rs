@@ -10,6 +10,7 @@ mod entry;
 mod file;
 mod hosts;
 pub mod init;
+mod keys;
 mod learned;
 mod machines;
 mod member;
@@ -22,6 +23,7 @@ mod tls;
 
 use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use picket_channel::Limits;
@@ -35,7 +37,7 @@ pub use machines::{Machines, NOWHERE, News};
 pub use member::MemberConfig;
 pub use names::ApiName;
 pub use picket_kv::{Machine, MemberId, Members};
-pub use secrets::{Files, Secret, Seed};
+pub use secrets::{Files, Opened, Secret, Seed};
 pub use settings::{ChainEndpoint, Cluster, Fees, Lease, Network, Node, Ports, Store};
 pub use shared::{SharedSettings, Values};
 pub use tls::Tls;
@@ -107,6 +109,9 @@ pub struct Config {
     /// The file that this was read from.
     #[serde(skip)]
     pub path: PathBuf,
+    /// The secrets that are read only once, for this value and all its clones.
+    #[serde(skip)]
+    pub opened: Arc<Opened>,
 }
 
 /// The free space below which a node refuses new forwards, on a disk of this size.

@@ -5,6 +5,7 @@ use std::fs::File;
 use std::io::Read;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use picket_channel::Keys;
@@ -50,12 +51,20 @@ impl Seed {
     }
 }
 
+/// What has been unsealed or decrypted.
+#[derive(Debug, Default)]
+pub struct Opened {
+    pub(crate) keys: OnceLock<Secret<Keys>>,
+}
+
 /// `[files]`.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Files {
     /// The seed, in hex.
     pub seed: PathBuf,
+    /// The keys of the node that moved in, encrypted under the seed.
+    pub imported_keys: PathBuf,
     /// The cluster's certificate authority.
     pub ca_certificate: PathBuf,
     /// This host's certificate, for serving and as a client.
@@ -72,6 +81,7 @@ impl Default for Files {
     fn default() -> Self {
         Files {
             seed: "seed".into(),
+            imported_keys: "imported.keys".into(),
             ca_certificate: "ca.crt".into(),
             certificate: "host.crt".into(),
             key: "host.key".into(),
@@ -82,18 +92,21 @@ impl Default for Files {
 }
 
 impl Files {
-    pub(crate) fn paths_mut(&mut self) -> [&mut PathBuf; 6] {
-        let Files { seed, ca_certificate, certificate, key, admin_token, readonly_token } = self;
-        [seed, ca_certificate, certificate, key, admin_token, readonly_token]
+    pub(crate) fn paths_mut(&mut self) -> [&mut PathBuf; 7] {
+        let Files {
+            seed,
+            imported_keys,
+            ca_certificate,
+            certificate,
+            key,
+            admin_token,
+            readonly_token,
+        } = self;
+        [seed, imported_keys, ca_certificate, certificate, key, admin_token, readonly_token]
     }
 }
 
 impl Config {
-    /// The keys of the node and of its channels. Every part of the program gets them here.
-    pub fn keys(&self) -> Result<Keys> {
-        Ok(Keys::from_seed(self.seed()?.expose()))
-    }
-
     /// Reads the seed, and refuses one that is not this cluster's.
     pub fn seed(&self) -> Result<Seed> {
         let path = &self.files.seed;

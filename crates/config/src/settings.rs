@@ -30,7 +30,17 @@ pub enum Network {
 }
 
 impl Network {
-    /// The name in the file, which `bitcoin::Network` also parses.
+    /// The same, as the `bitcoin` crate has it.
+    pub fn bitcoin(self) -> bitcoin::Network {
+        match self {
+            Network::Regtest => bitcoin::Network::Regtest,
+            Network::Signet => bitcoin::Network::Signet,
+            Network::Testnet => bitcoin::Network::Testnet,
+            Network::Testnet4 => bitcoin::Network::Testnet4,
+        }
+    }
+
+    /// The name in the file and in LND's API.
     pub fn name(self) -> &'static str {
         match self {
             Network::Regtest => "regtest",
@@ -91,6 +101,9 @@ pub struct Cluster {
     /// Further names by which clients call the API, such as a balancer's.
     #[serde(default)]
     pub api_names: Vec<ApiName>,
+    /// Whether the cluster was made for an LND node to move into.
+    #[serde(default)]
+    pub moving_in: bool,
     #[serde(skip)]
     pub(crate) learned: Learned,
 }

@@ -24,7 +24,7 @@ pub fn options(config: &Config) -> Result<picket_chain::Options> {
         // The takeover finds out.
         level: picket_format::Level::ONE.into(),
         endpoints: config.chain.clone(),
-        network: config.network.name().parse()?,
+        network: config.network.bitcoin(),
         seed: *config.seed()?.expose(),
         keys: config.keys()?,
     })

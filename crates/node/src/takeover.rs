@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use bitcoin::constants::ChainHash;
 use picket_channel::text;
 use picket_config::Config;
 use picket_format::Level;
@@ -42,7 +41,7 @@ impl Standing {
         let settings = Arc::new(Settings {
             keys: config.keys()?,
             limits: config.channels.clone(),
-            chain_hash: ChainHash::using_genesis_block_const(config.network.name().parse()?),
+            chain_hash: config.network.bitcoin().chain_hash(),
             profile: Profile {
                 alias: config.node.alias.clone(),
                 addresses: config.peer_addresses(),

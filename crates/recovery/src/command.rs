@@ -66,7 +66,7 @@ struct CloseAll {
 /// Runs the command.
 pub fn run(args: Args) -> Result<()> {
     let config = args.config.load()?;
-    let network = config.network.name().parse()?;
+    let network = config.network.bitcoin();
     match args.command {
         Command::CloseAll(args) => close_all(&config, network, args),
         Command::Wallet => {

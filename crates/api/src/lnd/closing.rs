@@ -123,7 +123,7 @@ pub fn closed(
     request: &ClosedChannelsRequest,
     config: &Config,
 ) -> ClosedChannelsResponse {
-    let network: bitcoin::Network = config.network.name().parse().expect("the names agree");
+    let network: bitcoin::Network = config.network.bitcoin();
     let chain_hash = bitcoin::constants::genesis_block(network).block_hash().to_string();
     let wants_all = *request == ClosedChannelsRequest::default();
     let summarise = |closing: &Close| {

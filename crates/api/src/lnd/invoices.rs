@@ -214,7 +214,7 @@ fn malformed(why: impl std::fmt::Display) -> Status {
 
 /// Reads an invoice for this node's network, as people paste it. It may be one that we cannot pay.
 pub fn parse_request(text: &str, config: &Config) -> Result<SignedRawBolt11Invoice, Status> {
-    let network: Network = config.network.name().parse().expect("the names agree");
+    let network: Network = config.network.bitcoin();
     own::request::read(text, network).map_err(|why| Status::invalid_argument(why.to_string()))
 }
 

@@ -18,7 +18,7 @@ use crate::proto::walletrpc::list_sweeps_response::{Sweeps, TransactionIDs};
 
 /// Empty if the script has none.
 pub fn address(output: &TxOut, config: &Config) -> String {
-    let network: Network = config.network.name().parse().expect("the names agree");
+    let network: Network = config.network.bitcoin();
     Address::from_script(&output.script_pubkey, network)
         .map(|it| it.to_string())
         .unwrap_or_default()

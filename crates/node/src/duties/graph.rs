@@ -85,7 +85,7 @@ fn trace_peers(instance: &Arc<Instance>) {
 
 fn audit(instance: &Arc<Instance>) {
     let active = instance.active.wait();
-    let network = instance.config.network.name().parse().expect("the chain service has read it");
+    let network = instance.config.network.bitcoin();
     let (mut auditor, mut swept, mut failures) = (Auditor::default(), Instant::now(), 0);
     loop {
         // One that is behind would refute every newer channel.

@@ -23,7 +23,7 @@ const ANSWER_WITHIN: Duration = Duration::from_millis(950);
 
 pub fn start(instance: &Arc<Instance>, targets: Targets) {
     let (origin, config) = (Instant::now(), &instance.config);
-    let network = config.network.name().parse().expect("the names agree");
+    let network = config.network.bitcoin();
     let scout = Arc::new(Scout::new(&config.chain, network, targets.landmark.clone()));
     for lane in 0..LANES {
         let (targets, origin) = (targets.clone(), origin + ROUND * lane / LANES);
