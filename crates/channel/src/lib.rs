@@ -27,6 +27,7 @@ mod keys;
 mod limits;
 mod message;
 mod onion;
+pub mod onion_message;
 mod opening;
 mod payer;
 mod revocations;

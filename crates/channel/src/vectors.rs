@@ -150,6 +150,25 @@ fn anchor_commitments_and_their_signatures_match_appendix_f() {
 
 #[test]
 #[ignore = "needs ../shared/bolt-vectors"]
+fn an_onion_message_is_peeled_hop_by_hop() {
+    use crate::onion_message::{Next, peel};
+    let text = load("bolt04-blinded-onion-message-onion-test.json");
+    let vector: serde_json::Value = serde_json::from_str(&text).unwrap();
+    let hops = vector["decrypt"]["hops"].as_array().unwrap();
+    let part = |hop: usize, name: &str| hex::decode(hops[hop][name].as_str().unwrap()).unwrap();
+    let peeled = |hop| {
+        let secret = SecretKey::from_slice(&part(hop, "privkey")).unwrap();
+        peel(secret, &part(hop, "onion_message")[2..])
+    };
+    for hop in 0..3 {
+        let next = Next::Node(crate::Point(part(hop, "next_node_id").try_into().unwrap()));
+        assert_eq!(peeled(hop), Some((next, part(hop + 1, "onion_message"))));
+    }
+    assert_eq!(peeled(3), None, "it ends there");
+}
+
+#[test]
+#[ignore = "needs ../shared/bolt-vectors"]
 fn the_secret_store_matches_appendix_d() {
     let text = load(BOLT_3);
     let section =

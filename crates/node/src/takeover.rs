@@ -65,7 +65,7 @@ impl Standing {
             node_secret: settings.keys.node_secret(),
             listen,
             proxy: config.node.tor_proxy,
-            features: picket_router::features(),
+            features: picket_router::features(Level::ONE),
             chain_hash: settings.chain_hash,
             limits: picket_transport::Limits::default(),
             shard_of: Arc::new(move |peer| owners.shard_of_peer(&(*peer).into())),

@@ -5,6 +5,7 @@ use std::sync::mpsc::Receiver;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use picket_format::Level;
 use picket_log::{Gate, GateState, Held, Log, Position};
 use picket_router::{Connection, Now, Output, Shard, Store};
 use picket_transport::{ConnId, Endpoint, Event};
@@ -27,6 +28,8 @@ pub struct Worker {
     gate: Gate,
     /// This shard's latest record. All that the shard says follows from records up to it.
     logged: Position,
+    /// The level whose features the endpoint offers.
+    level: Level,
     now: Now,
     last_turn: Instant,
 }
@@ -41,16 +44,29 @@ impl Worker {
     ) -> Self {
         let gate = active.journal.log.gate();
         let (logged, now, last_turn) = (Position::default(), Now::default(), Instant::now());
-        Self { shard, endpoint, inbox, active, feed, gate, logged, now, last_turn }
+        Self {
+            shard,
+            endpoint,
+            inbox,
+            active,
+            feed,
+            gate,
+            logged,
+            level: Level::ONE,
+            now,
+            last_turn,
+        }
     }
 
     pub fn run(mut self) -> ! {
         let mut events = Vec::new();
         let (mut replies, mut looks) = (Vec::new(), Vec::new());
         let mut has_halted = false;
+        self.offer_features();
         self.endpoint.resume(&mut events);
         loop {
             self.advance_time();
+            self.offer_features();
             let (log, space) = (&self.active.journal.log, self.active.disks.of_quorum());
             self.active.journal.set_channel_bytes(self.active.workers.directory.state_bytes());
             self.shard.set_store(Store {
@@ -107,6 +123,13 @@ impl Worker {
         }
     }
 
+    fn offer_features(&mut self) {
+        let level = self.shard.settings().level.get();
+        if std::mem::replace(&mut self.level, level) != level {
+            self.endpoint.offer(picket_router::features(level));
+        }
+    }
+
     fn advance_time(&mut self) {
         let previous = std::mem::replace(&mut self.last_turn, Instant::now());
         if self.gate.state() == GateState::Open {
@@ -133,6 +156,7 @@ impl Worker {
                 let connection = Connection(conn.data().as_ffi());
                 shard.handle_resumed(peer.into(), (connection, address, inbound), features, &memo);
             }
+            Event::Outdated { peer } => shard.handle_outdated(peer.into()),
             Event::Message { peer, bytes, .. } => shard.handle_message(peer.into(), &bytes),
             Event::BackedUp { peer, backed_up, .. } => {
                 shard.handle_backed_up(peer.into(), backed_up)

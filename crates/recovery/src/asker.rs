@@ -106,7 +106,7 @@ pub fn start(
         node_secret: keys.node_secret(),
         listen,
         proxy,
-        features: picket_router::features(),
+        features: picket_router::features(Default::default()),
         chain_hash: ChainHash::using_genesis_block_const(network),
         limits: Limits::default(),
         shard_of: Arc::new(|_| 0),

@@ -9,6 +9,8 @@
 
 mod admission;
 mod directory;
+mod features;
+mod lanes;
 mod mail;
 mod output;
 pub mod own;
@@ -28,6 +30,7 @@ mod verification;
 
 pub use admission::{Intercepted, Interceptor, Losses, PeerLimits, PeerRules, Ruling};
 pub use directory::{Directory, ShardId};
+pub use features::features;
 pub use mail::Mail;
 pub use output::{Connection, Output};
 pub use peer::Peer;
@@ -37,7 +40,7 @@ pub use policy::{Bounds, InboundFee, Policy, keep_old_policy};
 pub use record::{Item, Record, RecordError};
 pub use replays::Replays;
 pub use resume::{Share, resume};
-pub use settings::{Backlog, Now, Settings, Store, features};
+pub use settings::{Backlog, Now, Settings, Store};
 pub use shard::{
     Applicant, HtlcEvent, HtlcStep, InDoubt, Legs, OpenRequest, PolicyChange, SCREENING_WITHIN,
     Shard, Stats, Stock,

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use picket_channel::{
-    ChannelKey, Extras, Height, NewHtlc, Outcome, PaymentHash, ShortChannelId, Source,
+    ChannelKey, Extras, Height, NewHtlc, NodeId, Outcome, PaymentHash, ShortChannelId, Source,
 };
 
 use crate::admission::Cause;
@@ -37,6 +37,8 @@ pub(crate) enum Letter {
     Receive(PaymentHash, Part),
     /// To a channel's shard: cover has come free for an HTLC that waits there.
     Retry(ChannelKey),
+    /// To this peer's shard: an `onion_message` for it, which a takeover may lose.
+    OnionMessage(NodeId, Vec<u8>),
 }
 
 #[derive(Clone, Debug)]

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::constants::ChainHash;
-use lightning::types::features::InitFeatures;
 use picket_channel::{Env, ExtraKind, Feerate, Keys, Limits};
 use picket_format::{ClusterLevel, Level};
 use picket_gossip::Profile;
@@ -97,24 +96,6 @@ impl Settings {
             close_script: &chain.close_script,
         }
     }
-}
-
-/// What the node offers in its `init`.
-pub fn features() -> InitFeatures {
-    let mut features = InitFeatures::empty();
-    features.set_data_loss_protect_required();
-    features.set_upfront_shutdown_script_optional();
-    features.set_gossip_queries_optional();
-    features.set_variable_length_onion_required();
-    features.set_static_remote_key_required();
-    features.set_payment_secret_required();
-    features.set_basic_mpp_optional();
-    features.set_wumbo_optional();
-    features.set_anchors_zero_fee_htlc_tx_optional();
-    features.set_shutdown_any_segwit_optional();
-    features.set_channel_type_required();
-    features.set_scid_privacy_optional();
-    features
 }
 
 /// The time. None of it bears on the safety of funds.

@@ -5,7 +5,6 @@ use lightning::ln::msgs::{DecodeError, Init, Ping, Pong};
 use lightning::types::features::InitFeatures;
 use lightning::util::ser::{LengthLimitedRead, LengthReadable, Readable, WithoutLength, Writeable};
 
-use crate::Options;
 use crate::connection::Ended;
 
 const INIT: u16 = 16;
@@ -46,13 +45,31 @@ impl LengthReadable for PeerInit {
     }
 }
 
-pub fn init(options: &Options) -> Vec<u8> {
-    let init = Init {
-        features: options.features.clone(),
-        networks: Some(vec![options.chain_hash]),
-        remote_network_address: None,
-    };
-    (INIT, init).encode()
+/// The features that this node offers, and the `init` that says so.
+pub struct Offer {
+    features: InitFeatures,
+    chain_hash: ChainHash,
+    pub init: Vec<u8>,
+}
+
+impl Offer {
+    pub fn new(features: InitFeatures, chain_hash: ChainHash) -> Self {
+        let networks = Some(vec![chain_hash]);
+        let init = Init { features: features.clone(), networks, remote_network_address: None };
+        Self { features, chain_hash, init: (INIT, init).encode() }
+    }
+
+    pub fn add(&mut self, features: InitFeatures) {
+        *self = Self::new(self.features.clone() | features, self.chain_hash);
+    }
+
+    /// Whether it has all that an earlier `init` of ours promised.
+    pub fn honours(&self, init: &[u8]) -> bool {
+        split(init).and_then(|(_, body)| parse(body)).is_ok_and(|earlier: PeerInit| {
+            earlier.networks == Some(vec![self.chain_hash])
+                && (earlier.features | self.features.clone()) == self.features
+        })
+    }
 }
 
 pub fn ping() -> Vec<u8> {
@@ -66,12 +83,12 @@ pub fn large_ping() -> Vec<u8> {
 
 /// Checks a peer's first message, and returns its features. It need not name those that this node
 /// requires: BOLT 9 takes them for granted, and a message that lacks their fields is refused.
-pub fn accept_init(message: &[u8], options: &Options) -> Result<InitFeatures, Ended> {
+pub fn accept_init(message: &[u8], offer: &Offer) -> Result<InitFeatures, Ended> {
     let (INIT, body) = split(message)? else {
         return Err(Ended::Violation("its first message was not init"));
     };
     let init: PeerInit = parse(body)?;
-    if init.features.requires_unknown_bits_from(&options.features) {
+    if init.features.requires_unknown_bits_from(&offer.features) {
         return Err(Ended::Violation("it requires a feature that this node lacks"));
     }
     let flags = init.features.le_flags();
@@ -79,7 +96,7 @@ pub fn accept_init(message: &[u8], options: &Options) -> Result<InitFeatures, En
     if DEPENDENCIES.iter().any(|&(feature, needed)| offers(feature) && !offers(needed)) {
         return Err(Ended::Violation("it offers a feature without one that it depends on"));
     }
-    if init.networks.is_some_and(|chains| !chains.contains(&options.chain_hash)) {
+    if init.networks.is_some_and(|chains| !chains.contains(&offer.chain_hash)) {
         return Err(Ended::Violation("it is on another chain"));
     }
     Ok(init.features)

@@ -47,6 +47,11 @@ pub enum Event {
         /// What was given to [`Endpoint::rest`](crate::Endpoint::rest).
         memo: Vec<u8>,
     },
+    /// The peer's connection began with fewer features than the node [offers](crate::Endpoint::offer) now.
+    Outdated {
+        /// The peer.
+        peer: PublicKey,
+    },
     /// A message other than `init`, `ping` and `pong`.
     Message {
         /// Where it arrived.

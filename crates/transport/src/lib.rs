@@ -15,6 +15,7 @@ mod dial_plan;
 mod endpoint;
 mod event;
 pub mod floating;
+mod floods;
 mod names;
 mod netlink;
 pub mod noise;

@@ -20,7 +20,8 @@ pub struct Options {
     pub listen: SocketAddr,
     /// A SOCKS5 proxy for onion addresses. Without one they are not dialled.
     pub proxy: Option<SocketAddr>,
-    /// What our `init` offers. A peer that requires anything else is turned away.
+    /// What our `init` offers, until [more](crate::Endpoint::offer) is added. A peer that requires
+    /// anything else is turned away.
     pub features: InitFeatures,
     /// The chain that our `init` names.
     pub chain_hash: ChainHash,

@@ -10,14 +10,16 @@ use crossbeam_channel::{Receiver, Sender, bounded};
 use mio::{Poll, Waker};
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::sys::resource::{Resource, getrlimit};
+use parking_lot::RwLock;
 use picket_log::Gate;
 
 use crate::connection::Connection;
+use crate::control::Offer;
 use crate::endpoint::WAKER;
 use crate::floating::Floating;
 use crate::names::Resolver;
 use crate::noise::KeyPair;
-use crate::{Endpoint, Options, control};
+use crate::{Endpoint, Options};
 
 /// Ephemeral keys held ready. Every start pays for all of them, so a node with more peers than
 /// this makes the rest as it shakes hands.
@@ -43,7 +45,7 @@ pub struct Prepared {
 pub(crate) struct Shared {
     pub options: Options,
     pub identity: KeyPair,
-    pub init: Vec<u8>,
+    pub offer: RwLock<Offer>,
     pub workers: Vec<Worker>,
     /// Descriptors that peers may use.
     pub sockets: usize,
@@ -75,7 +77,7 @@ pub fn endpoints(options: Options, workers: usize) -> io::Result<Vec<Prepared>> 
     grow_descriptor_table()?;
     let shared = Arc::new(Shared {
         identity: KeyPair::new(options.node_secret),
-        init: control::init(&options),
+        offer: Offer::new(options.features.clone(), options.chain_hash).into(),
         workers: handles,
         sockets: open_files()?.saturating_sub(RESERVED_FILES),
         kept_peers: AtomicUsize::new(0),

@@ -62,6 +62,7 @@ pub struct Whole<'a> {
     pub view: &'a View,
     pub graph: &'a Graph,
     pub config: &'a Config,
+    pub level: picket_format::Level,
 }
 
 impl Whole<'_> {
@@ -154,8 +155,10 @@ impl Whole<'_> {
         let profile = match (peer, announced) {
             _ if *id == self.view.snapshot.node_id => Profile {
                 color: picket_router::COLOR,
-                features: picket_graph::feature_bits(picket_router::features().le_flags())
-                    .collect(),
+                features: picket_graph::feature_bits(
+                    picket_router::features(self.level).le_flags(),
+                )
+                .collect(),
                 ..blank(&self.config.node.alias, self.config.peer_addresses(), 0)
             },
             (_, Some(it)) if peer.is_none_or(|peer| peer.announced_unix_s <= it.timestamp) => it,

@@ -59,8 +59,8 @@ impl Lnd {
     ) -> Result<T, Status> {
         let (view, instance) = (self.view().await?, self.0.clone());
         let answer = self.0.active()?.with_network(move |network| {
-            network
-                .read(|graph| answer(graph::Whole { view: &view, graph, config: &instance.config }))
+            let (config, level) = (&instance.config, instance.level());
+            network.read(|graph| answer(graph::Whole { view: &view, graph, config, level }))
         });
         Ok(answer.await?)
     }

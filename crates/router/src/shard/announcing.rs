@@ -8,6 +8,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use lightning::ln::msgs::{AnnouncementSignatures, ChannelAnnouncement, ChannelUpdate};
 use lightning::types::features::NodeFeatures;
 use picket_channel::{Channel, ChannelKey, Closure, Env, NodeId, ShortChannelId};
+use picket_format::Level;
 use picket_gossip::{Announcement, Listing, PeerUpdate, Update, is_announceable, is_out_of_reach};
 use picket_history::clock::EARLIEST_MS;
 
@@ -27,6 +28,8 @@ const PARTING_S: u32 = 10 * 60;
 
 #[derive(Default)]
 pub(super) struct Announcing {
+    /// The level whose features our `node_announcement` has.
+    level: Level,
     /// Where the last tick's review stopped.
     reviewed: Option<ChannelKey>,
     /// Channels whose peer has our `announcement_signatures` on its present connection.
@@ -82,12 +85,20 @@ impl Shard {
         self.scheduler.touch(keys.iter().filter(owes_feerate).copied());
         self.choose_relays(&keys);
         keys.into_iter().for_each(|key| self.announce(key));
+        if self.id == 0 {
+            self.announce_node();
+        }
+    }
 
+    fn announce_node(&mut self) {
         let (settings, unix_s) = (&self.settings, self.gossip_time());
-        if self.id == 0 && self.directory.catalog.read().needs_node(unix_s) {
-            let features = NodeFeatures::from_le_bytes(features().le_flags().to_vec());
+        let (catalog, level) = (&self.directory.catalog, settings.level.get());
+        let is_later = catalog.read().node().is_some_and(|(signed, _)| signed < unix_s);
+        if is_later && level > self.announcing.level || catalog.read().needs_node(unix_s) {
+            self.announcing.level = level;
+            let features = NodeFeatures::from_le_bytes(features(level).le_flags().to_vec());
             let announcement = settings.profile.sign(&settings.keys, features, unix_s);
-            self.directory.catalog.write().set_node(unix_s, announcement);
+            catalog.write().set_node(unix_s, announcement);
         }
     }
 

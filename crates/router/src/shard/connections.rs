@@ -9,6 +9,8 @@ use picket_channel::{Channel, ChannelId, ChannelKey, NodeId, PeerAddress, Side};
 use picket_gossip::Reader;
 
 use super::Shard;
+use super::onion_messages::Ration;
+use super::renewing::Renewals;
 use super::stalls::Stalls;
 use super::strays::Strays;
 use crate::uptime::Presence;
@@ -27,6 +29,7 @@ pub(super) struct Peers {
     /// When this instance was last parked.
     pub(super) parked_at: Option<Duration>,
     pub(super) stalls: Stalls,
+    pub(super) renewals: Renewals,
 }
 
 /// What is known in memory of a peer that is connected or has a channel.
@@ -49,6 +52,7 @@ pub(super) struct Session {
     /// What a peer with no channel has announced, to be logged if it opens one.
     pub(super) introduction: Peer,
     pub(super) reader: Reader,
+    pub(super) onion_messages: Ration,
 }
 
 impl Shard {
@@ -93,6 +97,7 @@ impl Shard {
             backed_up: false,
             is_resumed: false,
             reader: Reader::default(),
+            onion_messages: Ration::default(),
             introduction: Peer::default(),
         };
         let contact = self.peers.contacts.entry(peer).or_default();
@@ -107,6 +112,7 @@ impl Shard {
         let Some(contact) = self.peers.contacts.get_mut(&peer) else { return };
         let Some(session) = contact.session.take() else { return };
         contact.strays.answered.clear();
+        self.peers.renewals.outdated.remove(&peer);
         contact.presence.set_connected(false, self.now.online);
         self.openings.abandon(peer);
         if contact.channels.is_empty() {
@@ -180,20 +186,20 @@ impl Shard {
         self.session(peer).map(|session| &session.features)
     }
 
-    /// Has `peer` dialled, and spared the limits on strangers, if real coins tie us to it. A
-    /// channel that the peer says it funded proves nothing until it confirms.
-    pub(crate) fn keep_connected(&mut self, peer: NodeId) {
+    /// Whether real coins tie us to `peer`. A channel that it says it funded proves nothing until
+    /// it confirms.
+    pub(super) fn has_real_channel(&self, peer: NodeId) -> bool {
         let is_real = |key: &ChannelKey| {
             self.channel(*key).is_some_and(|channel| {
                 channel.scid().is_some() || channel.terms().funder == Side::Local
             })
         };
-        if self
-            .peers
-            .contacts
-            .get(&peer)
-            .is_some_and(|contact| contact.channels.values().any(is_real))
-        {
+        self.peers.contacts.get(&peer).is_some_and(|contact| contact.channels.values().any(is_real))
+    }
+
+    /// Has `peer` dialled, and spared the limits on strangers, if it has a real channel.
+    pub(crate) fn keep_connected(&mut self, peer: NodeId) {
+        if self.has_real_channel(peer) {
             let addresses = self.state.peers.get(&peer).map(Peer::addresses);
             self.turn.output.dials.push((peer, Some(addresses.unwrap_or_default())));
         }
@@ -230,6 +236,16 @@ impl Shard {
         let connection = self.session(peer).map(|session| session.connection);
         self.turn.output.disconnects.extend(connection);
         self.handle_disconnected(peer, false);
+    }
+
+    /// Hangs up on a peer that has done no wrong, so payments wait for its return.
+    pub(super) fn reconnect(&mut self, peer: NodeId) {
+        self.turn.output.disconnects.extend(self.session(peer).map(|it| it.connection));
+        self.handle_disconnected(peer, true);
+    }
+
+    pub(super) fn has_htlcs_with(&self, peer: NodeId) -> bool {
+        self.channels_with(peer).iter().any(|key| self.state.links[key].has_htlcs())
     }
 
     /// Output belongs to the present connection. With none it is dropped: reestablishing repeats it.

@@ -15,6 +15,9 @@ impl Shard {
         }
         let handled = match picket_channel::decode_keeping(bytes, self.settings.kept_extras()) {
             Ok(message) => return self.dispatch(peer, message),
+            Err(DecodeError::OtherType(picket_channel::onion_message::KIND)) => {
+                return self.take_onion_message(peer, &bytes[2..]);
+            }
             Err(DecodeError::OtherType(kind)) => self.handle_gossip(peer, kind, &bytes[2..]),
             Err(error) => match self.channel_named_by(peer, bytes) {
                 Some(key) => return self.refuse_malformed(peer, key, &error),

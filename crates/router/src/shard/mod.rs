@@ -14,6 +14,7 @@ mod gossip;
 mod incoming;
 mod messages;
 mod observing;
+mod onion_messages;
 mod opening;
 mod operator;
 mod outgoing;
@@ -21,6 +22,7 @@ mod paying;
 mod proposing;
 mod quarrels;
 mod receiving;
+mod renewing;
 mod resting;
 mod screening;
 mod sources;
@@ -48,6 +50,7 @@ use self::expiries::Deadlines;
 use self::feerates::Peak;
 use self::gossip::Audience;
 pub use self::observing::{HtlcEvent, HtlcStep, Legs};
+use self::onion_messages::OnionMessages;
 use self::opening::Openings;
 pub use self::operator::{InDoubt, PolicyChange};
 use self::paying::Callers;
@@ -93,6 +96,7 @@ pub struct Shard {
     receiving: Receiving,
     announcing: Announcing,
     audience: Audience,
+    onion_messages: OnionMessages,
     checkpoint: Checkpoint,
     /// Forwards that have been collected upstream, and are not decided here.
     collected: HashSet<Source>,
@@ -153,6 +157,7 @@ impl Shard {
             receiving: Receiving::default(),
             announcing: Announcing::default(),
             audience: Audience::default(),
+            onion_messages: OnionMessages::default(),
             checkpoint: Checkpoint::default(),
             collected: HashSet::new(),
             stats: Stats::default(),
@@ -188,7 +193,7 @@ impl Shard {
 
     /// How long the next turn may wait if there is no input.
     pub fn patience(&self) -> Duration {
-        let others = [self.scheduler.next_move(), self.gossip_due()];
+        let others = [self.scheduler.next_move(), self.gossip_due(), self.onion_messages_due()];
         let next = others.into_iter().flatten().fold(self.next_tick, Duration::min);
         next.saturating_sub(self.now.online)
     }
@@ -243,6 +248,7 @@ impl Shard {
             self.review_announcements();
             self.find_readers();
             self.give_up_on_profiles();
+            self.renew_a_connection();
             self.advance_proposals();
             self.give_up_on_verdicts();
             self.hand_over_inherited_attempts();
@@ -257,6 +263,7 @@ impl Shard {
             Letter::Forward(key, forward) => self.enqueue(key, forward),
             Letter::Settle(settle) if settle.source.is_own() => self.settle_attempt(settle),
             Letter::Settle(settle) => self.settle(settle),
+            Letter::OnionMessage(peer, message) => self.send_onion_message(peer, message),
             Letter::Retry(key) => self.retry(key),
             Letter::Receive(hash, part) => self.gather_part(hash, part),
             Letter::Acknowledge(Source::OWN, source) => self.part_acknowledged(source),

@@ -58,8 +58,7 @@ impl Shard {
     ) {
         self.begin_session(peer, connection, address, inbound, features);
         let Ok(Memo { gossip_filter }) = postcard::from_bytes(memo) else {
-            self.turn.output.disconnects.push(connection);
-            return self.handle_disconnected(peer, true);
+            return self.reconnect(peer);
         };
         let recent = u64::from(self.now.unix_s().saturating_sub(GOSSIP_OVERLAP_S));
         let session = self.session_mut(peer).expect("it has just begun");

@@ -34,12 +34,11 @@ impl Shard {
     /// Ends `peer`'s connection, if it can be dialled again and has no payment in flight.
     pub fn reconnect_if_idle(&mut self, peer: NodeId) -> bool {
         let is_idle = self.memo_if_at_rest(peer).is_some()
-            && self.channels_with(peer).iter().all(|key| !self.state.links[key].has_htlcs())
+            && !self.has_htlcs_with(peer)
             && self.state.peers.get(&peer).is_some_and(|known| !known.addresses().is_empty());
         if is_idle {
             tracing::info!(%peer, "reconnecting to a peer, to be sent its graph");
-            self.turn.output.disconnects.extend(self.session(peer).map(|it| it.connection));
-            self.handle_disconnected(peer, true);
+            self.reconnect(peer);
         }
         is_idle
     }

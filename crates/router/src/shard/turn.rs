@@ -52,6 +52,7 @@ impl Shard {
             );
         }
         self.finish_signings();
+        self.serve_onion_messages();
         if self.admission.storage.note_logged(record.bytes().len(), self.settings.state_bytes) {
             self.measure_state();
         }

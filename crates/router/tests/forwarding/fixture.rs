@@ -230,7 +230,13 @@ impl Fixture {
         peer.reestablish();
         let (id, address) = (peer.keys.node_id(), ([127, 0, 0, 1], 9735).into());
         self.turn(index, |shard| {
-            shard.handle_connected(id, connection, address, true, picket_router::features())
+            shard.handle_connected(
+                id,
+                connection,
+                address,
+                true,
+                picket_router::features(picket_format::Level::NEWEST),
+            )
         });
     }
 
@@ -280,7 +286,7 @@ impl Fixture {
                 Connection(self.connections),
                 address,
                 true,
-                picket_router::features(),
+                picket_router::features(picket_format::Level::NEWEST),
             );
         }
         shard.handle_message(peer, open);

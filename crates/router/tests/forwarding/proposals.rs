@@ -31,7 +31,13 @@ fn after_funding_created(test: impl FnOnce(&mut Shard, ChannelKey, &Env, Opening
     let shard = &mut node.shards[picket_router::Directory::new(2).shard_of_peer(&peer)];
     let address = ([127, 0, 0, 1], 9735).into();
     let greeting = answer(shard, |shard| {
-        shard.handle_connected(peer, Connection(99), address, true, picket_router::features())
+        shard.handle_connected(
+            peer,
+            Connection(99),
+            address,
+            true,
+            picket_router::features(picket_format::Level::NEWEST),
+        )
     });
     assert!(greeting[0].starts_with(&GOSSIP_TIMESTAMP_FILTER), "a stranger is asked who it is");
     let proposal = Proposal { capacity: CAPACITY, push: Msat::ZERO, public: true };

@@ -27,7 +27,7 @@ fn a_flood_of_queries_is_answered_in_turn_at_a_fixed_pace_and_holds_up_no_paymen
                 Connection(number),
                 address,
                 true,
-                picket_router::features(),
+                picket_router::features(picket_format::Level::NEWEST),
             )
         });
     }

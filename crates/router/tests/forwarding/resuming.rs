@@ -192,9 +192,9 @@ fn a_peers_features_last_as_long_as_its_connection() {
     let mut node = Fixture::new();
     let id = node.channel(PAYER).peer();
     let known = |node: &Fixture| node.shards[PAYER].peer_features(id).cloned();
-    assert_eq!(known(&node), Some(picket_router::features()));
+    assert_eq!(known(&node), Some(picket_router::features(picket_format::Level::NEWEST)));
     assert_eq!(node.take_over_resuming(), [true; 2]);
-    assert_eq!(known(&node), Some(picket_router::features()));
+    assert_eq!(known(&node), Some(picket_router::features(picket_format::Level::NEWEST)));
     node.hang_up(PAYER);
     assert_eq!(known(&node), None);
 }

@@ -12,6 +12,7 @@ use lightning::types::features::InitFeatures;
 use picket_log::{Gate, Held, Position};
 
 use crate::floating::{Floating, LoggedRoute};
+use crate::floods::Flood;
 use crate::noise::{self, Decryptor, Initiator, Responder, Session};
 use crate::outbox::{Flushed, Outbox};
 use crate::prepared::Shared;
@@ -40,6 +41,8 @@ pub struct Connection {
     pub route: Option<LoggedRoute>,
     /// What the peer offered in its `init`.
     pub features: InitFeatures,
+    /// The `init` that the peer was sent.
+    pub our_init: Vec<u8>,
     /// The session was inherited and may have lost input, so it is not to be passed on.
     pub is_suspect: bool,
     cipher: Cipher,
@@ -62,7 +65,7 @@ pub enum Input {
     Drained,
     /// Waiting for its turn to be read.
     Queued,
-    /// There is more, but the peer must first read some of its own backlog.
+    /// There is more, but the peer must first read some of its own backlog, or has sent a flood.
     Paused,
 }
 
@@ -82,6 +85,7 @@ pub struct Vitals {
     pub silent_for: Duration,
     pub pinged: bool,
     pub pong_bytes: usize,
+    pub flood: Flood,
     /// The socket has reported an end, so a short read does not mean that it is drained.
     pub hung_up: bool,
     /// How TCP was getting nowhere at the last look.
@@ -173,6 +177,7 @@ impl Connection {
             vitals: Vitals::default(),
             route: None,
             features: InitFeatures::empty(),
+            our_init: Vec::new(),
             resumed_at: None,
             is_suspect: false,
             cipher: Cipher::Handshake(Box::new(Handshake { awaiting, received: Vec::new() })),
@@ -270,7 +275,8 @@ impl Connection {
 
     fn begin_session(&mut self, session: Session, shared: &Shared) {
         self.cipher = Cipher::Session(Sender::new(session.encryptor), session.decryptor);
-        self.push_control(shared.init.clone());
+        self.our_init = shared.offer.read().init.clone();
+        self.push_control(self.our_init.clone());
     }
 
     /// Queues a message that derives from no update, and so waits only for an open gate.

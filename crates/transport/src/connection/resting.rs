@@ -30,6 +30,7 @@ impl Connection {
             phase: Phase::Live,
             route: Some(route),
             features: InitFeatures::from_le_bytes(saved.features.clone()),
+            our_init: saved.our_init.clone(),
             cipher: Cipher::Session(Sender::inherited(encryptor, resting), decryptor),
             resumed_at: Some(socket.offsets().received),
             ..Self::new(socket, address, Some(saved.peer))
@@ -89,7 +90,7 @@ impl Connection {
     }
 
     /// Logs the session, which must be [quiet](Self::is_quiet).
-    pub fn rest(&mut self, our_init: &[u8], memo: Vec<u8>, unread: Vec<u8>) {
+    pub fn rest(&mut self, memo: Vec<u8>, unread: Vec<u8>) {
         assert!(self.is_quiet(), "a session with output or half a frame cannot rest");
         let (Cipher::Session(sender, decryptor), Some(route), Some(peer)) =
             (&mut self.cipher, &mut self.route, self.peer)
@@ -103,7 +104,7 @@ impl Connection {
                 inbound: self.inbound,
                 tcp: route.tcp(),
                 keys: [sending, receiving],
-                our_init: our_init.to_vec(),
+                our_init: self.our_init.clone(),
                 features: self.features.le_flags().to_vec(),
                 memo,
             };

@@ -47,7 +47,24 @@ impl Endpoint {
         self.live.insert(peer, conn);
         let dialled = self.connections[conn].dialled.clone();
         self.events.push(Event::Connected { conn, peer, features, address, inbound, dialled });
+        self.report_if_outdated(conn);
         Ok(())
+    }
+
+    /// Adds to the features that new connections are offered. Call it on every endpoint, and the
+    /// first time before [`resume`](Self::resume).
+    pub fn offer(&mut self, features: InitFeatures) {
+        self.shared.offer.write().add(features);
+        for conn in Vec::from_iter(self.live.values().copied()) {
+            self.report_if_outdated(conn);
+        }
+    }
+
+    pub(super) fn report_if_outdated(&mut self, conn: ConnId) {
+        let connection = &self.connections[conn];
+        if connection.our_init != self.shared.offer.read().init {
+            self.events.extend(connection.peer.map(|peer| Event::Outdated { peer }));
+        }
     }
 
     /// Call it before our `init` can leave. Until the peer has that, it sends nothing about a channel.

@@ -72,7 +72,8 @@ impl Endpoint {
     fn read_messages(&mut self, conn: ConnId, buffer: &mut [u8]) -> Result<(), Ended> {
         let is_left_unread = self.is_left_unread(conn);
         let connection = &mut self.connections[conn];
-        let is_flooded = is_over_limit(connection, &self.shared.options.limits);
+        let is_flooded = is_over_limit(connection, &self.shared.options.limits)
+            || connection.vitals.flood.is_over_limit();
         if is_left_unread || is_flooded && !connection.vitals.hung_up {
             connection.input = Input::Paused;
             return Ok(());
@@ -118,7 +119,7 @@ impl Endpoint {
         let connection = &mut self.connections[conn];
         match connection.phase {
             Phase::Opening => {
-                let features = control::accept_init(&bytes, &self.shared.options)?;
+                let features = control::accept_init(&bytes, &self.shared.offer.read())?;
                 return self.go_live(conn, features);
             }
             Phase::Closing => return Ok(()),
@@ -127,6 +128,8 @@ impl Endpoint {
         match control::dispose(&bytes)? {
             Disposal::Deliver => {
                 let peer = connection.peer.expect("a live connection has a peer");
+                let shared = connection.kept.then_some(&mut self.sweep.flood);
+                connection.vitals.flood.count(&bytes, shared);
                 if ADVANCE_A_CHANNEL.iter().any(|kind| bytes.starts_with(kind)) {
                     self.end_greeted(&peer);
                 }

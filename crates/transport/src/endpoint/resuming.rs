@@ -65,7 +65,7 @@ impl Endpoint {
         heirloom: Heirloom,
         verdicts: &Sender<Ruling>,
     ) -> Result<Trial, String> {
-        let restored = floating.restore(&heirloom, &self.shared.init, &self.gate);
+        let restored = floating.restore(&heirloom, &self.shared.offer.read(), &self.gate);
         let restored = restored.map_err(|error| error.to_string())?;
         let (subject, address) = (restored.subject, heirloom.remote().into());
         let connection = Connection::resumed(restored, address, &heirloom);
@@ -75,6 +75,7 @@ impl Endpoint {
         let features = InitFeatures::from_le_bytes(saved.features);
         self.live.insert(peer, conn);
         self.events.push(Event::Resumed { conn, peer, features, address, inbound, memo });
+        self.report_if_outdated(conn);
         if !rest.unread.is_empty()
             && let Err(why) = self.take_in(conn, &rest.unread)
         {
@@ -176,7 +177,7 @@ impl Endpoint {
             }
             let memo = connection.peer.as_ref().and_then(&memo);
             match memo.zip(unread) {
-                Some((memo, unread)) => connection.rest(&self.shared.init, memo, unread),
+                Some((memo, unread)) => connection.rest(memo, unread),
                 None => connection.stir(),
             }
         }

@@ -7,6 +7,7 @@ use picket_log::GateState;
 use super::Endpoint;
 use crate::connection::{Ended, Input, Phase};
 use crate::floating::Floating;
+use crate::floods::Flood;
 use crate::{ConnId, control};
 
 /// Each connection is looked at once in this many ticks, so that pings do not leave in a burst.
@@ -19,6 +20,8 @@ const LONGEST_TICK: Duration = Duration::from_millis(100);
 
 pub(super) struct Sweep {
     pub due: Instant,
+    /// What kept peers have sent beyond their own limits.
+    pub flood: Flood,
     remaining: Vec<ConnId>,
     ticks_left: u32,
     is_short_of_sockets: bool,
@@ -28,6 +31,7 @@ impl Sweep {
     pub fn new() -> Self {
         Self {
             due: Instant::now(),
+            flood: Flood::default(),
             remaining: Vec::new(),
             ticks_left: 0,
             is_short_of_sockets: false,
@@ -97,6 +101,7 @@ impl Endpoint {
         let share = self.sweep.remaining.len().div_ceil(self.sweep.ticks_left as usize);
         self.sweep.ticks_left -= 1;
         for conn in self.sweep.remaining.split_off(self.sweep.remaining.len() - share) {
+            self.read_after_flood(conn);
             if let Err(why) = self.check_vitals(conn, tick * TICKS_PER_SWEEP) {
                 self.end(conn, why);
             }
@@ -113,8 +118,17 @@ impl Endpoint {
             self.end(surplus.conn, Ended::Crowded);
         }
         self.sweep.remaining = self.connections.keys().collect();
+        self.sweep.flood = Flood::default();
         self.sweep.ticks_left = TICKS_PER_SWEEP;
         self.sweep.is_short_of_sockets = self.shared.is_short_of_sockets();
+    }
+
+    fn read_after_flood(&mut self, conn: ConnId) {
+        if let Some(connection) = self.connections.get_mut(conn)
+            && std::mem::take(&mut connection.vitals.flood).is_over_limit()
+        {
+            self.queue_turn(conn);
+        }
     }
 
     fn check_vitals(&mut self, conn: ConnId, elapsed: Duration) -> Result<(), Ended> {

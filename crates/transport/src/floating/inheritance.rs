@@ -12,6 +12,7 @@ use super::keeper::Notice;
 use super::routes::{Entry, Rest, Route, RouteId, Saved};
 use super::trials::{Subject, Trial};
 use super::{Floating, LoggedRoute, Resting, repair};
+use crate::control::Offer;
 use crate::socket::{GatedSocket, Offsets};
 
 pub(crate) struct Heirloom {
@@ -55,12 +56,14 @@ impl Floating {
     pub(crate) fn restore(
         &self,
         Heirloom { id, route, offsets, saved, rest }: &Heirloom,
-        our_init: &[u8],
+        offer: &Offer,
         gate: &Gate,
     ) -> io::Result<Restored> {
         let (logged, resting) = LoggedRoute::inherit(self, (*id, *route), (saved, *offsets, rest));
-        if saved.our_init != our_init {
-            return Err(io::Error::other("the peer was offered other features"));
+        if !offer.honours(&saved.our_init) {
+            return Err(io::Error::other(
+                "the peer was offered a feature that this instance lacks",
+            ));
         }
         let local = SocketAddrV4::new(self.0.shared.packets.local(*route), route.local_port);
         let (tcp, timestamps) = (logged.tcp, logged.timestamps);

@@ -166,3 +166,22 @@ fn kept_peers_leave_the_node_its_reserve_of_open_files() {
         wait_until("the peer is dialled", || listener.accept().is_ok());
     });
 }
+
+#[test]
+fn a_flood_of_onion_messages_is_read_a_share_at_a_time_and_to_its_end() {
+    let node = Node::with(1, Limits::default());
+    // A little over two sweeps' worth for each.
+    for (is_kept, count) in [(false, 140), (true, 3_200)] {
+        let (mut peer, conn) = if is_kept { node.connect_kept() } else { node.connect() };
+        let message = [&513_u16.to_be_bytes()[..], &[0; 1401]].concat();
+        let flood = Vec::from_iter((0..count).flat_map(|_| peer.frame(&message)));
+        let began = std::time::Instant::now();
+        peer.stream.write_all(&flood).unwrap();
+        peer.send(&NOTE).unwrap();
+        (0..count).for_each(|_| assert!(matches!(node.next(), Event::Message { .. })));
+        node.expect_note(&peer, conn);
+        assert!(began.elapsed() > Duration::from_millis(800), "kept: {is_kept}");
+        drop(peer);
+        node.next();
+    }
+}

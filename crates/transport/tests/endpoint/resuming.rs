@@ -4,6 +4,7 @@ use std::io::{ErrorKind, Write};
 use std::net::TcpListener;
 use std::time::{Duration, Instant};
 
+use lightning::types::features::InitFeatures;
 use picket_log::Position;
 use picket_testbed::isolated;
 use picket_transport::floating::Inherited;
@@ -257,8 +258,48 @@ fn nothing_is_resumed_across_an_epoch_that_kept_no_list() {
 }
 
 #[test]
-fn a_release_with_other_features_resumes_nothing() {
-    resumes_nothing(|start| start.features.set_shutdown_any_segwit_optional());
+fn a_successor_with_more_features_resumes_a_session_and_says_that_it_is_outdated() {
+    isolated(|| {
+        let (mut log, mut _last, mut peer, _) = resting();
+        for number in [2, 3] {
+            unplug(number - 1);
+            log = log.so_far();
+            let node = lead(Start { features: one_feature(), ..Start::of(number) }, &log);
+            let conn = expect_resumed(&node, &peer);
+            assert_eq!(node.next(), Event::Outdated { peer: peer.id });
+            talk(&node, &mut peer, conn);
+            wait_for_rest(&node, &log, &peer);
+            _last = node;
+        }
+    });
+}
+
+#[test]
+fn a_successor_resumes_no_session_that_was_offered_a_feature_which_it_lacks() {
+    isolated(|| {
+        make_network();
+        let log = MemoryLog::default();
+        let first = lead(Start::of(1), &log);
+        first.on(&first.id, |endpoint| endpoint.offer(one_feature()));
+        let (peer, _) = first.connect_kept();
+        wait_for_rest(&first, &log, &peer);
+        first.expect_nothing();
+        expect_nothing_resumed(Start::of(2), &log, &peer);
+    });
+}
+
+#[test]
+fn a_new_feature_outdates_the_connections_that_there_are() {
+    let node = Node::start();
+    let (peer, _) = node.connect_kept();
+    node.on(&peer.id, |endpoint| endpoint.offer(one_feature()));
+    assert_eq!(node.next(), Event::Outdated { peer: peer.id });
+}
+
+fn one_feature() -> InitFeatures {
+    let mut features = InitFeatures::empty();
+    features.set_shutdown_any_segwit_optional();
+    features
 }
 
 #[test]
@@ -269,15 +310,20 @@ fn a_host_with_the_setting_off_resumes_nothing() {
 fn resumes_nothing(change: fn(&mut Start)) {
     isolated(|| {
         let (log, _first, peer, _) = resting();
-        unplug(1);
-        let (log, mut start) = (log.so_far(), Start::of(2));
+        let mut start = Start::of(2);
         change(&mut start);
-        let second = lead(start, &log);
-        assert_eq!(log.replay().resting().count(), 0);
-        expect_reset(&peer);
-        second.expect_nothing();
-        expect_counted(&second, 0, 1);
+        expect_nothing_resumed(start, &log, &peer);
     });
+}
+
+fn expect_nothing_resumed(start: Start, log: &MemoryLog, peer: &Peer) {
+    unplug(1);
+    let log = log.so_far();
+    let second = lead(start, &log);
+    assert_eq!(log.replay().resting().count(), 0);
+    expect_reset(peer);
+    second.expect_nothing();
+    expect_counted(&second, 0, 1);
 }
 
 #[test]

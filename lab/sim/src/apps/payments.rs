@@ -93,7 +93,7 @@ fn connect(shard: &mut Shard, peer: NodeId, link: LinkId) {
         Connection(link.0 as u64),
         ([192, 0, 2, 1], 9735).into(),
         false,
-        picket_router::features(),
+        picket_router::features(picket_format::Level::NEWEST),
     );
 }
 
