@@ -52,6 +52,8 @@ use crate::{Directory, Link, Now, Settings, ShardId};
 const DIRECTIONS: [Direction; 2] = [Direction::Incoming, Direction::Outgoing];
 /// For how long a forward that a limit refused is reported.
 const REPORTED_FOR: Duration = Duration::from_secs(600);
+/// So many payments of the usual sizes take about half of a channel's room for small HTLCs.
+const CRAMPED_HTLCS: usize = 40;
 
 /// All that a verdict on one channel's HTLCs may depend on.
 #[derive(Clone, Copy)]
@@ -181,6 +183,14 @@ impl Admission {
     pub fn unfunded(&self, now: Duration) -> usize {
         let (count, last) = self.unfunded;
         if now < last + REPORTED_FOR { count } else { 0 }
+    }
+
+    /// Whether the channel's HTLCs are near its limits, or some wait for them.
+    pub fn is_cramped(&self, link: &Link) -> bool {
+        let key = link.channel.key();
+        link.htlcs() >= CRAMPED_HTLCS.min(link.channel.slots() / 2)
+            || self.waiting(key) > 0
+            || self.inward.get(&key).is_some_and(|line| line.held_up_since().next().is_some())
     }
 
     /// How long those in a line of the channel may wait.

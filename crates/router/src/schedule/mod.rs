@@ -15,6 +15,7 @@ use picket_channel::{ChannelKey, Work};
 use self::line::Line;
 pub(crate) use self::line::{BEHIND, Job};
 use self::pacing::Pacing;
+pub(crate) use self::pacing::Signed;
 use crate::{Backlog, Store};
 
 /// One shard's scheduling policy. Times are those of [`Now::online`](crate::Now::online).
@@ -117,13 +118,12 @@ impl Scheduler {
         self.line.done(key, Job::Check, htlcs);
     }
 
-    /// The channel has signed so many new `updates`, in a commitment of so many `htlcs`.
-    pub(crate) fn signed(&mut self, key: ChannelKey, updates: usize, htlcs: usize) {
+    pub(crate) fn signed(&mut self, key: ChannelKey, signed: Signed) {
         // A long line gathers updates by itself, and rests would only upset its order.
         if !self.line.is_behind() {
-            self.pacing.signed(key, updates, htlcs, self.now);
+            self.pacing.signed(key, signed, self.now);
         }
-        self.line.done(key, Job::Sign, htlcs);
+        self.line.done(key, Job::Sign, signed.htlcs);
     }
 
     /// The peer owes the channel no revocation.

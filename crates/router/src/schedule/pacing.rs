@@ -7,6 +7,9 @@
 //! So each channel has an allowance of signing a second, and rests once it has used that up. A rest
 //! begins in silence: the channel keeps its revocation back, which makes the peer gather its
 //! updates too. After that, urgent updates end the rest early.
+//!
+//! Rests make each HTLC stay longer. A channel that is *cramped*, short of slots or of room, would
+//! carry less for it, so it rests only as far as held HTLCs make its commitments dear.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -24,11 +27,22 @@ const TIME_PER_COMMITMENT_IF_BUSY: Duration = Duration::from_millis(400);
 const BUSY_UPDATES_PER_TICK: usize = 500;
 /// A commitment counts for no more, so that one flooded channel does not make the others rest.
 const MOST_UPDATES_COUNTED: usize = 8;
+/// A cramped channel pays only for the HTLCs beyond so many for each update: those that are held.
+const HTLCS_FREE_PER_UPDATE: usize = 4;
 /// How much of its allowance a channel may use ahead.
 const CREDIT: Duration = Duration::from_millis(400);
 const LONGEST_SILENCE: Duration = Duration::from_millis(150);
 /// Waking for each message costs a busy shard more than this wait is worth, beside its rests.
 const SHORTEST_TURN_IF_BUSY: Duration = Duration::from_millis(5);
+
+/// A commitment that a channel has signed.
+#[derive(Clone, Copy)]
+pub(crate) struct Signed {
+    /// How many of its updates are new.
+    pub updates: usize,
+    pub htlcs: usize,
+    pub is_cramped: bool,
+}
 
 #[derive(Default)]
 pub(super) struct Pacing {
@@ -43,13 +57,16 @@ pub(super) struct Pacing {
 }
 
 impl Pacing {
-    /// The channel has signed so many new `updates`, in a commitment of so many `htlcs`.
-    pub(super) fn signed(&mut self, key: ChannelKey, updates: usize, htlcs: usize, now: Duration) {
+    pub(super) fn signed(&mut self, key: ChannelKey, signed: Signed, now: Duration) {
+        let Signed { updates, htlcs, is_cramped } = signed;
         self.updates_this_tick += updates.min(MOST_UPDATES_COUNTED);
+        let (htlcs, for_itself) = match is_cramped {
+            true => (htlcs.saturating_sub(updates * HTLCS_FREE_PER_UPDATE), Duration::ZERO),
+            false => (htlcs, self.time_per_commitment),
+        };
         let for_htlcs = MOST_TIME_FOR_HTLCS.min(TIME_PER_HTLC * htlcs as u32);
         let repaid_at = self.repaid_at.entry(key).or_default();
-        let debt =
-            repaid_at.saturating_sub(now).min(CREDIT) + for_htlcs.max(self.time_per_commitment);
+        let debt = repaid_at.saturating_sub(now).min(CREDIT) + for_htlcs.max(for_itself);
         *repaid_at = now + debt;
         self.resting.remove(key);
         let rest = debt.saturating_sub(CREDIT);
@@ -111,6 +128,10 @@ mod tests {
 
     const HOT: ChannelKey = ChannelKey(0);
 
+    fn roomy(updates: usize, htlcs: usize) -> Signed {
+        Signed { updates, htlcs, is_cramped: false }
+    }
+
     /// How often `HOT` signs in ten seconds if it wants to every 5 ms, while the shard's other
     /// channels sign so many commitments a second, of so many updates each.
     fn signatures(htlcs: usize, is_urgent: bool, (others, updates): (u64, usize)) -> usize {
@@ -118,12 +139,12 @@ mod tests {
         for step in 0..2_000 {
             let now = Duration::from_millis(5 * step);
             if step % 200 == 0 {
-                (1..=others).for_each(|key| pacing.signed(ChannelKey(key), updates, 1, now));
+                (1..=others).for_each(|key| pacing.signed(ChannelKey(key), roomy(updates, 1), now));
                 pacing.tick(now);
             }
             while pacing.pop_rested(now).is_some() {}
             if pacing.may_sign(HOT, is_urgent) {
-                pacing.signed(HOT, 1, htlcs, now);
+                pacing.signed(HOT, roomy(1, htlcs), now);
                 count += 1;
             }
         }
@@ -143,7 +164,8 @@ mod tests {
         for (commitments, shortest_turn) in
             [(500, Duration::ZERO), (1_000, SHORTEST_TURN_IF_BUSY), (0, Duration::ZERO)]
         {
-            (0..commitments).for_each(|key| pacing.signed(ChannelKey(key), 1, 1, Duration::ZERO));
+            (0..commitments)
+                .for_each(|key| pacing.signed(ChannelKey(key), roomy(1, 1), Duration::ZERO));
             pacing.tick(Duration::ZERO);
             assert_eq!(pacing.shortest_turn(), shortest_turn);
         }
@@ -160,10 +182,23 @@ mod tests {
     }
 
     #[test]
+    fn a_cramped_channel_rests_only_for_htlcs_that_are_held() {
+        for (updates, is_cramped, rests) in
+            [(121, true, false), (1, true, true), (121, false, true)]
+        {
+            let mut pacing =
+                Pacing { time_per_commitment: TIME_PER_COMMITMENT_IF_BUSY, ..Pacing::default() };
+            let signed = Signed { updates, htlcs: 483, is_cramped };
+            (0..10).for_each(|_| pacing.signed(HOT, signed, Duration::ZERO));
+            assert_eq!(pacing.may_sign(HOT, false), !rests);
+        }
+    }
+
+    #[test]
     fn what_is_kept_back_leaves_in_order_or_dies_with_its_connection() {
         let mut pacing = Pacing::default();
         while pacing.may_sign(HOT, true) {
-            pacing.signed(HOT, 1, 966, Duration::ZERO);
+            pacing.signed(HOT, roomy(1, 966), Duration::ZERO);
         }
         pacing.keep_back(HOT, &mut vec![vec![1]]);
         pacing.disconnected(HOT);

@@ -10,6 +10,7 @@ use super::Shard;
 use crate::Update;
 use crate::admission::{Admission, Fit, Grounds, Refused};
 use crate::mail::{Forward, Letter, Settle};
+use crate::schedule::Signed;
 
 /// So many updates are worth a signature of their own, and a rest would only hold up slots.
 const FULL_BATCH: usize = 32;
@@ -71,7 +72,8 @@ impl Shard {
             && could_sign
             && link.channel.awaits_revocation()
         {
-            self.scheduler.signed(key, owed + offered, link.htlcs());
+            let (updates, is_cramped) = (owed + offered, self.admission.is_cramped(link));
+            self.scheduler.signed(key, Signed { updates, htlcs: link.htlcs(), is_cramped });
             self.note_burn(key);
         }
         self.scheduler.untouch(key);
