@@ -68,12 +68,14 @@ pub(crate) struct Fence {
     pub relay: RelayId,
     /// The highest epoch admitted, and when it last was.
     latest: Option<(Epoch, Time)>,
+    /// Who was last admitted.
+    pub last_sender: Option<HolderId>,
     recalled: VecDeque<HolderId>,
 }
 
 impl Fence {
     pub fn new(relay: RelayId) -> Self {
-        Self { relay, latest: None, recalled: VecDeque::new() }
+        Self { relay, latest: None, last_sender: None, recalled: VecDeque::new() }
     }
 
     pub fn admits(&mut self, now: Time, sender: HolderId, permit: Permit) -> bool {
@@ -84,7 +86,7 @@ impl Fence {
             && !is_superseded
             && !self.is_recalled(sender);
         if is_admitted {
-            self.latest = Some((permit.epoch, now));
+            (self.latest, self.last_sender) = (Some((permit.epoch, now)), Some(sender));
         }
         is_admitted
     }

@@ -91,6 +91,11 @@ impl Relay {
         self.fence.recall(holder);
     }
 
+    /// Whether `holder`, which has had a permit, was recalled or has a successor.
+    pub fn has_ended(&self, holder: HolderId) -> bool {
+        self.fence.is_recalled(holder) || self.fence.last_sender != Some(holder)
+    }
+
     /// The instance that peers' packets go to.
     pub fn serves(&self) -> Option<HolderId> {
         self.active.map(|(holder, _)| holder)

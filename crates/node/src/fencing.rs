@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use picket_config::{Config, Service};
-use picket_log::Filter;
+use picket_log::{Filter, HolderId};
 use signal_hook::consts::SIGTERM;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -29,6 +29,14 @@ pub fn check(config: &Config) -> Result<()> {
     })
 }
 
+/// Drops the packets of a dead instance that still wait in this host.
+pub fn revoke(config: &Config, holder: HolderId) -> Result<()> {
+    match (!is_on_loopback(config)).then(|| Filter::revoke(holder)) {
+        Some(Err(error)) if !config.node.allow_unfenced => Err(error.into()),
+        _ => Ok(()),
+    }
+}
+
 /// A cluster on one machine leaves that machine's rules alone.
 fn is_on_loopback(config: &Config) -> bool {
     config.listen(Service::Peers).ip().is_loopback()
@@ -42,8 +50,11 @@ pub struct Fencing {
 }
 
 impl Fencing {
-    pub fn start(config: &Config) -> Self {
-        let install = || Filter::install(crate::floating::address(config));
+    pub fn start(config: &Config, holder: HolderId) -> Self {
+        let install = || {
+            let filter = Filter::install(crate::floating::address(config))?;
+            filter.start_over(holder).map(|()| filter)
+        };
         let filter = (!is_on_loopback(config)).then(install).transpose();
         let filter = filter.map_err(|error| error.to_string());
         let fencing = Self { filter, is_optional: config.node.allow_unfenced };

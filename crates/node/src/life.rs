@@ -76,7 +76,7 @@ fn live(args: Args) -> Result<()> {
         others: hosts.for_log(),
         unix_ms: picket_history::clock::unix_ms,
     })?;
-    let fencing = Fencing::start(&config);
+    let fencing = Fencing::start(&config, args.holder);
     fencing.filter().into_iter().for_each(|filter| member.set_filter(filter));
     let history = Arc::new(Historian::new(folder.join("history"), hosts.clone()));
     let (handle, active) = (member.handle(), OnceLock::new());

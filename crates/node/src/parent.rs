@@ -44,8 +44,9 @@ pub fn run(args: Args) -> Result<()> {
     loop {
         let holder = HolderId::random();
         let (status, stopping) = supervise(&config, holder, &mut signals)?;
-        // The child is reaped, so its sockets are reset and it can send nothing more. A relay still may.
-        let recalled = relay.iter().try_for_each(|relay| relay.recall(holder));
+        // The child is reaped, so its sockets are reset and it can send nothing more. Its host or a relay still may.
+        let recalled = crate::fencing::revoke(&config, holder)
+            .and(relay.iter().try_for_each(|relay| relay.recall(holder)));
         match recalled.and_then(|()| Ok(releaser.release_dead(holder)?)) {
             Ok(released) => tracing::info!(%status, released, "the instance ended"),
             Err(error) => {

@@ -48,6 +48,7 @@ impl Gatekeeper {
     /// `deadline`.
     pub fn open_until(&mut self, deadline: Time) {
         let shared = &self.gate.0;
+        shared.kernel.set_parked(false);
         shared.kernel.kill_at(deadline);
         let was_shut = shared.deadline_ns.swap(deadline.ns, SeqCst) == 0;
         shared.offline.store(false, SeqCst);
@@ -73,6 +74,7 @@ impl Gatekeeper {
                 tracing::info!(took_ms, sockets = shared.sockets.lock().len(), "gate shut");
             }
         }
+        shared.kernel.set_parked(true);
         shared.kernel.kill_at(shared.kernel.now() + WATCHDOG);
         if was_open {
             self.gate.wake_all();

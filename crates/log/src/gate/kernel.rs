@@ -24,6 +24,10 @@ pub trait Kernel: Send + Sync {
     fn enlist(&self, _socket: BorrowedFd<'_>) -> io::Result<()> {
         Ok(())
     }
+
+    /// From the next [`kill_at`](Self::kill_at) on, the host drops the bytes that it still holds
+    /// while `is_parked`.
+    fn set_parked(&self, _is_parked: bool) {}
 }
 
 /// A POSIX timer that delivers `SIGKILL`. It needs no privilege and kills a stopped process too.
@@ -68,6 +72,10 @@ impl Kernel for KernelTimer {
 
     fn enlist(&self, socket: BorrowedFd<'_>) -> io::Result<()> {
         self.filter.iter().try_for_each(|filter| filter.enlist(socket))
+    }
+
+    fn set_parked(&self, is_parked: bool) {
+        self.filter.iter().for_each(|filter| filter.set_parked(is_parked));
     }
 }
 

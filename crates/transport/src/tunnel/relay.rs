@@ -71,6 +71,8 @@ struct State {
     rules: picket_entry::Relay,
     grants: HashMap<HolderId, Grant>,
     filtered_from: Time,
+    /// Whose packets have the filter's present tag.
+    filtered_for: Option<HolderId>,
 }
 
 struct Grant {
@@ -84,7 +86,7 @@ struct Grant {
 
 impl Relay {
     /// Fails if another program has one of the ports.
-    pub fn start(options: RelayOptions) -> io::Result<Self> {
+    pub fn start(mut options: RelayOptions) -> io::Result<Self> {
         let inbound = [open_raw(Protocol::TCP)?, open_raw(Protocol::ICMPV4)?];
         inbound[0].attach_filter(&only_to(&options.ports))?;
         for socket in &inbound {
@@ -92,22 +94,22 @@ impl Relay {
             make_room(socket)?;
         }
         let outbound = open_raw(libc::IPPROTO_RAW.into())?;
-        let filter = options.filter.as_ref().filter(|_| !sabotaged("no_permit_check"));
-        filter.iter().try_for_each(|filter| filter.enlist(&outbound))?;
+        options.filter.take_if(|_| sabotaged("no_permit_check"));
+        options.filter.iter().try_for_each(|filter| filter.enlist(&outbound))?;
         // Routing rules see the address that the socket has, and not the one in the packet.
         outbound.bind(&SocketAddrV4::new(options.outer, 0).into())?;
         let ends = options.ports.iter().map(|&port| SocketAddrV4::new(options.outer, port));
         let knocker = options.routed.map(|to| Knocker::new(&options.secret, options.listen, to));
         let id = RelayId(rand::random());
         let rules = picket_entry::Relay::new(id, options.host, options.cut_off_after);
-        let (grants, filtered_from) = Default::default();
+        let (grants, filtered_from, filtered_for) = Default::default();
         let shared = Arc::new(Shared {
             udp: open_udp(options.listen.into())?,
             inbound,
             outbound,
             knocker: knocker.transpose()?,
             _listeners: ends.map(deaf_listener).collect::<io::Result<_>>()?,
-            state: Mutex::new(State { rules, grants, filtered_from }),
+            state: Mutex::new(State { rules, grants, filtered_from, filtered_for }),
             options,
         });
         let (pumped, mut buffer) = (shared.clone(), vec![0; u16::MAX.into()]);
@@ -129,7 +131,9 @@ impl Relay {
 
     /// On return, nothing more of `holder` leaves here.
     pub fn recall(&self, holder: HolderId) {
-        self.shared.state.lock().rules.recall(holder);
+        let state = &mut self.shared.state.lock();
+        state.rules.recall(holder);
+        self.shared.shut_filter_if(state, |rules, last| rules.has_ended(last));
     }
 
     /// Clears what this host's firewall remembers from when the routed address was last here.
@@ -209,13 +213,15 @@ impl Shared {
             Message::Greeting(greeting) => {
                 let answer = state.rules.handle_greeting(now, (sender, grant.host), &greeting);
                 let address = *grant.address.get_or_insert(from);
-                _ = self.udp.send_to(&grant.key.seal(&Message::Answer(answer)), address);
+                let answer = grant.key.seal(&Message::Answer(answer));
+                self.shut_filter_if(state, |rules, last| rules.has_ended(last));
+                _ = self.udp.send_to(&answer, address);
                 self.knocker.iter().filter(|_| greeting.knock).for_each(Knocker::knock);
             }
             Message::Outbound { permit, packet } => {
                 let peer = SocketAddrV4::new(packets::destination(packet)?, 0);
                 if self.is_ours(packet, Way::Outbound) && state.rules.admits(now, sender, permit) {
-                    self.open_filter(state, permit);
+                    self.open_filter(state, sender, permit);
                     _ = self.outbound.send_to(packet, &peer.into());
                 }
             }
@@ -224,7 +230,24 @@ impl Shared {
         Some(())
     }
 
-    fn open_filter(&self, state: &mut State, permit: Permit) {
+    /// Drops what the host still holds of the last sender, if that one's permits `have_ended`.
+    fn shut_filter_if(
+        &self,
+        state: &mut State,
+        have_ended: impl FnOnce(&picket_entry::Relay, HolderId) -> bool,
+    ) {
+        if state.filtered_for.take_if(|sender| have_ended(&state.rules, *sender)).is_some()
+            && let Some(filter) = &self.options.filter
+        {
+            state.filtered_from = Time::default();
+            let tagged = filter.start_over(HolderId::random()).and(filter.enlist(&self.outbound));
+            tagged.expect("these sockets took a tag before");
+        }
+    }
+
+    fn open_filter(&self, state: &mut State, sender: HolderId, permit: Permit) {
+        self.shut_filter_if(state, |_, last| last != sender);
+        state.filtered_for = Some(sender);
         let until = Time { ns: permit.until_ns };
         if !(state.filtered_from..=state.filtered_from + FILTER_STEP).contains(&until) {
             state.filtered_from = until;

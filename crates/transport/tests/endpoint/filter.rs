@@ -1,16 +1,19 @@
 //! The packet filter silences sockets that their process has not closed.
 
 use std::io::{ErrorKind, Read, Write};
-use std::net::{Ipv4Addr, TcpListener, TcpStream};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
 use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
-use picket_log::{Filter, Gatekeeper, Kernel, KernelTimer, Registration, Time};
+use nix::sched::{CloneFlags, unshare};
+use picket_log::{Filter, Gatekeeper, HolderId, Kernel, KernelTimer, Registration, Time};
 use picket_testbed::isolated;
+use socket2::{Domain, Socket, Type};
 
 use crate::deathwatch::drop_privileges;
-use crate::fixture::wait_until;
+use crate::fixture::{QUIET, wait_until};
+use crate::hosts::{ADDRESS, PEERS_ADDRESS, ip};
 
 const LEASE: Duration = Duration::from_millis(200);
 const FLOATING: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 1);
@@ -94,7 +97,9 @@ fn a_standby_which_renews_nothing_gets_each_of_its_tables_back() {
     isolated(|| {
         let _filter = Filter::install(Some(FLOATING)).unwrap();
         let tables = nft("list tables");
-        for loss in ["flush ruleset", "flush ruleset arp", "delete table ip picket"] {
+        for loss in
+            ["flush ruleset", "flush ruleset arp", "delete table ip picket", "flush ruleset netdev"]
+        {
             nft(loss);
             wait_until("the tables are back", || nft("list tables").len() == tables.len());
         }
@@ -121,5 +126,140 @@ fn a_check_fails_without_privileges() {
     isolated(|| {
         drop_privileges();
         assert!(Filter::check(None).unwrap_err().to_string().contains("CAP_NET_ADMIN"));
+    });
+}
+
+/// Two sockets of a peer in a network namespace of its own, behind the new device `uplink`.
+pub fn plug_in_peer() -> [Socket; 2] {
+    let make_peer = || {
+        unshare(CloneFlags::CLONE_NEWNET).unwrap();
+        ip(&format!("link add eth0 up type veth peer uplink netns {}", std::process::id()));
+        ip(&format!("address add {PEERS_ADDRESS}/24 dev eth0"));
+        [(); 2].map(|()| Socket::new(Domain::IPV4, Type::STREAM, None).unwrap())
+    };
+    let sockets = std::thread::spawn(make_peer).join().unwrap();
+    ip("link set uplink up");
+    ip(&format!("route add {PEERS_ADDRESS} dev uplink"));
+    wait_until("the filter has the device", || nft("list chains").contains("uplink"));
+    sockets
+}
+
+/// Whether a byte that waits for ARP leaves when the answer comes after `event`.
+pub fn leaves_after_waiting<T>(
+    ours: &mut TcpStream,
+    peer: &mut TcpStream,
+    event: impl FnOnce() -> T,
+) -> bool {
+    let neighbour = ip(&format!("neighbour show {PEERS_ADDRESS}"));
+    let (answer, _state) = neighbour.trim().rsplit_once(' ').unwrap();
+    std::fs::write("/proc/sys/net/ipv4/neigh/uplink/mcast_solicit", "60").unwrap();
+    nft("add table arp mute");
+    nft("add chain arp mute input { type filter hook input priority 0; policy drop; }");
+    ip("neighbour flush dev uplink");
+    ours.write_all(&[7]).unwrap();
+    wait_until("the packet waits", || ip("-4 neighbour show").contains("INCOMPLETE"));
+    let _lasting = event();
+    ip(&format!("neighbour replace {answer}"));
+    peer.set_read_timeout(Some(3 * QUIET)).unwrap();
+    peer.read(&mut [0]).is_ok()
+}
+
+/// The same for a socket outside any tunnel, whose lease is long.
+fn leaves_after(event: impl FnOnce(&mut Gatekeeper, HolderId)) -> bool {
+    let (filter, holder) = (Filter::install(None).unwrap(), HolderId::random());
+    filter.start_over(holder).unwrap();
+    let (mut keeper, mut ours, mut peer) = connect_by_wire(filter);
+    leaves_after_waiting(&mut ours, &mut peer, || event(&mut keeper, holder))
+}
+
+fn connect_by_wire(filter: Filter) -> (Gatekeeper, Registration<TcpStream>, TcpStream) {
+    let mut keeper = Gatekeeper::new(Box::new(Unkillable(
+        KernelTimer::new().unwrap().with(Some(filter.clone())),
+        filter,
+    )));
+    keeper.open_until(Time::NEVER);
+    ip(&format!("address add {ADDRESS} dev lo"));
+    let ([peer, _], address) = (plug_in_peer(), SocketAddr::from((ADDRESS, 9735)));
+    let listener = TcpListener::bind(address).unwrap();
+    peer.connect(&address.into()).unwrap();
+    let ours = keeper.gate().register(listener.accept().unwrap().0).unwrap();
+    (keeper, ours, peer.into())
+}
+
+/// As under a freezer, the sockets outlive the deadline.
+struct Unkillable(KernelTimer, Filter);
+
+impl Kernel for Unkillable {
+    fn now(&self) -> Time {
+        self.0.now()
+    }
+
+    fn kill_at(&self, time: Time) {
+        self.1.pass_until(time);
+    }
+
+    fn enlist(&self, socket: std::os::fd::BorrowedFd<'_>) -> std::io::Result<()> {
+        self.0.enlist(socket)
+    }
+
+    fn set_parked(&self, is_parked: bool) {
+        self.0.set_parked(is_parked);
+    }
+}
+
+#[test]
+fn a_packet_that_waits_for_arp_leaves_while_the_lease_holds() {
+    isolated(|| assert!(leaves_after(|_, _| ())));
+}
+
+#[test]
+fn a_packet_that_waits_for_arp_is_dropped_after_the_deadline() {
+    isolated(|| {
+        assert!(!leaves_after(|keeper, _| {
+            keeper.open_until(Time::now() + LEASE);
+            sleep(LEASE + Duration::from_millis(20));
+        }))
+    });
+}
+
+#[test]
+fn a_packet_that_waits_for_arp_is_dropped_once_the_gate_is_parked() {
+    isolated(|| assert!(!leaves_after(|keeper, _| keeper.park())));
+}
+
+#[test]
+fn a_packet_that_waits_for_arp_is_dropped_once_the_parent_has_revoked_its_tag() {
+    isolated(|| assert!(!leaves_after(|_, holder| Filter::revoke(holder).unwrap())));
+}
+
+#[test]
+fn a_parked_gates_sockets_still_acknowledge_and_reset() {
+    isolated(|| {
+        let (mut keeper, mut ours, mut peer) = connect_by_wire(Filter::install(None).unwrap());
+        keeper.park();
+        // Far more than a peer sends with no ACK.
+        peer.write_all(&[7; 40_000]).unwrap();
+        ours.set_read_timeout(Some(Duration::from_secs(20))).unwrap();
+        ours.read_exact(&mut [0; 40_000]).unwrap();
+        keeper.open_until(Time::NEVER);
+        assert!(passes(&mut ours, &mut peer));
+        keeper.park();
+        drop(ours);
+        assert_eq!(peer.read(&mut [0]).unwrap_err().kind(), ErrorKind::ConnectionReset);
+    });
+}
+
+#[test]
+fn the_filter_follows_devices_that_come_change_their_names_and_go() {
+    isolated(|| {
+        let filter = Filter::install(None).unwrap();
+        let has = |device: &str| nft("list chains").contains(device);
+        ip("link add first type veth peer second");
+        wait_until("it has both", || has("first") && has("second"));
+        ip("link set first name third");
+        wait_until("it has the new name", || has("third") && !has("first"));
+        ip("link delete third");
+        wait_until("their chains are gone", || !has("second") && !has("third"));
+        assert_eq!(filter.fault(), None);
     });
 }

@@ -6,15 +6,14 @@ use std::sync::Arc;
 use std::thread::{self, sleep};
 use std::time::Duration;
 
-use nix::sched::{CloneFlags, unshare};
 use parking_lot::Mutex;
 use picket_entry::{Layout, Options, Request};
 use picket_log::{Epoch, Filter, Gate, Gatekeeper, HolderId, Time};
 use picket_testbed::isolated;
 use picket_transport::tunnel::{Access, Key, Relay, RelayOptions, Tunnel};
-use socket2::{Domain, Socket, Type};
+use socket2::Socket;
 
-use crate::filter::nft;
+use crate::filter::{leaves_after_waiting, nft, plug_in_peer};
 use crate::fixture::{PATIENCE, QUIET, wait_until};
 use crate::hosts::{ADDRESS, PEERS_ADDRESS, add_firewall, dropped_by_firewall, ip};
 
@@ -85,15 +84,7 @@ struct Connection {
 
 impl Connection {
     fn open() -> Self {
-        let make_peer = || {
-            unshare(CloneFlags::CLONE_NEWNET).unwrap();
-            ip(&format!("link add eth0 up type veth peer uplink netns {}", std::process::id()));
-            ip(&format!("address add {PEERS_ADDRESS}/24 dev eth0"));
-            [(); 2].map(|()| Socket::new(Domain::IPV4, Type::STREAM, None).unwrap())
-        };
-        let [peers, spare] = thread::spawn(make_peer).join().unwrap();
-        ip("link set uplink up");
-        ip(&format!("route add {PEERS_ADDRESS} dev uplink"));
+        let [peers, spare] = plug_in_peer();
         let listener = TcpListener::bind((INNER, PORT)).unwrap();
         peers.connect_timeout(&SocketAddr::from((ADDRESS, PORT)).into(), PATIENCE).unwrap();
         let (ours, caller) = listener.accept().unwrap();
@@ -270,18 +261,43 @@ fn a_packet_that_left_in_time_and_reaches_the_relay_after_the_lease_is_dropped()
     });
 }
 
+/// Whether a packet that waits for ARP at the relay's host leaves after `event`.
+fn leaves_after<T>(event: impl FnOnce(&Relay, &mut Instance) -> T) -> bool {
+    let relay = start_relay(0);
+    let (mut active, mut connection) = (Instance::behind(&relay, 0), Connection::open());
+    leaves_after_waiting(&mut connection.ours, &mut connection.peers, || event(&relay, &mut active))
+}
+
 #[test]
-fn a_packet_that_waits_for_arp_still_leaves_after_a_recall() {
+fn a_packet_that_waits_for_arp_leaves_while_its_permit_holds() {
+    on_a_host(|| assert!(leaves_after(|_, _| ())));
+}
+
+#[test]
+fn a_packet_that_waits_for_arp_is_dropped_after_a_recall() {
+    on_a_host(|| assert!(!leaves_after(|relay, active| relay.recall(active.holder))));
+}
+
+#[test]
+fn a_packet_that_waits_for_arp_is_dropped_after_a_handover() {
     on_a_host(|| {
-        let relay = start_relay(0);
-        let (active, mut connection) = (Instance::behind(&relay, 0), Connection::open());
-        nft("add table arp mute");
-        nft("add chain arp mute input { type filter hook input priority 0; policy drop; }");
-        ip("neighbour flush dev uplink");
-        assert!(!connection.is_heard_within(QUIET));
-        wait_until("the packet waits", || ip("neighbour show").contains("INCOMPLETE"));
-        relay.recall(active.holder);
-        nft("delete table arp mute");
-        assert!(connection.is_heard_within(PATIENCE), "known bug packet waits for ARP is fixed");
+        assert!(!leaves_after(|_, active| {
+            active.keeper.park();
+            active.keeper.recall_loans();
+            wait_until("the relay confirms", || active.keeper.gate().lent_until().is_none());
+        }))
+    });
+}
+
+#[test]
+fn a_packet_that_waits_for_arp_is_dropped_in_a_later_epoch() {
+    on_a_host(|| {
+        assert!(!leaves_after(|relay, active| {
+            let later = Instance::start(2);
+            active.tunnel.restore_routes().unwrap();
+            later.join(relay, 0, 0);
+            wait_until("the successor carries packets", || later.tunnel.view().carrying[0]);
+            later
+        }))
     });
 }

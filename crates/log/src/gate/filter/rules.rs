@@ -5,6 +5,8 @@ use std::net::Ipv4Addr;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
+use super::egress::{self, Device};
+
 pub(super) const FIRST_TAG: u32 = 0x7000_0000;
 /// The bits in which tags differ. The lowest four choose a queue, and stay those of ordinary traffic.
 pub(super) const TAG_BITS: u32 = 0x00ff_fff0;
@@ -16,7 +18,9 @@ pub(super) const ADDRESS_BYTES: usize = 4;
 /// How long a floating address that nobody renews can stay on its host, with room to spare.
 const ADDRESS_LINGERS: Duration = Duration::from_secs(3);
 
-/// The tables that a host needs: the name of each, and its rules.
+const EGRESS: &str = "table netdev picket";
+
+/// The tables that a host needs beside [`EGRESS`]: the name of each, and its rules.
 pub(super) struct Tables(Vec<(&'static str, String)>);
 
 impl Tables {
@@ -35,19 +39,38 @@ impl Tables {
         tables
     }
 
-    pub(super) fn load(&self) -> io::Result<()> {
-        self.0.iter().try_for_each(|(_, rules)| nft(&[], rules).map(drop))
+    /// Returns the devices that the rules cover.
+    pub(super) fn load(&self) -> io::Result<Vec<Device>> {
+        self.run(&[])
     }
 
     /// The kernel takes each transaction as far as its commit, and then discards it.
     pub(super) fn check(&self) -> io::Result<()> {
-        self.0.iter().try_for_each(|(_, rules)| nft(&["--check"], rules).map(drop))
+        self.run(&["--check"]).map(drop)
+    }
+
+    fn run(&self, flags: &[&str]) -> io::Result<Vec<Device>> {
+        self.0.iter().try_for_each(|(_, rules)| nft(flags, rules).map(drop))?;
+        let listed = || nft(&["--terse"], &format!("list {EGRESS}")).unwrap_or_default();
+        loop {
+            let (devices, table) = (egress::devices()?, listed());
+            let outcome = nft(flags, &egress::rules(&devices, &table)?);
+            // A device may go meanwhile, or another process may remove its chain.
+            if outcome.is_ok() || egress::devices()? == devices && listed() == table {
+                return outcome.map(|_| devices).map_err(explain);
+            }
+        }
     }
 
     pub(super) fn are_present(&self) -> bool {
         let listed = nft(&[], "list tables").unwrap_or_default();
-        self.0.iter().all(|(name, _)| listed.lines().any(|line| line == *name))
+        let mut names = self.0.iter().map(|(name, _)| *name).chain([EGRESS]);
+        names.all(|name| listed.lines().any(|line| line == name))
     }
+}
+
+fn explain(error: io::Error) -> io::Error {
+    io::Error::other(format!("{error}. It needs Linux 5.16 and nftables 1.0.1, or later"))
 }
 
 pub(super) fn timeouts() -> impl Iterator<Item = Duration> {
@@ -55,26 +78,27 @@ pub(super) fn timeouts() -> impl Iterator<Item = Duration> {
 }
 
 /// A rule for each length of a renewal, given that and its timeout in milliseconds.
-fn for_each_timeout(rule: impl Fn(usize, u128) -> String) -> String {
+pub(super) fn for_each_timeout(rule: impl Fn(usize, u128) -> String) -> String {
     let lengths = UDP_HEADER_BYTES + ADDRESS_BYTES..;
     lengths.zip(timeouts()).map(|(length, timeout)| rule(length, timeout.as_millis())).collect()
 }
 
 /// The statements that keep `key` in `set` for `ms`. The kernel lists an element with its first
 /// timeout, and will not load a saved copy in which it expires later than that.
-fn renew(set: &str, key: &str, ms: u128) -> String {
+pub(super) fn renew(set: &str, key: &str, ms: u128) -> String {
     let longest = (timeouts().last().expect("there are some") + ADDRESS_LINGERS).as_millis();
     format!("add @{set} {{ {key} timeout {longest}ms }} update @{set} {{ {key} timeout {ms}ms }}")
 }
 
-fn is_tagged() -> String {
+pub(super) fn is_tagged() -> String {
     format!("meta priority & {} == {FIRST_TAG}", !TAG_BITS)
 }
 
 /// A tunnel's own datagrams carry the tag too, so a renewal is known by its address.
 const IS_RENEWAL: &str = "ip daddr 127.0.0.1 meta l4proto udp";
 
-/// One transaction, which leaves the tags of other processes as they are.
+/// One transaction, which leaves the tags of other processes as they are. A reset loses its tag, so that
+/// the second check passes it too, whatever a device has wrapped it in by then.
 fn gate_rules() -> String {
     let is_tagged = is_tagged();
     let renewals = for_each_timeout(|length, ms| {
@@ -86,10 +110,13 @@ fn gate_rules() -> String {
 add set inet picket alive {{ typeof meta priority; size 4096; flags dynamic, timeout; }}
 add chain inet picket renew
 add chain inet picket gate {{ type filter hook output priority raw; }}
+add chain inet picket untag {{ type filter hook postrouting priority raw; }}
 flush chain inet picket gate
+flush chain inet picket untag
 flush chain inet picket renew
 add rule inet picket gate {is_tagged} {IS_RENEWAL} jump renew
 add rule inet picket gate {is_tagged} tcp flags & rst == 0 meta priority != @alive drop
+add rule inet picket untag {is_tagged} tcp flags & rst == rst meta priority set 0
 {renewals}"
     )
 }
