@@ -48,6 +48,7 @@ Each has a switch, and `sabotage.rs` requires that a search of the model fails w
 | `unfit_pact` | A promise to one witness is still held among five, where the next process need not hear of it | Reasoning |
 | `old_machine_lets_go` | The old machine ends a pact that the new one still witnesses | **The simulation.** The first design had this flaw |
 | `promise_passes_to_new_machine` | The old machine's promise gives the new one a floor | Reasoning, from the last |
+| `outdated_logs_give_floor`, `outdated_log_leads`, `outdated_log_is_followed` | [A former set of members runs again](bugs/former-members-run-again.md) | **The simulation** |
 
 A wrong guess: that a change must wait for pacts to end. A pact's safety does not rest on the count, and the two hosts that replace a dead third keep theirs.
 Another: a floor first covered every answer, also a joining arbiter's. One seed then waited for an entry that only that arbiter had.
@@ -83,7 +84,6 @@ One run of the independent check with `--changes` (seed 7, 240 s, a tenth of its
 ## What remains
 
 - With no quorum nothing can be changed, so the lost machines must first be rebuilt at their old addresses or names.
-- An `override` that goes back to before a change leaves `members.json` ahead of the log. Changes are then refused until that file is deleted everywhere. No test has this.
 - With three hosts, replacing one that is well counts as a failure until the new one is whole. Catching up first would need a sixth session.
 - A name server that sends two members to a retired machine is refused by its certificate, which only the same-address test shows.
 - The lab has two spare addresses, and its router and proxy know only the first hosts. So no test has packets enter at a new host, runs instances by name, or replaces an arbiter at a new address on real processes.

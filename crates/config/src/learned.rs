@@ -1,13 +1,14 @@
 //! What a machine has learned of the others since its `picket.toml` was written.
 //!
 //! `<data_dir>/members.json` keeps it between runs. The file may be lost or old at any start, since the
-//! others say it all again.
+//! others say it all again. But old disks pass for the whole cluster if nobody else is in reach. So the roster is also
+//! kept beside `picket.toml`, where it outlives a data folder that is erased or restored.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::net::IpAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -40,6 +41,10 @@ struct Saved {
 pub(crate) struct Learned(pub Arc<watch::Sender<Facts>>);
 
 impl Facts {
+    pub fn version(&self) -> u32 {
+        self.roster.as_ref().map_or(0, |roster| roster.voters.version)
+    }
+
     /// `listed` is the address in `picket.toml`.
     pub fn address_of<'a>(
         &'a self,
@@ -65,13 +70,22 @@ impl Learned {
         Self(Arc::new(watch::Sender::new(facts)))
     }
 
-    pub fn load(data_dir: &Path, cluster_id: &str) -> Self {
-        let path = data_dir.join(FILE);
-        Self::new(read(&path, cluster_id).unwrap_or_else(|error| {
-            tracing::warn!("{} is ignored: {error:#}", path.display());
-            Facts::default()
-        }))
+    /// `settings` is the path of `picket.toml`.
+    pub fn load(data_dir: &Path, settings: &Path, cluster_id: &str) -> Self {
+        let [facts, copy] = [data_dir, &folder_of_copy(settings)].map(|folder| {
+            let path = folder.join(FILE);
+            read(&path, cluster_id).unwrap_or_else(|error| {
+                tracing::warn!("{} is ignored: {error:#}", path.display());
+                Facts::default()
+            })
+        });
+        Self::new(if copy.version() > facts.version() { copy } else { facts })
     }
+}
+
+/// The one part of the settings to which the services may write.
+fn folder_of_copy(settings: &Path) -> PathBuf {
+    settings.with_file_name("learned")
 }
 
 fn read(path: &Path, cluster_id: &str) -> Result<Facts> {
@@ -85,21 +99,26 @@ fn read(path: &Path, cluster_id: &str) -> Result<Facts> {
 }
 
 impl MemberConfig {
-    /// Writes down what has been learned, unless the file has it or a later roster.
+    /// Writes down what has been learned, in each file that has neither that nor a later roster.
     pub fn save_learned(&self) -> Result<()> {
-        let (path, facts) = (self.data_dir.join(FILE), self.machines.learned.0.borrow().clone());
+        let facts = self.machines.learned.0.borrow().clone();
+        let copy = Facts { roster: facts.roster.clone(), ..Facts::default() };
+        self.save(&folder_of_copy(&self.path), copy).and(self.save(&self.data_dir, facts))
+    }
+
+    fn save(&self, folder: &Path, facts: Facts) -> Result<()> {
+        let path = folder.join(FILE);
         let kept = read(&path, &self.cluster_id).unwrap_or_default();
-        let version = |it: &Facts| it.roster.as_ref().map(|roster| roster.voters.version);
-        if kept == facts || version(&kept) > version(&facts) {
+        if kept == facts || kept.version() > facts.version() {
             return Ok(());
         }
         let text = serde_json::to_vec_pretty(&Saved { cluster: self.cluster_id.clone(), facts })?;
         let write = || {
-            fs::create_dir_all(&self.data_dir)?;
-            let mut draft = tempfile::NamedTempFile::new_in(&self.data_dir)?;
+            fs::create_dir_all(folder)?;
+            let mut draft = tempfile::NamedTempFile::new_in(folder)?;
             draft.write_all(&text).and_then(|()| draft.as_file().sync_all())?;
             draft.persist(&path)?;
-            File::open(&self.data_dir)?.sync_all()
+            File::open(folder)?.sync_all()
         };
         write().with_context(|| format!("cannot write {}", path.display()))
     }

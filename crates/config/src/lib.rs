@@ -137,7 +137,8 @@ impl Config {
         let credentials = chain.iter_mut().filter_map(|chain| chain.credentials_file.as_mut());
         document.resolve(files.paths_mut().into_iter().chain(credentials).chain([data_dir]))?;
         *path = document.path.to_owned();
-        config.cluster.learned = learned::Learned::load(&config.data_dir, &config.cluster.id);
+        config.cluster.learned =
+            learned::Learned::load(&config.data_dir, document.path, &config.cluster.id);
         Ok(config)
     }
 

@@ -72,6 +72,11 @@ impl Machines {
         self.learned.0.borrow().roster.as_ref().unwrap_or(&self.listed).clone()
     }
 
+    /// How many rosters are known to have committed.
+    pub fn version(&self) -> u32 {
+        self.learned.0.borrow().version()
+    }
+
     /// Each of them, in the order of their members. `picket.toml` has the last word on the zones of those that it lists.
     pub fn iter(&self) -> impl Iterator<Item = Machine> {
         self.roster().seats.into_iter().map(|Seat { machine, .. }| {
@@ -116,8 +121,7 @@ impl Machines {
     /// Takes a roster that has committed, if it is later than the one known.
     pub fn learn(&self, roster: &Roster) {
         self.learned.0.send_if_modified(|facts| {
-            let known = facts.roster.as_ref().map_or(0, |it| it.voters.version);
-            let is_news = roster.voters.version > known && check_roster(roster).is_ok();
+            let is_news = roster.voters.version > facts.version() && check_roster(roster).is_ok();
             if is_news {
                 facts.found.retain(|_, ip| {
                     roster.seats.iter().all(|it| it.machine.address != (*ip).into())

@@ -118,7 +118,7 @@ impl MemberConfig {
         check::member(&data_dir, &ports, &store, false)?;
         document.resolve(files.paths_mut().into_iter().chain([&mut data_dir]))?;
         let path = document.path.to_owned();
-        let learned = Learned::load(&data_dir, &cluster.id);
+        let learned = Learned::load(&data_dir, &path, &cluster.id);
         let machines = Machines::new(&cluster.hosts, &cluster.arbiters, &cluster.zones, learned);
         Ok(Self {
             id,

@@ -113,5 +113,7 @@ fn a_removed_arbiter_is_told_so_and_cannot_talk_its_way_back_in() {
     arbiter.save_learned().unwrap();
     assert!(load().ensure_member().unwrap_err().to_string().contains("it was removed"));
     fs::write(arbiter.data_dir.join("members.json"), "{").unwrap();
+    assert!(load().ensure_member().is_err(), "the loss of its data makes it a member again");
+    fs::write(arbiter.path.with_file_name("learned/members.json"), "{").unwrap();
     assert_eq!(load().members(), Members::FIVE);
 }

@@ -16,7 +16,9 @@
 //! Nothing that an earlier process said may count after the others have answered. With three members,
 //! both are asked after both have greeted this process. With five, [`CrashVector`]s see to it.
 //!
-//! An old disk may have an old roster. So a quorum, and "all", are those of the latest log that answers.
+//! An old disk may have an old roster. So a quorum, and "all", are those of the latest log that answers. If every
+//! member of an earlier roster has such a disk, only word of a later one can tell. A log that lacks a roster which is known
+//! to have committed is *outdated*: all its members together give no floor, and it neither leads nor is followed.
 
 use picket_kv::{Generation, MemberId, Members, PerMember, Phase, Voters};
 use picket_sabotage::sabotaged;
@@ -154,6 +156,8 @@ pub struct Recovery {
     id: MemberId,
     /// The end of its log, and who counts by it.
     log: (LogId, Voters),
+    /// The version of the latest roster that is known to have committed.
+    known_roster: u32,
     floor: Option<Standing>,
     is_whole: bool,
     /// Whether the floor holds however many disks have forgotten: see [`crate::doubt`].
@@ -177,6 +181,7 @@ impl Recovery {
         Self {
             id,
             log: (last, Voters::founding(members)),
+            known_roster: 0,
             floor: memory.floor,
             is_whole: false,
             is_sure: memory.is_sure,
@@ -208,6 +213,26 @@ impl Recovery {
     /// The log now ends at `last`, where `voters` count.
     pub fn handle_log(&mut self, last: LogId, voters: Voters) {
         self.log = (last, voters);
+    }
+
+    /// The roster of this version has committed, whether or not its own log has it.
+    pub fn handle_roster(&mut self, version: u32) {
+        self.known_roster = self.known_roster.max(version);
+    }
+
+    /// Whether a log that ends in these voters is known to lack a commit.
+    pub fn is_outdated(&self, voters: &Voters) -> bool {
+        voters.version < self.known_roster
+    }
+
+    /// Whether its log lets it stand, or go on leading.
+    pub fn may_lead(&self) -> bool {
+        !self.is_outdated(&self.voters()) || sabotaged("outdated_log_leads")
+    }
+
+    /// Whether it may vote for a log that ends in these voters, or take entries from it.
+    pub fn may_follow(&self, voters: &Voters) -> bool {
+        !self.is_outdated(voters) || sabotaged("outdated_log_is_followed")
     }
 
     /// Its frames now carry a [`CrashVector`], which fences the earlier processes without any greeting.
@@ -348,6 +373,7 @@ impl Recovery {
             && voters.members().contains(self.id)
             && (self.replies_of(voters).all(has_met_all) || sabotaged("answers_of_any_age"))
             && !self.knows_quorum_forgot()
+            && (!self.is_outdated(&voters) || sabotaged("outdated_logs_give_floor"))
         {
             let is_sure = self
                 .replies_of(voters)

@@ -39,6 +39,8 @@ pub enum Waiting {
     /// Most disks are known to have lost data, or no member that answers has a log as long as this
     /// one once had. Only accepting data loss can end this without the missing data.
     DataMissing,
+    /// The logs that answer lack a change of members which is known to have committed. Only a newer disk ends this.
+    RosterMissing,
 }
 
 /// A member's state.

@@ -198,5 +198,10 @@ fn advice(report: &Report, status: &Status, waiting: Waiting) -> String {
              missing host or disk. If a host's original volume, not a backup, is back and this \
              goes on, restart `picket-store` there. Otherwise read `picket store override --help`"
             .into(),
+        Waiting::RosterMissing => {
+            "the disks that answer are from before a change of members. Bring \
+             back the machines that `picket members` lists, on their newest disks"
+                .into()
+        }
     }
 }

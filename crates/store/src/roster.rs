@@ -6,7 +6,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
@@ -24,6 +24,8 @@ use crate::member::PEER_PROTOCOL;
 /// The TLS application protocol that tells these connections from the members' sessions.
 pub(crate) const ALPN: &[u8] = b"picket-roster";
 const REDIAL_AFTER: Duration = Duration::from_millis(500);
+/// A machine that starts on a disk from before a change must hear of it before its instance takes over.
+const TELL_AGAIN_AFTER: Duration = Duration::from_millis(50);
 /// A disk that hangs must not keep a replaced machine running.
 const SAVE_WITHIN: Duration = Duration::from_secs(1);
 
@@ -69,11 +71,14 @@ async fn keep_calling(config: &MemberConfig, tls: &Arc<ClientConfig>, id: Member
     loop {
         let seat = machines.roster().seat(id).cloned();
         let calls = async {
+            let mut looked_up = None;
             while let Some(seat) = &seat {
-                if let Some((reader, writer)) = reach(config, tls, &seat.machine.address).await {
+                let link = reach(config, tls, &seat.machine.address, &mut looked_up).await;
+                let is_urgent = link.is_none() && machines.version() > 0;
+                if let Some((reader, writer)) = link {
                     _ = exchange(machines, reader, writer).await;
                 }
-                sleep(REDIAL_AFTER).await;
+                sleep(if is_urgent { TELL_AGAIN_AFTER } else { REDIAL_AFTER }).await;
             }
             std::future::pending().await
         };
@@ -90,6 +95,7 @@ async fn reach(
     config: &MemberConfig,
     tls: &Arc<ClientConfig>,
     address: &Address,
+    looked_up: &mut Option<Instant>,
 ) -> Option<(Reader, Writer)> {
     let port = config.ports.of(Service::StorePeer);
     let connect = |at| link::connect_at(vec![at], address, tls.clone(), PEER_PROTOCOL);
@@ -100,9 +106,11 @@ async fn reach(
         return Some(link);
     }
     let Address::Name(name) = address else { return None };
-    if *address == config.seat().machine.address {
+    let is_early = looked_up.is_some_and(|at| at.elapsed() < REDIAL_AFTER);
+    if *address == config.seat().machine.address || is_early {
         return None;
     }
+    *looked_up = Some(Instant::now());
     for at in lookup_host((name.as_ref(), port)).await.ok()?.filter(|at| Some(*at) != known) {
         if let Ok(link) = connect(at).await {
             tracing::info!(%address, ip = %at.ip(), "found a machine");

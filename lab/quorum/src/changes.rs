@@ -66,9 +66,19 @@ impl Quorum {
     }
 
     pub(crate) fn reseat(&mut self, id: MemberId) {
-        if self.hosts[id.index()].generation < self.newest(id).generation {
+        if self.is_retired(id) {
             self.swap(id);
         }
+    }
+
+    /// Whether the machine that runs in this seat has been replaced.
+    pub(crate) fn is_retired(&self, id: MemberId) -> bool {
+        self.hosts[id.index()].generation < self.newest(id).generation
+    }
+
+    /// Puts a stopped machine's settings back to before any change, as a restore of all its disks does.
+    pub fn forget_roster(&mut self, id: MemberId) {
+        self.hosts[id.index()].known_roster = 0;
     }
 
     fn swap(&mut self, id: MemberId) -> bool {

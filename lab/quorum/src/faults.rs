@@ -53,8 +53,8 @@ impl Quorum {
     pub fn stop(&mut self, id: MemberId, how: Stop, disk: Disk, down: Duration) {
         // A retired machine never recovers, so its disk would count as forgetful for ever.
         // See journal/bugs/former-members-run-again.md.
-        let is_retired = self.hosts[id.index()].generation < self.newest(id).generation;
-        let may_forget = self.forgetful().with(id).count() <= self.may_forget() && !is_retired;
+        let may_forget =
+            self.forgetful().with(id).count() <= self.may_forget() && !self.is_retired(id);
         if how == Stop::Reboot
             && let Some(process) = &mut self.hosts[id.index()].process
         {
@@ -62,6 +62,9 @@ impl Quorum {
             return self.order(id, Order::Leave).expect("a member can always leave");
         }
         self.stop_regardless(id, how, if may_forget { disk } else { Disk::Sound }, down);
+        if disk != Disk::Sound {
+            self.forget_roster(id);
+        }
     }
 
     /// Stops a member at once, however many disks have forgotten.

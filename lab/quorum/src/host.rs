@@ -36,6 +36,8 @@ pub(crate) struct Host {
     pub generation: Generation,
     pub disk: Medium,
     pub memory: Memory,
+    /// The version of the roster in the file beside its settings.
+    pub known_roster: u32,
     /// Whether its disk has forgotten something, and the member has not been whole since.
     pub has_forgotten: bool,
     pub down_until: Duration,
@@ -143,12 +145,18 @@ impl Quorum {
             process.member.handle_tick();
             let id = process.id;
             self.tend_links(id);
+            self.exchange_rosters(id);
         }
         self.carry_out(id);
     }
 
     pub(crate) fn carry_out(&mut self, id: MemberId) {
-        let Some(process) = &mut self.hosts[id.index()].process else { return };
+        let Host { process: Some(process), known_roster, .. } = &mut self.hosts[id.index()] else {
+            return;
+        };
+        *known_roster =
+            process.member.roster().map_or(0, |it| it.voters.version).max(*known_roster);
+        process.member.handle_roster(*known_roster);
         let (from, mut effects) = (process.id, process.member.poll());
         let (applied, mut has_stopped) = (process.member.image().at(), false);
         for effect in effects.extract_if(.., |it| matches!(it, Effect::Respond(AUDIT, _))) {

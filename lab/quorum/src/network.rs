@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use picket_consensus::{Frame, SessionId};
+use picket_consensus::{Frame, SessionId, TICK};
 use picket_kv::{MemberId, PerMember};
 use rand::Rng;
 
@@ -11,6 +11,7 @@ use crate::{Event, Quorum, ms};
 
 const DIAL_EVERY: Duration = ms(30);
 const PROGRESS_EVERY: Duration = ms(20);
+const TELL_EVERY: Duration = ms(500);
 const SILENCE: Duration = ms(1_000);
 
 pub(crate) struct Packet {
@@ -103,6 +104,19 @@ impl Quorum {
             } else if id.member < peer && now >= link.next_dial {
                 self.link(id, peer).next_dial = now + DIAL_EVERY;
                 self.dial(id, peer);
+            }
+        }
+    }
+
+    /// Word of a roster travels beside the sessions, and slowly, so that the members' other rules are tried too.
+    /// No retired machine is told, since it would stop.
+    pub(crate) fn exchange_rosters(&mut self, id: ProcessId) {
+        let is_due = self.now.as_millis() % TELL_EVERY.as_millis() < TICK.as_millis();
+        for peer in self.machines().without(id.member).iter().filter(|_| is_due) {
+            if self.link(id, peer).connection.is_some() && !self.is_retired(id.member) {
+                let theirs = self.hosts[peer.index()].known_roster;
+                let own = &mut self.hosts[id.member.index()].known_roster;
+                *own = theirs.max(*own);
             }
         }
     }

@@ -158,7 +158,7 @@ fn add_store(m: &mut Metrics, store: Option<&Report>) {
     m.gauge(
         "store_data_missing",
         "Whether it waits because the disks that answer may lack a write",
-        waiting == Some(Waiting::DataMissing),
+        matches!(waiting, Some(Waiting::DataMissing | Waiting::RosterMissing)),
     );
 }
 

@@ -2,8 +2,8 @@
 
 use picket_format::Level;
 use picket_kv::{Change, Generation, MemberId, Members, Phase, ROSTER_KEY, Roster, Txn, Voters};
-use raft::RawNode;
 use raft::storage::MemStorage;
+use raft::{INVALID_ID, RawNode, StateRole};
 
 use super::{Member, silent};
 use crate::change::{self, Lead, Refusal, roster_in};
@@ -17,6 +17,15 @@ impl Member {
     /// The last roster that it has applied, if the members have ever changed.
     pub fn roster(&self) -> Option<&Roster> {
         self.roster.as_ref().map(|(_, roster)| roster)
+    }
+
+    /// The roster of this version has committed, as this machine's own file says or another has told it.
+    pub fn handle_roster(&mut self, version: u32) {
+        self.recovery.handle_roster(version);
+        let raft = &mut self.node.raft;
+        if !self.recovery.may_lead() && raft.state != StateRole::Follower {
+            raft.become_follower(raft.term, INVALID_ID);
+        }
     }
 
     /// Begins a change from the roster that is `known`, if this member leads and that is its last.

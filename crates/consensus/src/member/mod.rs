@@ -45,6 +45,7 @@ pub struct Member {
     /// Each member's latest.
     words: PerMember<Option<Word>>,
     generations: PerMember<Generation>,
+    rosters: PerMember<Option<Voters>>,
     /// Likewise, and this process's own.
     vectors: PerMember<CrashVector>,
     /// The image's, with the entry that put it.
@@ -106,6 +107,7 @@ impl Member {
             doubts: Doubts::default(),
             words: Default::default(),
             generations: Default::default(),
+            rosters: Default::default(),
             vectors: Default::default(),
             roster: None,
             has_declared: false,

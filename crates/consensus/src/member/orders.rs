@@ -34,6 +34,12 @@ impl Member {
             (_, Some(Waiting::NotFounded)) => {
                 return Err("all disks are empty, so there is no store to go on with");
             }
+            (_, Some(Waiting::RosterMissing)) => {
+                return Err(
+                    "the disks that answer are from before a change of members, so they surely lack \
+                     writes. Bring back a newer disk, or see \"Total loss\" in the runbooks",
+                );
+            }
             _ if self.missing_host_runs() => {
                 return Err(
                     "the missing host still runs, and the third hears it. Mend its link to \

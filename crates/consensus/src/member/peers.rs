@@ -84,7 +84,8 @@ impl Member {
         if matches!(sender, Sender::Named(..)) {
             self.name_process();
         }
-        self.generations[peer.index()] = generation;
+        (self.generations[peer.index()], self.rosters[peer.index()]) = (generation, Some(voters));
+        let may_follow = self.recovery.may_follow(&voters);
         (self.words[peer.index()], self.vectors[peer.index()]) = (Some(word), vector);
         if self.vectors[self.id().index()].meet(peer, vector.of(peer), matches!(body, Body::Hello))
         {
@@ -111,7 +112,7 @@ impl Member {
             _ if !self.works_with(peer) => {}
             Body::Raft(message) => {
                 if let Some(message) = message.unpack(peer, self.id())
-                    && (self.is_seated(peer) || !is_support(&message))
+                    && if is_support(&message) { self.is_seated(peer) } else { may_follow }
                     && !self.finds_rival(peer, &message, origin)
                 {
                     self.weigh(peer, word, &message);
@@ -124,6 +125,7 @@ impl Member {
                 }
             }
             Body::Lead => self.consider_passing_lead(peer),
+            Body::Part(_) if !may_follow => {}
             Body::Part(part) => {
                 self.weigh_leader(word, part.term);
                 self.handle_part(peer, part);

@@ -230,7 +230,11 @@ impl Member {
         let is_current = self.recovery.admits(self.standing().last)
             || (self.phase() != Phase::Asking && sabotaged("no_floor_for_standing"));
         let counts = change::counts(&self.voters(), self.id(), self.settings.generation);
-        counts && is_current && !is_installing && !self.has_said_goodbye()
+        counts
+            && is_current
+            && self.recovery.may_lead()
+            && !is_installing
+            && !self.has_said_goodbye()
     }
 
     /// A member that hears its leader helps nobody to depose it. Of two that stand at once with

@@ -1,6 +1,6 @@
 //! What a member says of itself.
 
-use picket_kv::{MemberId, Members, Phase, Revision, Status, Waiting};
+use picket_kv::{MemberId, Members, Phase, Revision, Status, Voters, Waiting};
 
 use super::Member;
 use crate::TICK;
@@ -39,9 +39,20 @@ impl Member {
         self.pacts.own().map(|pact| pact.witnesses).unwrap_or_default()
     }
 
+    /// Whether its log is outdated, and no member that it hears could bring it up to date.
+    fn lacks_roster(&self) -> bool {
+        let is_current = |it: Voters| !self.recovery.is_outdated(&it);
+        let mut ahead = self.reports().filter(|(_, it)| it.standing.last >= self.standing().last);
+        !is_current(self.voters())
+            && self.leader().is_none()
+            && !ahead.any(|(peer, _)| self.rosters[peer.index()].is_some_and(is_current))
+    }
+
     pub(super) fn waiting(&self) -> Option<Waiting> {
         if self.reports().count() < self.members().minority() {
             return Some(Waiting::Alone);
+        } else if self.lacks_roster() {
+            return Some(Waiting::RosterMissing);
         }
         let best =
             self.reports().map(|(_, it)| it.standing.last).fold(self.standing().last, Ord::max);

@@ -91,6 +91,7 @@ impl<'a> Driver<'a> {
     }
 
     fn turn(&mut self, events: &mut Vec<Event>) -> ControlFlow<Ending> {
+        self.member.handle_roster(self.machines.version());
         events.drain(..).try_for_each(|event| self.handle(event))?;
         let effects = self.member.poll();
         self.member.roster().inspect(|roster| self.machines.learn(roster));

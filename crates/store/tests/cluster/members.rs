@@ -182,6 +182,7 @@ async fn put_back_the_last_of_the_first_hosts(start_together: bool) {
 
     cluster.kill_host(FIRST).await;
     fs::remove_dir_all(&cluster.config(FIRST).data_dir).unwrap();
+    fs::remove_dir_all(cluster.config(FIRST).path.with_file_name("learned")).unwrap();
     cluster.restore(FIRST);
     FIRST.others().into_iter().filter(|_| start_together).for_each(|host| cluster.start(host));
     cluster.start(FIRST);

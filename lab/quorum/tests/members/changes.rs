@@ -1,11 +1,12 @@
 //! The members change while the store commits.
 
+use picket_consensus::Order;
 use picket_consensus::change::Refusal;
 use picket_kv::{Change, MemberId, Members, Phase, Size, Waiting};
 use picket_quorum::{Disk, Stop, ms};
 
 use crate::doubt::takes_notice;
-use crate::fixture::{A_WHILE, FOR_GOOD, Store};
+use crate::fixture::{A_WHILE, FOR_GOOD, Store, put};
 
 const HOSTS: [MemberId; 3] = MemberId::ALL;
 
@@ -124,7 +125,7 @@ fn a_replaced_machine_makes_no_quorum_and_gives_no_floor() {
     store.quorum.put_back(backup);
     assert_eq!(store.time_to_commit(b, A_WHILE), None);
     store.quorum.stop(b, Stop::PowerLoss, Disk::Sound, FOR_GOOD);
-    store.waits(a, Waiting::Unvouched { missing: b });
+    store.waits(a, Waiting::RosterMissing);
 }
 
 #[test]
@@ -176,35 +177,55 @@ fn arbiters_that_never_come_have_no_vote_and_can_be_removed() {
     assert_eq!(store.quorum.members(), Members::THREE);
 }
 
-#[test]
-#[should_panic(expected = "known bug: a former set of members")]
-fn three_hosts_from_before_the_arbiters_wait_for_them() {
-    let store = &mut store(7, Members::THREE);
+/// The arbiters are out of reach for `A_WHILE` and a second more.
+fn put_back_from_before_the_arbiters(with_settings: bool) -> Store {
+    let mut store = store(7, Members::THREE);
     let backups = HOSTS.map(|id| store.quorum.back_up(id));
-    finish(store, add);
-    store.quorum.expect_loss();
-    MemberId::ARBITERS.into_iter().for_each(|id| store.quorum.cut_off(id, FOR_GOOD));
+    finish(&mut store, add);
+    store.write(HOSTS[0], put("key", "new"));
+    store.wait(ms(100));
+    if with_settings {
+        store.quorum.expect_loss();
+    }
+    MemberId::ARBITERS.into_iter().for_each(|id| store.quorum.cut_off(id, A_WHILE + ms(1_000)));
     for id in HOSTS {
         store.quorum.stop_regardless(id, Stop::PowerLoss, Disk::Old, ms(100));
     }
+    HOSTS.into_iter().filter(|_| with_settings).for_each(|id| store.quorum.forget_roster(id));
     backups.into_iter().for_each(|backup| store.quorum.put_back(backup));
     store.wait(A_WHILE);
-    let is_asking = |id| store.quorum.status(id).unwrap().phase == Phase::Asking;
-    assert!(HOSTS.into_iter().all(is_asking), "known bug: a former set of members");
+    store
 }
 
 #[test]
-#[should_panic(expected = "known bug: a former set of members")]
+fn three_hosts_from_before_the_arbiters_wait_for_them() {
+    let store = &mut put_back_from_before_the_arbiters(false);
+    for id in HOSTS {
+        let status = store.quorum.status(id).unwrap();
+        assert_eq!((status.phase, status.waiting), (Phase::Asking, Some(Waiting::RosterMissing)));
+        assert!(store.quorum.order(id, Order::AcceptDataLoss).is_err());
+    }
+    store.heals();
+    assert_eq!(store.value(HOSTS[1], "key").unwrap(), "new");
+}
+
+#[test]
+fn with_their_settings_put_back_too_they_stop_once_an_arbiter_is_heard() {
+    let store = &mut put_back_from_before_the_arbiters(true);
+    store.wait(A_WHILE);
+    HOSTS.into_iter().for_each(|id| store.waits(id, Waiting::RosterMissing));
+}
+
+#[test]
 fn two_replaced_machines_give_no_floor_although_one_was_wiped() {
     let ([a, b, c], store) = (HOSTS, &mut store(8, Members::THREE));
     let backup = store.quorum.back_up(a);
     [c, b].into_iter().for_each(|id| finish(store, |it| replace(it, id)));
-    store.quorum.expect_loss();
-    store.quorum.stop(a, Stop::PowerLoss, Disk::Old, ms(500));
+    store.quorum.stop_regardless(a, Stop::PowerLoss, Disk::Old, ms(500));
     store.quorum.put_back(backup);
     [c, b].into_iter().for_each(|id| store.quorum.bring_back(id, FOR_GOOD));
     store.quorum.stop_regardless(b, Stop::PowerLoss, Disk::Wiped, ms(100));
     store.wait(A_WHILE);
     let phase = store.quorum.status(a).unwrap().phase;
-    assert_eq!(phase, Phase::Asking, "known bug: a former set of members");
+    assert_eq!(phase, Phase::Asking);
 }

@@ -79,6 +79,10 @@ caught! {
     old_vote_counts: "model::five::a_voter_is_put_back_during_an_election", LED_TWICE;
     one_witness_of_two: "model::five::pacts::one_is_made_at_any_moment_with_or_without_the_leader", LOST;
     operator_makes_sure: "doubt::an_operators_word_is_reported", "the loss is hidden";
+    outdated_log_is_followed: "model::rosters::two_of_them_hear_of_the_arbiters_only_once_one_leads", LOST;
+    outdated_log_leads: "model::rosters::two_of_them_hear_of_the_arbiters_only_once_one_leads", LOST;
+    outdated_logs_give_floor:
+        "model::rosters::three_hosts_that_know_of_the_arbiters_are_put_back_from_before_them", LOST;
     override_ends_pact: "waits::an_override_ends_no_pact", "a quorum could";
     pact_before_floor: "model::a_pact_at_any_moment", LOST;
     parent_forgets_pact: "model::a_pact_at_any_moment", LOST;

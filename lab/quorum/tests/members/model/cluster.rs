@@ -22,6 +22,8 @@ pub enum Action {
     Hurry(MemberId, Members),
     /// The seat's other machine runs: at first a new one, and then the old one with its memory.
     Swap(MemberId),
+    /// It learns of the committed roster, from its own file or from another machine.
+    Hear(MemberId),
     Sync(MemberId),
     Send(MemberId, MemberId, Request, Timing),
     /// The oldest delayed message from the first to the second arrives.
@@ -82,7 +84,7 @@ pub struct Message {
     word: Word,
     vector: CrashVector,
     generation: Generation,
-    /// Only an answer's matter.
+    /// Only an answer's, a candidate's and a leader's matter.
     voters: Option<Voters>,
 }
 
@@ -287,6 +289,10 @@ impl Cluster {
                 self.aside = Some(std::mem::replace(&mut self.hosts[id.index()], other));
                 self.end_sessions(id);
             }
+            Action::Hear(id) => {
+                let version = self.voters().version;
+                self.change(id, |host| host.handle_roster(version));
+            }
             Action::Sync(id) => self.change(id, |host| host.disk = host.now),
             Action::Send(from, to, request, timing) => self.send(from, to, request, timing),
             Action::Arrive(from, to, timing) => {
@@ -454,7 +460,8 @@ impl Cluster {
 
     fn message(&self, from: MemberId, to: MemberId, body: Body) -> Message {
         let host @ &Host { vector, generation, .. } = self.host(from);
-        let voters = matches!(body, Body::Tell(_)).then(|| host.voters());
+        let voters = matches!(body, Body::Tell(_) | Body::RequestVote(..) | Body::Append(..))
+            .then(|| host.voters());
         Message { from, to, body, word: host.word(to), vector, generation, voters }
     }
 
@@ -498,6 +505,7 @@ impl Cluster {
                 }
             }
             _ if !host.works_with(from) => {}
+            _ if voters.is_some_and(|it| !host.recovery.may_follow(&it)) => {}
             Body::Vote(_) | Body::Ack(..) if !host.seats(from, generation) => {}
             Body::RequestVote(term, last)
                 if term >= host.now.term && host.recovery.admits(last) =>

@@ -196,7 +196,15 @@ impl Host {
 
     pub fn may_stand(&self) -> bool {
         self.recovery.admits(self.now.log.id())
+            && self.recovery.may_lead()
             && change::counts(&self.voters(), self.id, self.generation)
+    }
+
+    pub fn handle_roster(&mut self, version: u32) {
+        self.recovery.handle_roster(version);
+        if !self.recovery.may_lead() {
+            self.role = Role::Follower;
+        }
     }
 
     pub fn works_with(&self, peer: MemberId) -> bool {

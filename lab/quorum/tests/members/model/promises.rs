@@ -39,6 +39,7 @@ impl Cluster {
         let last = candidate.now.log.id();
         let others = self.hosts.iter().filter(|it| it.id != candidate.id && willing(it));
         let voters = others.filter(|it| it.recovery.admits(last) && last >= it.now.log.id());
+        let voters = voters.filter(|it| it.recovery.may_follow(&candidate.voters()));
         let voters = voters.filter(|it| candidate.seats(it.id, it.generation)).map(|it| it.id);
         candidate.may_stand()
             && candidate.voters().is_quorum(voters.chain([candidate.id]).collect())

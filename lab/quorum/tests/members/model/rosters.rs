@@ -4,7 +4,7 @@ use picket_consensus::pact::Pact;
 use picket_kv::{MemberId, Members};
 
 use super::cluster::Action::{self, *};
-use super::cluster::Request::{Append, Pledge, Vote};
+use super::cluster::Request::{Append, Ask, Pledge, Vote};
 use super::five::{D, E, asks, put_back, sends};
 use super::plan::{Goal, Plan};
 use super::search::{Bounds, Forgetting};
@@ -136,6 +136,38 @@ fn a_pact_of_three_is_still_held_once_there_are_five() {
     let five = [stepped([3], &[B, C, D, E]), pact, stepped([4], &[D, E])].concat();
     let unbound = [vec![PowerLoss(B, None)], asks(B, &[A, D, E]), vec![Write(A), Sync(A)]].concat();
     check(ADD, NONE, &[&joined(), &five, &unbound, &sends(A, Append(5), &[B, D])], &[put_back(B)]);
+}
+
+/// All three hosts are put back from before the arbiters. Of those, only `holders` have the last write.
+#[track_caller]
+fn check_before_arbiters(holders: &[MemberId], then: &[&[Action]]) {
+    let five = [stepped([3], &[B, C, D, E]), stepped([4], &[D, E]), vec![Write(A), Sync(A)]];
+    let lost = [sends(A, Append(5), holders), [A, B, C].map(put_back).into()];
+    let pairs = Members::THREE.iter().flat_map(|a| Members::FIVE.iter().map(move |b| (a, b)));
+    let connected = pairs.filter(|(a, b)| a < b).map(|(a, b)| Connect(a, b)).collect();
+    let opening = [joined(), five.concat(), lost.concat(), connected, then.concat()].concat();
+    NONE.check(ADD, &opening, &[], Forgetting::BeforeChange);
+}
+
+fn hosts_ask_each_other() -> Vec<Action> {
+    [A, B, C].map(|id| sends(id, Ask, &id.others())).concat()
+}
+
+#[test]
+fn three_hosts_that_know_of_the_arbiters_are_put_back_from_before_them() {
+    let asked = [sends(C, Ask, &[D, E]), hosts_ask_each_other()].concat();
+    check_before_arbiters(&[B, E], &[&[A, B, C].map(Hear), &asked]);
+}
+
+#[test]
+fn two_of_them_hear_of_the_arbiters_only_once_one_leads() {
+    let elected = [vec![Stand(A)], sends(A, Vote, &[B])].concat();
+    check_before_arbiters(&[D, E], &[&hosts_ask_each_other(), &elected, &[Hear(A), Hear(B)]]);
+}
+
+#[test]
+fn word_of_a_roster_that_comes_before_its_entry_stalls_nothing() {
+    check(REPLACE_OF_THREE, NONE, &[], &[put_back(A), Hear(A), Hear(B)]);
 }
 
 /// These are for `make simulate`.

@@ -41,6 +41,8 @@ pub enum Forgetting {
     Minority,
     /// The first two may be emptied or founded again at any time, and the store may have to wait.
     TwoEmptied,
+    /// Any disks may be from before a change of members, and the store may have to wait.
+    BeforeChange,
     AnyDisks,
 }
 
@@ -83,8 +85,9 @@ impl Bounds {
         let mut cluster =
             Cluster::new(plan, plan != Members::THREE.into() || forgetting == Forgetting::AnyDisks);
         for action in opening {
-            let is_possible = matches!(action, Action::Hurry(..) | Action::ReadSlowly(_))
-                || steps(&cluster, forgetting).contains(action);
+            let is_possible =
+                matches!(action, Action::Hurry(..) | Action::ReadSlowly(_) | Action::Hear(_))
+                    || steps(&cluster, forgetting).contains(action);
             assert!(is_possible, "{action:?} is not possible");
             cluster.take(*action);
         }
@@ -239,7 +242,11 @@ impl Model for Search {
 
     fn actions(&self, (cluster, _, taken): &State, actions: &mut Vec<Action>) {
         *actions = steps(cluster, self.forgetting);
-        actions.extend(self.script.get(*taken).filter(|it| matches!(it, Action::GreetLate(..))));
+        actions.extend(
+            self.script
+                .get(*taken)
+                .filter(|it| matches!(it, Action::GreetLate(..) | Action::Hear(_))),
+        );
     }
 
     fn next_state(&self, (before, left, taken): &State, action: Action) -> Option<State> {
@@ -264,7 +271,7 @@ impl Model for Search {
             })];
         }
         let keeps = Property::<Self>::always("no write is lost", |_, (it, ..)| !it.loses_a_write());
-        if self.forgetting == Forgetting::TwoEmptied {
+        if self.forgetting != Forgetting::Minority {
             return vec![keeps];
         }
         let mut all = vec![
