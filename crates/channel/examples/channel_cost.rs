@@ -108,6 +108,9 @@ fn main() {
         least_feerate: Feerate::FLOOR,
         peak_feerate: Feerate::FLOOR,
         max_onions: usize::MAX,
+        level: picket_format::Level::NEWEST,
+        unix_ms: 0,
+        channel_with: &|_| None,
         close_script: Script::new(),
     }));
     let costs = Operation::ALL.map(|operation| {

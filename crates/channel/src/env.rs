@@ -2,8 +2,9 @@
 
 use bitcoin::Script;
 use bitcoin::constants::ChainHash;
+use picket_format::Level;
 
-use crate::{Feerate, Height, Keys, Limits};
+use crate::{Feerate, Height, Keys, Limits, NodeId, ShortChannelId};
 
 /// The surroundings of one decision. None of it is needed to apply an event.
 #[derive(Clone, Copy)]
@@ -26,4 +27,10 @@ pub struct Env<'a> {
     pub max_onions: usize,
     /// Where a cooperative close pays us: a segwit script of the node's wallet.
     pub close_script: &'a Script,
+    /// What may be logged. Blinded paths and attribution data take level 2.
+    pub level: Level,
+    /// The time, on which only the hold times that payers are told depend.
+    pub unix_ms: u64,
+    /// One of the node's channels with a peer, for a blinded path that names only that.
+    pub channel_with: &'a dyn Fn(NodeId) -> Option<ShortChannelId>,
 }

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::curve::Signature;
 use crate::onion::SharedSecret;
 use crate::{
-    Carrier, Closure, CommitmentNumber, Extras, Feerate, Height, HtlcId, Msat, Outcome,
-    PaymentHash, Point, Route, ShortChannelId, Source,
+    Blinding, Carrier, Closure, CommitmentNumber, Extras, Feerate, Height, Hold, HtlcId, Msat,
+    Outcome, PaymentHash, Point, Route, ShortChannelId, Source,
 };
 
 /// One change to a channel. It was checked before it was logged, so applying it cannot fail.
@@ -80,6 +80,11 @@ pub enum Event {
     /// An update of this HTLC has extras. It precedes the event that logs the update, in the same
     /// record, and takes format level 2.
     Extras(Carrier, HtlcId, Extras),
+    /// An incoming HTLC is in a blinded path. It follows the event that logs the HTLC, in the same
+    /// record, and takes format level 2.
+    Blinded(HtlcId, Box<Blinding>),
+    /// An incoming HTLC has come, or its outcome leaves for the first time. From format level 2.
+    Held(HtlcId, Hold),
 }
 
 /// An HTLC that we offered.

@@ -1,28 +1,23 @@
-//! The tagged fields (TLVs) that may follow an HTLC or its outcome, such as a path key.
+//! The tagged fields (TLVs) that follow an HTLC or its outcome.
 //!
-//! A channel logs those that it is given, and retransmits them byte for byte. That takes format
-//! level 2, so below it the caller gives none.
+//! A channel logs them, so that it retransmits the same bytes. That takes format level 2, so below
+//! it there are none.
 
-use lightning::util::ser::{BigSize, Readable, Writeable};
 use serde::{Deserialize, Serialize};
 
-/// A field for [`decode_keeping`](crate::decode_keeping) to keep.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ExtraKind {
-    /// The type of the message that has it.
-    pub message: u16,
-    /// Its type there.
-    pub tag: u64,
-    /// The one length that its value may have, which bounds what a peer can have the node store.
-    pub length: usize,
-}
+use crate::attribution::Attribution;
+use crate::failure::MAX_RELAYED_LENGTH;
+use crate::{Failure, Outcome, Point, tlv};
 
-/// One of the two updates in an HTLC's life, by who sent it.
+const PATH_KEY: u64 = 0;
+pub(crate) const ATTRIBUTION: u64 = 1;
+/// What the payee tells the payer with its preimage.
+pub(crate) const FULFILLMENT_PAYLOAD: u64 = 3;
+
+/// An update whose extras are logged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Carrier {
-    /// The peer offered an incoming HTLC.
-    PeerAdd,
-    /// We fulfilled or failed it.
+    /// We fulfilled or failed an incoming HTLC. They are the next peer's, and are wrapped when sent.
     OurRemoval,
     /// We offered an outgoing HTLC.
     OurAdd,
@@ -37,18 +32,37 @@ pub struct Extras(#[serde(with = "serde_bytes")] Box<[u8]>);
 impl Extras {
     /// Those of `fields`, each a tag and its value, which must be in rising order of tag.
     pub fn new<'a>(fields: impl IntoIterator<Item = (u64, &'a [u8])>) -> Self {
-        let encode = |(tag, value): (u64, &[u8])| {
-            [&BigSize(tag).encode(), &BigSize(value.len() as u64).encode(), value].concat()
-        };
-        Self(fields.into_iter().flat_map(encode).collect())
+        Self(tlv::write(fields).into())
     }
 
-    /// The fields of the `kinds` that are in `stream`, which ends a valid `message`.
-    pub(crate) fn kept(kinds: &[ExtraKind], message: u16, stream: &[u8]) -> Self {
-        let is_kept = |&(tag, value): &(u64, &[u8])| {
-            kinds.contains(&ExtraKind { message, tag, length: value.len() })
-        };
-        Self::new(fields(stream).filter(is_kept))
+    /// Those of an HTLC that goes on in a blinded path.
+    pub fn with_path_key(key: Point) -> Self {
+        Self::new([(PATH_KEY, &key.0[..])])
+    }
+
+    /// The fields to pass on from the `stream` that follows an `outcome`.
+    pub(crate) fn kept(outcome: &Outcome, stream: &[u8]) -> Self {
+        Self::new(tlv::fields(stream).filter(|(tag, value)| match (*tag, outcome) {
+            (ATTRIBUTION, _) => value.len() == Attribution::LENGTH,
+            (FULFILLMENT_PAYLOAD, Outcome::Fulfilled(_)) => value.len() <= MAX_RELAYED_LENGTH,
+            _ => false,
+        }))
+    }
+
+    /// How much of them and their `outcome` is of a length that later nodes chose.
+    pub fn relayed_bytes(&self, outcome: &Outcome) -> usize {
+        match outcome {
+            Outcome::Failed(Failure::Downstream(packet)) => self.0.len() + packet.len(),
+            _ => self.0.len(),
+        }
+    }
+
+    pub(crate) fn get(&self, tag: u64) -> Option<&[u8]> {
+        tlv::fields(&self.0).find_map(|(found, value)| (found == tag).then_some(value))
+    }
+
+    pub(crate) fn without(&self, tag: u64) -> Self {
+        Self::new(tlv::fields(&self.0).filter(|(found, _)| *found != tag))
     }
 
     /// Whether there is no field.
@@ -60,14 +74,4 @@ impl Extras {
     pub fn bytes(&self) -> &[u8] {
         &self.0
     }
-}
-
-/// Takes the first field off `stream`, and gives its tag and value.
-pub(crate) fn take_field<'a>(stream: &mut &'a [u8]) -> Option<(u64, &'a [u8])> {
-    let (tag, length) = (BigSize::read(stream).ok()?.0, BigSize::read(stream).ok()?.0);
-    Some((tag, stream.split_off(..usize::try_from(length).ok()?)?))
-}
-
-fn fields(mut stream: &[u8]) -> impl Iterator<Item = (u64, &[u8])> {
-    std::iter::from_fn(move || take_field(&mut stream))
 }

@@ -1,6 +1,5 @@
 //! Why a payment failed, and the encrypted message that tells its payer (BOLT 4).
 
-use bitcoin::hashes::{Hash, sha256};
 use ring::hmac;
 use serde::{Deserialize, Serialize};
 
@@ -145,10 +144,15 @@ pub(crate) enum BadOnion {
     Blinding = 24,
 }
 
+impl BadOnion {
+    pub(crate) const fn code(self) -> u16 {
+        BAD_ONION | PERMANENT | self as u16
+    }
+}
+
 impl Failure {
     pub(crate) fn malformed(fault: BadOnion, onion: &Onion) -> Failure {
-        let onion_hash = sha256::Hash::hash(&onion.0).to_byte_array();
-        Failure::Malformed { code: BAD_ONION | PERMANENT | fault as u16, onion_hash }
+        Failure::Malformed { code: fault.code(), onion_hash: onion.hash() }
     }
 
     /// Its code and data, unless only the payer can read them.
@@ -163,12 +167,9 @@ impl Failure {
         }
     }
 
-    /// The `reason` of an `update_fail_htlc` for the HTLC whose onion gave us `secret`.
-    pub(crate) fn wrap(&self, secret: &SharedSecret) -> Vec<u8> {
-        let mut packet =
-            self.message().map_or_else(<[u8]>::to_vec, |message| authenticate(&message, secret));
-        secret.apply_stream(b"ammag", &mut packet);
-        packet
+    /// The packet for the HTLC whose onion gave us `secret`, before we encrypt it.
+    pub(crate) fn packet(&self, secret: &SharedSecret) -> Vec<u8> {
+        self.message().map_or_else(<[u8]>::to_vec, |message| authenticate(&message, secret))
     }
 }
 

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::onion::SharedSecret;
 use crate::{
-    ChannelKey, CommitmentNumber, Extras, Failure, FailureCode, Height, HtlcId, Msat, Onion,
-    PaymentHash, Preimage, ShortChannelId,
+    Blinding, ChannelKey, CommitmentNumber, Extras, Failure, FailureCode, Height, Hold, HtlcId,
+    Msat, Onion, PaymentHash, Preimage, ShortChannelId,
 };
 
 /// Names an incoming HTLC across the node.
@@ -171,6 +171,9 @@ pub struct IncomingHtlc {
     pub(crate) first: CommitmentNumber,
     pub(crate) secret: Option<SharedSecret>,
     pub(crate) fate: Fate,
+    pub(crate) blinding: Option<Box<Blinding>>,
+    /// `None` if its outcome gets no attribution data.
+    pub(crate) hold: Option<Hold>,
 }
 
 /// An incoming HTLC has a route until it has an outcome, which frees the onion.
@@ -197,6 +200,11 @@ impl IncomingHtlc {
             Fate::Open(route) => Some(route),
             Fate::Settled(_) => None,
         }
+    }
+
+    /// Its part in a blinded path, if it has one.
+    pub fn blinding(&self) -> Option<&Blinding> {
+        self.blinding.as_deref()
     }
 
     /// What every copy of its onion has in common, while it is to be forwarded. Only the payer

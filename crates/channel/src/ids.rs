@@ -124,6 +124,10 @@ impl Preimage {
 }
 
 impl ShortChannelId {
+    pub(crate) fn read(bytes: &[u8]) -> Option<Self> {
+        Some(Self(u64::from_be_bytes(bytes.try_into().ok()?)))
+    }
+
     /// The id of output `output` of transaction number `transaction` in block `block`.
     pub const fn new(block: crate::Height, transaction: u32, output: u16) -> ShortChannelId {
         ShortChannelId((block.0 as u64) << 40 | (transaction as u64) << 16 | output as u64)

@@ -13,6 +13,8 @@
 //! state on any host, with no curve operation.
 
 mod address;
+mod attribution;
+mod blinding;
 mod channel;
 pub mod commitment;
 pub mod curve;
@@ -30,14 +32,18 @@ mod onion;
 pub mod onion_message;
 mod opening;
 mod payer;
+mod reply;
 mod revocations;
 mod terms;
 pub mod text;
+mod tlv;
 mod units;
 #[cfg(test)]
 mod vectors;
 
 pub use address::PeerAddress;
+pub use attribution::Hold;
+pub use blinding::Blinding;
 pub use channel::{
     Awaited, Balances, Channel, Claim, Closure, Counters, LocalCommitment, Owed, Parts, Signing,
     Unsound, Work, stored,
@@ -45,7 +51,7 @@ pub use channel::{
 pub use effects::{Effects, Notice, Refusal, Violation};
 pub use env::Env;
 pub use event::{AddedHtlc, AnnouncementProof, Event, ReceivedHtlc};
-pub use extras::{Carrier, ExtraKind, Extras};
+pub use extras::{Carrier, Extras};
 pub use failure::{Failure, FailureCode};
 pub use htlc::{
     Direction, IncomingHtlc, NewHtlc, Outcome, OutgoingHtlc, RetiredHtlc, Route, Source,
@@ -56,8 +62,8 @@ pub use ids::{
 pub use keys::{ChannelSecrets, Keys};
 pub use limits::Limits;
 pub use message::{
-    AddHtlc, DecodeError, Message, channel_named_by, decode, decode_keeping, encode, error, read,
-    unused_too, warning,
+    AddHtlc, DecodeError, Message, channel_named_by, decode, encode, error, read, unused_too,
+    warning,
 };
 pub use onion::Onion;
 pub use opening::{Opening, Progress, Proposal};

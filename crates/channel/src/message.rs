@@ -8,11 +8,10 @@ use lightning::ln::msgs;
 use lightning::ln::wire::Type;
 use lightning::util::ser::LengthReadable;
 
-use crate::extras::take_field;
 use crate::failure::MAX_RELAYED_LENGTH;
+use crate::tlv::take_field;
 use crate::{
-    ChannelId, ExtraKind, Extras, Failure, Height, HtlcId, Msat, Onion, Outcome, PaymentHash,
-    Preimage,
+    ChannelId, Extras, Failure, Height, HtlcId, Msat, Onion, Outcome, PaymentHash, Preimage,
 };
 
 const ADD: u16 = 128;
@@ -88,10 +87,8 @@ pub struct AddHtlc {
     pub onion: Arc<Onion>,
     /// The key in that onion, if it is valid. Parsing it again would take a square root.
     pub onion_key: Option<PublicKey>,
-    /// Whether it is part of a blinded route, which this node does not offer.
-    pub blinded: bool,
-    /// The tagged fields that were kept.
-    pub extras: Extras,
+    /// Its path key, if it is in a blinded path that began at an earlier node.
+    pub path_key: Option<PublicKey>,
 }
 
 /// Why bytes are not a [`Message`].
@@ -113,11 +110,6 @@ pub fn read<T: LengthReadable>(mut body: &[u8]) -> Result<T, DecodeError> {
 
 /// Parses a message that starts with its 2-byte type.
 pub fn decode(bytes: &[u8]) -> Result<Message, DecodeError> {
-    decode_keeping(bytes, &[])
-}
-
-/// As [`decode`], and an HTLC's update keeps its fields of these `kinds`.
-pub fn decode_keeping(bytes: &[u8], kinds: &[ExtraKind]) -> Result<Message, DecodeError> {
     let Some((kind, body)) = bytes.split_first_chunk() else {
         return Err(DecodeError::Malformed("it has no type".into()));
     };
@@ -134,8 +126,8 @@ pub fn decode_keeping(bytes: &[u8], kinds: &[ExtraKind]) -> Result<Message, Deco
         36 => Message::ChannelReady(read(body)?),
         38 => Message::Shutdown(read(body)?),
         39 => Message::ClosingSigned(read(body)?),
-        ADD => Message::AddHtlc(decode_add(body, kinds)?),
-        kind @ (FULFILL | FAIL | FAIL_MALFORMED) => decode_removal(kind, body, kinds)?,
+        ADD => Message::AddHtlc(decode_add(body)?),
+        kind @ (FULFILL | FAIL | FAIL_MALFORMED) => decode_removal(kind, body)?,
         132 => Message::CommitmentSigned(read(body)?),
         133 => Message::RevokeAndAck(read(body)?),
         134 => Message::UpdateFee(read(body)?),
@@ -185,7 +177,7 @@ fn without_odd_fields(body: &[u8], fixed: usize) -> Cow<'_, [u8]> {
     strip().map_or(Cow::Borrowed(body), Cow::Owned)
 }
 
-fn decode_add(body: &[u8], kinds: &[ExtraKind]) -> Result<AddHtlc, DecodeError> {
+fn decode_add(body: &[u8]) -> Result<AddHtlc, DecodeError> {
     const ONION_AT: usize = AFTER_IDS + 8 + 32 + 4;
     let add: msgs::UpdateAddHTLC = read(&without_odd_fields(body, ONION_AT + Onion::LENGTH))?;
     Ok(AddHtlc {
@@ -196,12 +188,11 @@ fn decode_add(body: &[u8], kinds: &[ExtraKind]) -> Result<AddHtlc, DecodeError> 
         expiry: Height(add.cltv_expiry),
         onion: Arc::new(Onion(field(body, ONION_AT))),
         onion_key: add.onion_routing_packet.public_key.ok(),
-        blinded: add.blinding_point.is_some(),
-        extras: Extras::kept(kinds, ADD, &body[ONION_AT + Onion::LENGTH..]),
+        path_key: add.blinding_point,
     })
 }
 
-fn decode_removal(kind: u16, body: &[u8], kinds: &[ExtraKind]) -> Result<Message, DecodeError> {
+fn decode_removal(kind: u16, body: &[u8]) -> Result<Message, DecodeError> {
     let (outcome, fixed) = match kind {
         FULFILL => {
             let fulfill: msgs::UpdateFulfillHTLC = read(&without_odd_fields(body, AFTER_IDS + 32))?;
@@ -226,7 +217,7 @@ fn decode_removal(kind: u16, body: &[u8], kinds: &[ExtraKind]) -> Result<Message
         }
     };
     let id = HtlcId(u64::from_be_bytes(field(body, 32)));
-    let extras = Extras::kept(kinds, kind, &body[fixed..]);
+    let extras = Extras::kept(&outcome, &body[fixed..]);
     Ok(Message::RemoveHtlc { channel_id: ChannelId(field(body, 0)), id, outcome, extras })
 }
 

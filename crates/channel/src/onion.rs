@@ -6,21 +6,30 @@
 use std::fmt;
 use std::sync::Arc;
 
+use bitcoin::hashes::{Hash, sha256};
 use bitcoin::secp256k1::{PublicKey, SecretKey};
 use chacha20::ChaCha20;
 use chacha20::cipher::{KeyIvInit, StreamCipher};
-use lightning::util::ser::{BigSize, Readable};
+use picket_format::Level;
 use ring::hmac;
 use serde::{Deserialize, Serialize};
 
+use crate::blinding::{Next, PathKey, Relay, read_key};
 use crate::failure::BadOnion;
 use crate::keys::payment_secret_key;
-use crate::{AddHtlc, Failure, FailureCode, Height, Msat, Route, ShortChannelId, curve};
+use crate::tlv::{self, read_fields, read_truncated, take_sized};
+use crate::{
+    AddHtlc, Blinding, Env, Failure, FailureCode, Height, Msat, Route, ShortChannelId, curve,
+};
 
 const PAYLOADS_LENGTH: usize = 1300;
 const KEY: std::ops::Range<usize> = 1..34;
 const PAYLOADS: std::ops::Range<usize> = KEY.end..KEY.end + PAYLOADS_LENGTH;
 const HMAC_LENGTH: usize = 32;
+/// Stands for the channel to a node that is not a peer.
+const NO_CHANNEL: ShortChannelId = ShortChannelId(0);
+pub(crate) const ENCRYPTED_DATA: u64 = 10;
+pub(crate) const CURRENT_PATH_KEY: u64 = 12;
 
 /// A payment onion as it is on the wire: version, key, payloads and HMAC.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +38,10 @@ pub struct Onion(#[serde(with = "serde_bytes")] pub [u8; Onion::LENGTH]);
 impl Onion {
     /// The size of every onion, in bytes.
     pub const LENGTH: usize = PAYLOADS.end + HMAC_LENGTH;
+
+    pub(crate) fn hash(&self) -> [u8; 32] {
+        sha256::Hash::hash(&self.0).to_byte_array()
+    }
 }
 
 impl fmt::Debug for Onion {
@@ -48,41 +61,81 @@ impl fmt::Debug for SharedSecret {
 }
 
 impl SharedSecret {
-    fn derive(&self, purpose: &[u8]) -> hmac::Tag {
-        hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, purpose), &self.0)
+    pub fn derive(&self, purpose: &[u8]) -> [u8; 32] {
+        let key = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, purpose), &self.0);
+        key.as_ref().try_into().expect("it is a SHA-256")
     }
 
     pub fn mac_key(&self, purpose: &[u8]) -> hmac::Key {
-        hmac::Key::new(hmac::HMAC_SHA256, self.derive(purpose).as_ref())
+        hmac::Key::new(hmac::HMAC_SHA256, &self.derive(purpose))
     }
 
     pub fn apply_stream(&self, purpose: &[u8], bytes: &mut [u8]) {
-        ChaCha20::new(self.derive(purpose).as_ref().into(), &[0; 12].into()).apply_keystream(bytes);
+        ChaCha20::new(&self.derive(purpose).into(), &[0; 12].into()).apply_keystream(bytes);
+    }
+
+    /// What the next node gets in place of the `key` that gave this secret.
+    pub fn next_key(&self, key: &PublicKey) -> Option<PublicKey> {
+        curve::multiply(key, curve::hash_pair(&key.serialize(), &self.0))
     }
 }
 
-/// What `add`'s onion asks of this node, and the secret for a failure if it was readable.
-pub(crate) fn peel(
-    node_secret: &SecretKey,
-    add: &AddHtlc,
-    height: Height,
-) -> (Route, Option<SharedSecret>) {
-    let (key, secret) = match authenticate(node_secret, add) {
-        Ok(opened) => opened,
-        Err(fault) => return (Route::Reject(Failure::malformed(fault, &add.onion)), None),
+/// What an onion asks of this node.
+pub(crate) struct Peeled {
+    pub route: Route,
+    /// For the answer, if the onion was readable.
+    pub secret: Option<SharedSecret>,
+    /// Only from format level 2. Below it a blinded HTLC is rejected with the failure that it must get.
+    pub blinding: Option<Blinding>,
+}
+
+pub(crate) fn peel(node_secret: &SecretKey, add: &AddHtlc, env: &Env) -> Peeled {
+    let may_blind = env.level >= Level::TWO;
+    let unread = |fault| Peeled {
+        route: Route::Reject(Failure::malformed(fault, &add.onion)),
+        secret: None,
+        blinding: None,
+    };
+    let path_key = add.path_key.map(|key| PathKey::new(key, node_secret));
+    let own_key = path_key.as_ref().map_or(*node_secret, |key| key.blind(node_secret));
+    let (key, secret) = match (authenticate(&own_key, add), &path_key) {
+        (Ok(opened), _) if may_blind || path_key.is_none() => opened,
+        (Err(fault), None) => return unread(fault),
+        _ => return unread(BadOnion::Blinding),
     };
     let mut plain = [0; 2 * PAYLOADS_LENGTH];
     plain[..PAYLOADS_LENGTH].copy_from_slice(&add.onion.0[PAYLOADS]);
     secret.apply_stream(b"rho", &mut plain);
 
-    let route = match split(&plain) {
-        Some(layer) if layer.next_hmac == [0; HMAC_LENGTH] => {
-            receive(layer.payload, node_secret, add, height)
-        }
-        Some(layer) => forward(&layer, &key, &secret),
-        None => None,
-    };
-    (route.unwrap_or(Route::Reject(FailureCode::InvalidOnionPayload.into())), Some(secret))
+    let layer = split(&plain);
+    let is_introduction = path_key.is_none() && layer.as_ref().is_some_and(Layer::introduces);
+    let mut blinding =
+        (is_introduction || path_key.is_some()).then(|| Blinding::new(is_introduction, &add.onion));
+    let route = layer.and_then(|layer| {
+        let (scid, amount, expiry) = match &mut blinding {
+            None if layer.is_last() => return receive(layer.payload, node_secret, add, env.height),
+            None => read_payload(layer.payload)?,
+            // The node makes no blinded paths, so none ends here.
+            Some(_) if layer.is_last() || !may_blind => return None,
+            Some(blinding) => {
+                let relay = unblind(layer.payload, path_key, node_secret, add)?;
+                blinding.next_key = Some(relay.next_key?.into());
+                blinding.names_node = matches!(relay.next, Next::Node(_));
+                let scid = match relay.next {
+                    Next::Channel(scid) => scid,
+                    Next::Node(node) => (env.channel_with)(node).unwrap_or(NO_CHANNEL),
+                };
+                (scid, relay.amount, relay.expiry)
+            }
+        };
+        let onion = layer.next_onion(&secret.next_key(&key)?);
+        Some(Route::Forward { scid, amount, expiry, onion })
+    });
+    let invalid =
+        blinding.as_ref().map_or(FailureCode::InvalidOnionPayload.into(), Blinding::failure);
+    let (route, blinding) =
+        (route.unwrap_or(Route::Reject(invalid)), blinding.filter(|_| may_blind));
+    Peeled { route, secret: Some(secret), blinding }
 }
 
 fn authenticate(
@@ -90,9 +143,6 @@ fn authenticate(
     add: &AddHtlc,
 ) -> Result<(PublicKey, SharedSecret), BadOnion> {
     let onion = &add.onion.0;
-    if add.blinded {
-        return Err(BadOnion::Blinding);
-    }
     if onion[0] != 0 {
         return Err(BadOnion::Version);
     }
@@ -117,14 +167,51 @@ fn split(mut plain: &[u8]) -> Option<Layer<'_>> {
     Some(Layer { payload, next_hmac, next_payloads: rest.get(..PAYLOADS_LENGTH)? })
 }
 
-fn forward(layer: &Layer, key: &PublicKey, secret: &SharedSecret) -> Option<Route> {
-    let (scid, amount, expiry) = read_payload(layer.payload)?;
-    let next_key = curve::multiply(key, curve::hash_pair(&key.serialize(), &secret.0))?;
-    let mut onion = [0; Onion::LENGTH];
-    onion[KEY].copy_from_slice(&next_key.serialize());
-    onion[PAYLOADS].copy_from_slice(layer.next_payloads);
-    onion[PAYLOADS.end..].copy_from_slice(layer.next_hmac);
-    Some(Route::Forward { scid, amount, expiry, onion: Arc::new(Onion(onion)) })
+impl Layer<'_> {
+    fn is_last(&self) -> bool {
+        self.next_hmac == [0; HMAC_LENGTH]
+    }
+
+    /// Whether a blinded path begins here, and goes on.
+    fn introduces(&self) -> bool {
+        !self.is_last() && tlv::fields(self.payload).any(|(tag, _)| tag == CURRENT_PATH_KEY)
+    }
+
+    fn next_onion(&self, key: &PublicKey) -> Arc<Onion> {
+        let mut onion = [0; Onion::LENGTH];
+        onion[KEY].copy_from_slice(&key.serialize());
+        onion[PAYLOADS].copy_from_slice(self.next_payloads);
+        onion[PAYLOADS.end..].copy_from_slice(self.next_hmac);
+        Arc::new(Onion(onion))
+    }
+}
+
+/// The forward of a blinded hop, with its next path key. This one's comes with the HTLC or in the
+/// payload, and not in both.
+fn unblind(
+    payload: &[u8],
+    path_key: Option<PathKey>,
+    node_secret: &SecretKey,
+    add: &AddHtlc,
+) -> Option<Relay> {
+    let (encrypted, current) = read_blinded_payload(payload)?;
+    let path_key = path_key.xor(current.map(|key| PathKey::new(key, node_secret)))?;
+    let relay = Relay::read(&path_key.open(encrypted)?, add.amount, add.expiry)?;
+    Some(Relay { next_key: relay.next_key.or_else(|| path_key.next()), ..relay })
+}
+
+/// The payee's data and any path key. Even an odd field beside those could tell nodes apart.
+fn read_blinded_payload(stream: &[u8]) -> Option<(&[u8], Option<PublicKey>)> {
+    let (mut encrypted, mut key) = (None, None);
+    read_fields(stream, |tag, value| {
+        match tag {
+            ENCRYPTED_DATA => encrypted = Some(value),
+            CURRENT_PATH_KEY => key = Some(read_key(value)?),
+            _ => return None,
+        }
+        Some(())
+    })?;
+    Some((encrypted?, key))
 }
 
 /// BOLT 4's checks of the final node, as far as they need no invoice.
@@ -133,7 +220,7 @@ fn receive(payload: &[u8], node_secret: &SecretKey, add: &AddHtlc, tip: Height) 
     read_fields(payload, |kind, value| {
         match kind {
             2 => meant = Some(Msat(read_truncated(value)?)),
-            4 => expiry = Some(Height(read_truncated(value)?.try_into().ok()?)),
+            4 => expiry = Some(Height(read_truncated(value)?)),
             8 => {
                 let (secret, total) = value.split_at_checked(32)?;
                 payment = Some((secret, Msat(read_truncated(total)?)));
@@ -155,49 +242,20 @@ fn receive(payload: &[u8], node_secret: &SecretKey, add: &AddHtlc, tip: Height) 
     Some(Route::Reject(code.into()))
 }
 
-/// Reads a forwarding hop's TLV stream. Route blinding's fields are even, and so refused.
+/// Reads a forwarding hop's TLV stream.
 fn read_payload(stream: &[u8]) -> Option<(ShortChannelId, Msat, Height)> {
     let (mut scid, mut amount, mut expiry) = (None, None, None);
     read_fields(stream, |kind, value| {
         match kind {
             2 => amount = Some(Msat(read_truncated(value)?)),
-            4 => expiry = Some(Height(read_truncated(value)?.try_into().ok()?)),
-            6 => scid = Some(ShortChannelId(u64::from_be_bytes(value.try_into().ok()?))),
+            4 => expiry = Some(Height(read_truncated(value)?)),
+            6 => scid = Some(ShortChannelId::read(value)?),
             _ if kind % 2 == 0 => return None,
             _ => {}
         }
         Some(())
     })?;
     Some((scid?, amount?, expiry?))
-}
-
-/// Gives `read` each field of a TLV stream. `None` if the stream or a field is not valid.
-fn read_fields<'a>(
-    mut stream: &'a [u8],
-    mut read: impl FnMut(u64, &'a [u8]) -> Option<()>,
-) -> Option<()> {
-    let mut previous = None;
-    while !stream.is_empty() {
-        let kind = BigSize::read(&mut stream).ok()?.0;
-        let value = take_sized(&mut stream)?;
-        if previous.replace(kind) >= Some(kind) {
-            return None;
-        }
-        read(kind, value)?;
-    }
-    Some(())
-}
-
-/// Takes a length and that many bytes from the front of `stream`.
-fn take_sized<'a>(stream: &mut &'a [u8]) -> Option<&'a [u8]> {
-    let length = BigSize::read(stream).ok()?.0;
-    stream.split_off(..usize::try_from(length).ok()?)
-}
-
-/// Reads an integer that is written without its leading zero bytes.
-fn read_truncated(bytes: &[u8]) -> Option<u64> {
-    (bytes.len() <= 8 && bytes.first() != Some(&0))
-        .then(|| bytes.iter().fold(0, |value, &byte| value << 8 | u64::from(byte)))
 }
 
 #[cfg(test)]

@@ -1,8 +1,9 @@
 //! The BOLTs' test vectors, read from `../shared/bolt-vectors` beside the repository. `make test`
 //! runs them where that folder exists, and CI requires it.
 
+mod onions;
+
 use std::path::Path;
-use std::sync::Arc;
 
 use bitcoin::consensus::encode::{deserialize_hex, serialize_hex};
 use bitcoin::secp256k1::SecretKey;
@@ -14,7 +15,6 @@ use crate::channel::{sign_commitment, verify_commitment};
 use crate::commitment::{
     Commitment, CommitmentKeys, Contents, Htlc, Keyring, funding_digest, with_signatures,
 };
-use crate::onion::{SharedSecret, peel};
 use crate::revocations::Revocations;
 use crate::*;
 
@@ -226,51 +226,4 @@ fn keys_derived_from_either_sides_secrets_match_appendix_e() {
         assert_eq!([keys.delayed, htlc.owner, htlc.other], [key("localpubkey"); 3]);
         assert_eq!(keys.revocation, key("revocationpubkey"));
     }
-}
-
-#[test]
-#[ignore = "needs ../shared/bolt-vectors"]
-fn each_hop_peels_the_test_onion() {
-    let text = load("bolt04-onion-test.json");
-    let vector: Value = serde_json::from_str(&text).unwrap();
-    let mut add = AddHtlc {
-        channel_id: ChannelId::ALL,
-        id: HtlcId(0),
-        amount: Msat(10_000),
-        hash: PaymentHash(bytes(string(&vector["generate"]["associated_data"]))),
-        expiry: Height(0),
-        onion: Arc::new(Onion(bytes(string(&vector["onion"])))),
-        onion_key: None,
-        blinded: false,
-        extras: Default::default(),
-    };
-    let mut routes = Vec::new();
-    for secret in vector["decode"].as_array().unwrap() {
-        let secret = SecretKey::from_slice(&bytes::<32>(string(secret))).unwrap();
-        add.onion_key = bitcoin::secp256k1::PublicKey::from_slice(&add.onion.0[1..34]).ok();
-        match peel(&secret, &add, Height(7)).0 {
-            Route::Forward { scid, amount, expiry, onion } => {
-                routes.push(Ok((scid.0, amount.0, expiry.0)));
-                add.onion = onion;
-            }
-            Route::Receive { .. } => panic!("the vector's payment secret is not ours"),
-            Route::Reject(failure) => routes.push(Err(failure)),
-        }
-    }
-    let hops = [(1, 15_000, 1_500), (2, 14_000, 1_400), (3, 12_500, 1_250), (4, 10_000, 1_000)];
-    assert_eq!(routes[..4], hops.map(Ok));
-    assert_eq!(routes[4], Err(FailureCode::IncorrectPaymentDetails(add.amount, Height(7)).into()));
-}
-
-#[test]
-#[ignore = "needs ../shared/bolt-vectors"]
-fn a_failure_wrapped_by_each_hop_matches_the_test_packet() {
-    let text = load("bolt04-onion-error-test.json");
-    let vector: Value = serde_json::from_str(&text).unwrap();
-    let mut failure = Failure::Local(FailureCode::TemporaryNodeFailure);
-    for hop in vector["generate"]["hops"].as_array().unwrap().iter().rev() {
-        let secret = SharedSecret(bytes(string(&hop["hop_shared_secret"])));
-        failure = Failure::Downstream(failure.wrap(&secret));
-    }
-    assert_eq!(failure, Failure::Downstream(hex::decode(string(&vector["errorpacket"])).unwrap()));
 }

@@ -54,6 +54,9 @@ fn open(peer: u8, scid: ShortChannelId) -> [Channel; 2] {
         least_feerate: Feerate::FLOOR,
         peak_feerate: Feerate::FLOOR,
         max_onions: usize::MAX,
+        level: picket_format::Level::NEWEST,
+        unix_ms: 0,
+        channel_with: &|_| None,
         close_script: Script::new(),
     });
     let (key, fx) = (ChannelKey(scid.0), &mut Effects::default());

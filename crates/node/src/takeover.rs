@@ -54,7 +54,6 @@ impl Standing {
             backlog: Backlog::default(),
             // The log grows to several times the state before a checkpoint trims it.
             state_bytes: (config.store.quota_mb as usize / 8).max(16) << 20,
-            extras: &[],
             // The takeover finds out.
             level: Level::ONE.into(),
         });

@@ -54,7 +54,7 @@ impl<'a> Claimer<'a> {
     pub fn new(old: &'a Arc<OldData>, keys: &'a Keys, to: &'a Script) -> Self {
         let mut paid = BTreeMap::new();
         for channel in old.channels().into_values() {
-            for outcome in channel.outcomes() {
+            for (outcome, _) in channel.outcomes() {
                 if let Outcome::Fulfilled(preimage) = outcome {
                     paid.extend(paid_by(*preimage, channel));
                 }

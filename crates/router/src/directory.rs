@@ -46,8 +46,8 @@ struct Entries {
     by_peer: BTreeSet<(NodeId, ChannelKey)>,
     /// A reorganisation can give a closed channel's short id to another.
     names: HashMap<ShortChannelId, Vec<ChannelKey>>,
-    /// Channels that payers may know only by their alias.
-    alias_only: HashSet<ChannelKey>,
+    /// Channels that payers may know only by their alias, with that.
+    alias_only: HashMap<ChannelKey, ShortChannelId>,
     scids: HashMap<ChannelKey, ShortChannelId>,
     open: HashSet<ChannelKey>,
     /// Channels whose funding output is gone, whether or not their shards may close them.
@@ -171,8 +171,19 @@ impl Directory {
     pub fn find(&self, scid: ShortChannelId) -> Option<(ShardId, ChannelKey)> {
         let entries = self.entries.read();
         let key = entries.bearer(scid)?;
-        let is_hidden = entries.alias_only.contains(&key) && entries.scids.get(&key) == Some(&scid);
+        let is_hidden =
+            entries.alias_only.contains_key(&key) && entries.scids.get(&key) == Some(&scid);
         (!is_hidden).then_some((*entries.owners.get(&key)?, key))
+    }
+
+    /// A name by which one of the open channels with `peer` is found.
+    pub(crate) fn channel_with(&self, peer: NodeId) -> Option<ShortChannelId> {
+        let entries = self.entries.read();
+        let all = entries.by_peer.range((peer, ChannelKey(0))..=(peer, ChannelKey(u64::MAX)));
+        all.map(|(_, key)| key).filter(|key| entries.is_open(**key)).find_map(|key| {
+            let scid = entries.scids.get(key)?;
+            Some(*entries.alias_only.get(key).unwrap_or(scid))
+        })
     }
 
     /// The channel that has this short id or alias, whether or not payers may use it.
@@ -301,7 +312,9 @@ impl Directory {
         }
         entries.unname(channel.alias(), channel.key());
         names(channel).for_each(|scid| entries.names.entry(scid).or_default().push(channel.key()));
-        entries.alias_only.extend(channel.terms().alias_only.then_some(channel.key()));
+        entries
+            .alias_only
+            .extend(channel.terms().alias_only.then_some((channel.key(), channel.alias())));
         if channel.is_closed() {
             entries.open.remove(&channel.key());
         } else {

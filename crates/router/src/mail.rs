@@ -47,6 +47,8 @@ pub(crate) struct Forward {
     pub(crate) source_expiry: Height,
     /// The name by which the payer knows the outgoing channel.
     pub(crate) scid: ShortChannelId,
+    /// Whether its blinded path named only the next peer, so that `scid` is our choice.
+    pub(crate) names_node: bool,
     /// For how long it has waited in earlier lines.
     pub(crate) waited: Duration,
     /// The incoming channel's inbound fees, of which it must meet one.
@@ -61,6 +63,7 @@ impl Forward {
             htlc,
             source_expiry,
             scid,
+            names_node: false,
             waited: Duration::ZERO,
             inbound_fees: Vec::new(),
             moves: 0,

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::constants::ChainHash;
-use picket_channel::{Env, ExtraKind, Feerate, Keys, Limits};
-use picket_format::{ClusterLevel, Level};
+use picket_channel::{Env, Feerate, Keys, Limits};
+use picket_format::ClusterLevel;
 use picket_gossip::Profile;
 use picket_onchain::View;
 
@@ -38,9 +38,6 @@ pub struct Settings {
     pub state_bytes: usize,
     /// What may be logged, and so what a successor can be relied on to recover from.
     pub level: ClusterLevel,
-    /// The tagged fields of HTLCs and outcomes that are logged and passed on, from level 2. The node
-    /// lists none, since it offers no feature that has one: `journal/stored-types.md`.
-    pub extras: &'static [ExtraKind],
 }
 
 /// When channels begin to wait in line for their signatures, and how fast the line moves.
@@ -74,10 +71,6 @@ pub struct Store {
 }
 
 impl Settings {
-    pub(crate) fn kept_extras(&self) -> &'static [ExtraKind] {
-        if self.level.allows(Level::TWO) { self.extras } else { &[] }
-    }
-
     pub(crate) fn announcer(&self) -> (&Keys, ChainHash) {
         (&self.keys, self.chain_hash)
     }
@@ -94,6 +87,9 @@ impl Settings {
             peak_feerate: Feerate::FLOOR,
             max_onions: usize::MAX,
             close_script: &chain.close_script,
+            level: self.level.get(),
+            unix_ms: 0,
+            channel_with: &|_| None,
         }
     }
 }

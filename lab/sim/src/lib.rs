@@ -44,6 +44,8 @@ pub enum Workload {
     Lifted,
     /// The payments with a second channel to each peer that soon runs dry, and tight limits on peers.
     Siblings,
+    /// The same, with half of the forwards along blinded paths.
+    Blinded,
     /// The counters, over the store's production members in place of a fake store.
     Together,
     /// The same, and then a planned stop of all three hosts.
@@ -141,8 +143,9 @@ pub fn run(workload: Workload, seeds: Range<u64>) -> Result<Coverage, Failure> {
             Weather::draw(schedule)
         })
         .run(),
-        Workload::Siblings => World::<Payments>::in_weather(seed, |schedule| {
+        Workload::Siblings | Workload::Blinded => World::<Payments>::in_weather(seed, |schedule| {
             schedule.has_siblings = true;
+            schedule.has_blinded = matches!(workload, Workload::Blinded);
             Weather::draw(schedule)
         })
         .run(),

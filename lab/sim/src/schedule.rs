@@ -60,6 +60,8 @@ pub struct Schedule {
     pub lifts_limits: bool,
     /// Whether each peer has a second channel, and limits of its own.
     pub has_siblings: bool,
+    /// Whether some forwards go along blinded paths.
+    pub has_blinded: bool,
     events: BTreeMap<(Duration, u64), Event>,
     added: u64,
 }
@@ -77,6 +79,7 @@ impl Schedule {
             coverage,
             lifts_limits: false,
             has_siblings: false,
+            has_blinded: false,
             events: BTreeMap::new(),
             added: 0,
         }

@@ -98,6 +98,14 @@ fn no_payment_is_forwarded_twice_among_siblings_or_after_a_limit_refused_it() {
 }
 
 #[test]
+fn every_blinded_payment_ends_once_and_no_failure_gives_its_path_away() {
+    let counts = pass(Workload::Blinded, 200).counts;
+    assert!(counts["blinded payments settled"] > 300);
+    assert!(counts["blinded payments failed"] > 300);
+    assert!(counts["raised levels"] > 10);
+}
+
+#[test]
 fn a_planned_stop_leaves_doubt_only_where_no_receipt_covers_the_power_loss() {
     let coverage = pass(Workload::Stops, 200);
     for branch in [

@@ -283,6 +283,9 @@ impl Host {
             least_feerate: Feerate::FLOOR,
             peak_feerate: Feerate::FLOOR,
             max_onions: usize::MAX,
+            level: picket_format::Level::NEWEST,
+            unix_ms: 0,
+            channel_with: &|_| None,
             close_script: &view.close_script,
         };
         let mut effects = Effects::default();

@@ -73,10 +73,17 @@ impl Channel {
             Event::Extras(carrier, id, extras) => {
                 self.extras.insert((*carrier, *id), extras.clone());
             }
+            Event::Blinded(id, it) => self.incoming_mut(*id).blinding = Some(it.clone()),
+            Event::Held(id, hold) => self.incoming_mut(*id).hold = Some(*hold),
         }
         if self.is_ready() && !was_ready {
             notices.push(Notice::Ready);
         }
+    }
+
+    pub(super) fn incoming_mut(&mut self, id: HtlcId) -> &mut IncomingHtlc {
+        let index = self.incoming_index(id).expect(OUT_OF_ORDER);
+        &mut self.incoming[index]
     }
 
     pub(super) fn emit(&mut self, event: Event, effects: &mut Effects) {
@@ -131,7 +138,6 @@ impl Channel {
                 self.balance += htlc.amount;
                 self.counters.received.accumulate(htlc.amount);
             }
-            self.extras.remove(&(Carrier::PeerAdd, htlc.id));
             self.extras.remove(&(Carrier::OurRemoval, htlc.id));
             notices.push(Notice::Removed(htlc.id));
         }
@@ -145,6 +151,8 @@ impl Channel {
                 first: CommitmentNumber::MAX,
                 secret: htlc.secret,
                 fate: Fate::Open(htlc.route.clone()),
+                blinding: None,
+                hold: None,
             });
             self.counters.incoming_htlcs += 1;
         }

@@ -101,6 +101,8 @@ struct Session {
     link: Link,
     /// The peer's updates since its last signature, in order of id.
     adds: Vec<AddHtlc>,
+    /// When each of those came, in Unix milliseconds.
+    arrivals: Vec<u64>,
     removals: Vec<(HtlcId, Outcome, Extras)>,
     feerate: Option<Feerate>,
     /// Ours, between `offer` and `sign`.
@@ -346,14 +348,21 @@ impl Channel {
         self.extras.get(&(carrier, id)).cloned().unwrap_or_default()
     }
 
-    /// The outcomes that it holds for pending HTLCs, with those that the peer has yet to sign.
-    pub fn outcomes(&self) -> impl Iterator<Item = &Outcome> {
+    /// The outcomes that it holds for pending HTLCs, with those that the peer has yet to sign, and
+    /// the [relayed bytes](Extras::relayed_bytes) of each.
+    pub fn outcomes(&self) -> impl Iterator<Item = (&Outcome, usize)> {
         let settled = self.incoming.iter().filter_map(|htlc| match &htlc.fate {
-            Fate::Settled(outcome) => Some(outcome),
+            Fate::Settled(outcome) => Some(((Carrier::OurRemoval, htlc.id), outcome)),
             Fate::Open(_) => None,
         });
-        let removed = self.outgoing.iter().filter_map(|htlc| htlc.removal.as_ref());
-        settled.chain(removed).chain(self.session.removals.iter().map(|(_, outcome, _)| outcome))
+        let removed = (self.outgoing.iter())
+            .filter_map(|htlc| Some(((Carrier::PeerRemoval, htlc.id), htlc.removal.as_ref()?)));
+        let signed = settled.chain(removed).map(|(update, outcome)| {
+            (outcome, self.extras.get(&update).unwrap_or(&Extras::default()).relayed_bytes(outcome))
+        });
+        signed.chain(
+            self.session.removals.iter().map(|(_, it, extras)| (it, extras.relayed_bytes(it))),
+        )
     }
 
     /// One of [`Channel::incoming`].

@@ -4,6 +4,7 @@ use std::mem;
 
 use bitcoin::secp256k1::SecretKey;
 use lightning::ln::msgs;
+use picket_format::Level;
 
 use super::view::View;
 use super::{Channel, Link, verify_commitment};
@@ -12,8 +13,8 @@ use crate::effects::require;
 use crate::failure::BAD_ONION;
 use crate::htlc::OutgoingStage;
 use crate::{
-    AddHtlc, Carrier, Direction, Effects, Env, Event, Extras, Failure, Feerate, HtlcId, Message,
-    Msat, Notice, Outcome, Point, ReceivedHtlc, Route, Side, Violation, curve, onion,
+    AddHtlc, Carrier, Direction, Effects, Env, Event, Extras, Failure, Feerate, Hold, HtlcId,
+    Message, Msat, Notice, Outcome, Point, ReceivedHtlc, Route, Side, Violation, curve, onion,
 };
 
 /// Lock times from here up are timestamps.
@@ -26,9 +27,14 @@ impl Channel {
     pub fn handle(
         &mut self,
         env: &Env,
-        message: Message,
+        mut message: Message,
         effects: &mut Effects,
     ) -> Result<(), Violation> {
+        if let Message::RemoveHtlc { extras, .. } = &mut message
+            && env.level < Level::TWO
+        {
+            *extras = Extras::default();
+        }
         match message {
             Message::Warning(_) => {
                 self.raise_close(env, effects);
@@ -71,7 +77,7 @@ impl Channel {
             _ if !self.is_ready() => {
                 Err(Violation::Warn("an update came before `channel_ready`".into()))
             }
-            Message::AddHtlc(add) => self.on_add(add),
+            Message::AddHtlc(add) => self.on_add(env, add),
             Message::RemoveHtlc { id, outcome, extras, .. } => {
                 self.on_remove(id, outcome, extras, effects)
             }
@@ -87,7 +93,7 @@ impl Channel {
 
     /// Checks what can be checked alone. The rest waits for the signature, because what the peer
     /// can afford depends on which of our updates it will have acknowledged by then.
-    fn on_add(&mut self, add: AddHtlc) -> Result<(), Violation> {
+    fn on_add(&mut self, env: &Env, add: AddHtlc) -> Result<(), Violation> {
         let (ours, unsigned) = (&self.terms.local, &self.session.adds);
         let (id, next) = (add.id.0, self.counters.incoming_htlcs + unsigned.len() as u64);
         require!(id == next, "HTLC {id} was offered where {next} was due");
@@ -105,6 +111,7 @@ impl Channel {
         let room = Msat::from(self.terms.capacity) - unsigned.iter().map(|add| add.amount).sum();
         require!(add.amount <= room, "HTLC {id} exceeds the channel's capacity");
         self.session.adds.push(add);
+        self.session.arrivals.push(env.unix_ms);
         Ok(())
     }
 
@@ -243,9 +250,7 @@ impl Channel {
         }
 
         let adds = mem::take(&mut self.session.adds);
-        for add in &adds {
-            self.emit_extras(Carrier::PeerAdd, add.id, &add.extras, effects);
-        }
+        let (arrivals, mut notes) = (mem::take(&mut self.session.arrivals), Vec::new());
         let removals = mem::take(&mut self.session.removals);
         for (id, _, extras) in &removals {
             self.emit_extras(Carrier::PeerRemoval, *id, extras, effects);
@@ -254,22 +259,37 @@ impl Channel {
         let event = Event::Accepted {
             number: contents.number,
             feerate: contents.feerate,
-            added: (adds.iter().zip(self.incoming.len()..))
-                .map(|(add, held)| self.admit(env, add, held))
+            added: (adds.iter().zip(arrivals).zip(self.incoming.len()..))
+                .map(|(add, held)| self.admit(env, add, held, &mut notes))
                 .collect(),
             removed: removals.into_iter().map(|(id, outcome, _)| (id, outcome)).collect(),
             signature: signed.signature.into(),
             htlc_signatures: signed.htlc_signatures.iter().map(|&each| each.into()).collect(),
         };
         self.emit(event, effects);
+        notes.into_iter().for_each(|event| self.emit(event, effects));
         self.send_revocation(env, effects);
         Ok(())
     }
 
     /// Peels an HTLC's onion, and refuses to forward one that this channel should not hold
-    /// beside the `held` ones that it has.
-    fn admit(&self, env: &Env, add: &AddHtlc, held: usize) -> ReceivedHtlc {
-        let (mut route, secret) = onion::peel(&env.keys.node_secret(), add, env.height);
+    /// beside the `held` ones that it has. `notes` gets the events that are to follow its own.
+    fn admit(
+        &self,
+        env: &Env,
+        (add, came_unix_ms): (&AddHtlc, u64),
+        held: usize,
+        notes: &mut Vec<Event>,
+    ) -> ReceivedHtlc {
+        let onion::Peeled { mut route, secret, blinding } =
+            onion::peel(&env.keys.node_secret(), add, env);
+        let hold = match &blinding {
+            // The true time would tell the payer how far off the payee is.
+            Some(blinding) => blinding.is_introduction.then_some(Hold::For(0)),
+            None => secret.filter(|_| env.level >= Level::TWO).map(|_| Hold::Since(came_unix_ms)),
+        };
+        notes.extend(blinding.map(|it| Event::Blinded(add.id, it.into())));
+        notes.extend(hold.map(|it| Event::Held(add.id, it)));
         let unwanted = self.is_shutting_down() || held >= env.max_onions;
         if unwanted && let Some(code) = route.refusal() {
             route = Route::Reject(code.into());

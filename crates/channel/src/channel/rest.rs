@@ -9,6 +9,7 @@ impl Channel {
         let Session {
             link,
             adds,
+            arrivals: _,
             removals,
             feerate,
             offers,

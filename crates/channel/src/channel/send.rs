@@ -11,11 +11,14 @@ use lightning::ln::msgs;
 use super::view::View;
 use super::{Channel, Signing};
 use crate::commitment::{Contents, Htlc, funder_cost};
+use crate::extras::ATTRIBUTION;
 use crate::htlc::{Fate, IncomingStage as In, OutgoingStage as Out};
 use crate::message::{encode, encode_add, encode_fail, encode_fulfill, encode_malformed};
+use crate::reply::Reply;
 use crate::{
-    AddHtlc, AddedHtlc, Carrier, CommitmentNumber, Direction, Effects, Env, Event, Extras, Failure,
-    Feerate, HtlcId, IncomingHtlc, Msat, NewHtlc, Onion, Outcome, Refusal, Route, Side,
+    AddHtlc, AddedHtlc, Blinding, Carrier, CommitmentNumber, Direction, Effects, Env, Event,
+    Extras, Failure, Feerate, Hold, HtlcId, IncomingHtlc, Msat, NewHtlc, Onion, Outcome, Refusal,
+    Route, Side,
 };
 
 /// A funder keeps back the fee of one more HTLC at twice the rate. That pays for eight more outputs,
@@ -134,7 +137,7 @@ impl Channel {
         self.settle_with(id, outcome, &Extras::default(), effects)
     }
 
-    /// As [`Channel::settle`], and `extras` follow the outcome whenever it is sent.
+    /// As [`Channel::settle`], with the `extras` that the next peer sent.
     pub fn settle_with(
         &mut self,
         id: HtlcId,
@@ -152,8 +155,13 @@ impl Channel {
             (Outcome::Failed(_), Some(Route::Reject(malformed))) if htlc.secret.is_none() => {
                 Outcome::Failed(malformed.clone())
             }
+            // Every failure passes here, so none can tell a payer anything about a blinded path.
+            (Outcome::Failed(failure), _) => {
+                Outcome::Failed(htlc.blinding().map_or(failure, Blinding::failure))
+            }
             (outcome, _) => outcome,
         };
+        let extras = if htlc.blinding.is_some() { &extras.without(ATTRIBUTION) } else { extras };
         self.emit_extras(Carrier::OurRemoval, id, extras, effects);
         self.emit(Event::Settled { id, outcome }, effects);
         true
@@ -161,12 +169,20 @@ impl Channel {
 
     /// Sends the preimage of an HTLC that has just been settled, which a later [`Channel::sign`]
     /// covers. The peer can pass it on at once. No [`Signing`] of this channel may be unfinished.
-    pub fn reveal(&mut self, id: HtlcId, effects: &mut Effects) {
+    pub fn reveal(&mut self, env: &Env, id: HtlcId, effects: &mut Effects) {
         let htlc = self.incoming_htlc(id).filter(|htlc| htlc.stage == In::LockedIn);
-        let Some(htlc) = htlc.filter(|htlc| htlc.preimage().is_some()) else { return };
-        let message = self.removal(htlc);
-        if self.is_live() && !self.is_shutting_down() && self.session.revealed.insert(id) {
-            effects.messages.push(message);
+        let is_paid = htlc.is_some_and(|htlc| htlc.preimage().is_some());
+        if is_paid && self.is_live() && !self.is_shutting_down() && self.session.revealed.insert(id)
+        {
+            self.end_hold(env, id, effects);
+            effects.messages.extend(self.incoming_htlc(id).map(|htlc| self.removal(htlc)));
+        }
+    }
+
+    /// Fixes the hold time of an HTLC whose outcome is about to leave.
+    fn end_hold(&mut self, env: &Env, id: HtlcId, effects: &mut Effects) {
+        if let Some(hold) = self.incoming_htlc(id).and_then(|htlc| htlc.hold?.ended(env.unix_ms)) {
+            self.emit(Event::Held(id, hold), effects);
         }
     }
 
@@ -215,6 +231,10 @@ impl Channel {
         if feerate != self.remote.feerate {
             self.session.held_ticks = 0;
         }
+        let leaving = self.incoming.iter().filter(|it| it.stage == In::LockedIn && it.is_settled());
+        for id in Vec::from_iter(leaving.map(|htlc| htlc.id)) {
+            self.end_hold(env, id, effects);
+        }
         let offers = mem::take(&mut self.session.offers);
         for (offer, id) in offers.iter().zip(self.counters.outgoing_htlcs..) {
             self.emit_extras(Carrier::OurAdd, HtlcId(id), &offer.extras, effects);
@@ -257,15 +277,20 @@ impl Channel {
     }
 
     fn removal(&self, htlc: &IncomingHtlc) -> Vec<u8> {
-        let extras = self.extras(Carrier::OurRemoval, htlc.id);
-        match (&htlc.fate, &htlc.secret) {
-            (Fate::Settled(Outcome::Fulfilled(preimage)), _) => {
+        let received = &self.extras(Carrier::OurRemoval, htlc.id);
+        let hold = if let Some(Hold::For(time)) = htlc.hold { Some(time) } else { None };
+        let reply = htlc.secret.as_ref().map(|secret| Reply { secret, hold, received });
+        let is_hidden = htlc.blinding().is_some_and(|it| !it.is_introduction);
+        match (&htlc.fate, reply) {
+            (Fate::Settled(Outcome::Fulfilled(preimage)), reply) => {
+                let extras = reply.map(|reply| reply.fulfillment()).unwrap_or_default();
                 encode_fulfill(self.id(), htlc.id, preimage, &extras)
             }
-            (Fate::Settled(Outcome::Failed(failure)), Some(secret)) => {
-                encode_fail(self.id(), htlc.id, &failure.wrap(secret), &extras)
+            (Fate::Settled(Outcome::Failed(failure)), Some(reply)) if !is_hidden => {
+                let (reason, extras) = reply.failure(failure);
+                encode_fail(self.id(), htlc.id, &reason, &extras)
             }
-            (Fate::Settled(Outcome::Failed(Failure::Malformed { code, onion_hash })), None) => {
+            (Fate::Settled(Outcome::Failed(Failure::Malformed { code, onion_hash })), _) => {
                 encode_malformed(self.id(), htlc.id, *code, onion_hash)
             }
             _ => unreachable!("`settle` gives an HTLC an outcome that can be sent"),

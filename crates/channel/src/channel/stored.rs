@@ -11,8 +11,9 @@ use crate::htlc::{Fate, IncomingStage, OutgoingStage};
 use crate::onion::SharedSecret;
 use crate::revocations::Revocations;
 use crate::{
-    AnnouncementProof, Carrier, ChannelKey, Closure, CommitmentNumber, Counters, Extras, Feerate,
-    Height, HtlcId, Msat, NodeId, Outcome, PaymentHash, Point, ShortChannelId, Source, Terms,
+    AnnouncementProof, Blinding, Carrier, ChannelKey, Closure, CommitmentNumber, Counters, Extras,
+    Feerate, Height, Hold, HtlcId, Msat, NodeId, Outcome, PaymentHash, Point, ShortChannelId,
+    Source, Terms,
 };
 
 /// All of a channel's durable state.
@@ -24,6 +25,10 @@ pub struct Image(pub Channel, pub Vec<ChannelField>);
 pub enum ChannelField {
     /// The extras of one update of a pending HTLC.
     Extras(Carrier, HtlcId, Extras),
+    /// An incoming HTLC's part in a blinded path.
+    Blinding(HtlcId, Box<Blinding>),
+    /// For how long it has been held.
+    Hold(HtlcId, Hold),
 }
 
 frozen! {
@@ -79,7 +84,7 @@ frozen! {
         first: CommitmentNumber,
         secret: Option<SharedSecret>,
         fate: Fate,
-    }
+    } without { blinding, hold }
 }
 
 frozen! {
@@ -101,13 +106,20 @@ impl ChannelField {
     /// What the base leaves out of `channel`.
     pub fn all_of(channel: &super::Channel) -> impl Iterator<Item = Self> {
         let extras = channel.extras.iter();
-        extras.map(|(&(carrier, id), extras)| Self::Extras(carrier, id, extras.clone()))
+        let extras =
+            extras.map(|(&(carrier, id), extras)| Self::Extras(carrier, id, extras.clone()));
+        extras.chain(channel.incoming.iter().flat_map(|htlc| {
+            let blinding = htlc.blinding.clone().map(|it| Self::Blinding(htlc.id, it));
+            blinding.into_iter().chain(htlc.hold.map(|it| Self::Hold(htlc.id, it)))
+        }))
     }
 
     /// Puts it back into a channel that was made from its base.
     pub fn restore(self, channel: &mut super::Channel) {
         match self {
             Self::Extras(carrier, id, extras) => drop(channel.extras.insert((carrier, id), extras)),
+            Self::Blinding(id, it) => channel.incoming_mut(id).blinding = Some(it),
+            Self::Hold(id, it) => channel.incoming_mut(id).hold = Some(it),
         }
     }
 }

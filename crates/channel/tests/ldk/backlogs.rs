@@ -14,10 +14,10 @@ fn revealed() -> (Network, lightning::types::payment::PaymentHash) {
     let fulfil = decode(&network.intercept(1 - ACCEPTED, FULFILL)).unwrap();
     let Message::RemoveHtlc { outcome, .. } = fulfil.clone() else { unreachable!() };
     network.hub.receive(1 - ACCEPTED, fulfil).unwrap();
-    network.hub.with(ACCEPTED, |channel, _, effects| {
+    network.hub.with(ACCEPTED, |channel, env, effects| {
         assert!(channel.settle(HtlcId(0), outcome, effects));
-        channel.reveal(HtlcId(0), effects);
-        channel.reveal(HtlcId(0), effects);
+        channel.reveal(env, HtlcId(0), effects);
+        channel.reveal(env, HtlcId(0), effects);
         assert!(effects.messages.len() == 1 && !channel.is_at_rest());
     });
     (network, hash)

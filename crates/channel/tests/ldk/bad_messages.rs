@@ -142,8 +142,7 @@ fn htlcs_that_leave_our_commitment_too_little_fee_to_relay_fail_the_channel() {
             expiry,
             onion,
             onion_key: None,
-            blinded: false,
-            extras: Default::default(),
+            path_key: None,
         };
         network.hub.receive(OPENED, Message::AddHtlc(add)).unwrap();
     }

@@ -7,6 +7,7 @@ use bitcoin::hashes::Hash;
 use bitcoin::{ScriptBuf, WPubkeyHash};
 use picket_channel::commitment::{Commitment, CommitmentKeys, Keyring, htlc_script};
 use picket_channel::*;
+use picket_format::Level;
 
 use crate::peer::START;
 
@@ -16,6 +17,8 @@ pub struct Settings {
     pub feerate: Feerate,
     pub least_feerate: Feerate,
     pub close_script: ScriptBuf,
+    pub level: Level,
+    pub unix_ms: u64,
 }
 
 impl Settings {
@@ -26,6 +29,8 @@ impl Settings {
             feerate: Feerate(500),
             least_feerate: Feerate::FLOOR,
             close_script: ScriptBuf::new_p2wpkh(&WPubkeyHash::hash(b"hub")),
+            level: Level::NEWEST,
+            unix_ms: 1_800_000_000_000,
         }
     }
 
@@ -39,6 +44,9 @@ impl Settings {
             least_feerate: self.least_feerate,
             peak_feerate: Feerate::FLOOR,
             max_onions: usize::MAX,
+            level: self.level,
+            unix_ms: self.unix_ms,
+            channel_with: &|_| None,
             close_script: &self.close_script,
         }
     }
@@ -170,12 +178,22 @@ impl Hub {
                 _ => known.or(self.outcomes.get(&source).cloned()),
             };
             if let Some(outcome) = outcome {
-                assert!(
-                    self.with(link, |channel, _, effects| channel
-                        .settle(htlc.id, outcome, effects))
-                );
+                let extras =
+                    self.ends[1 - link].notices.iter().rev().find_map(|notice| match notice {
+                        Notice::Preimage { source: it, extras, .. }
+                        | Notice::Resolved { source: it, extras, .. }
+                            if *it == source =>
+                        {
+                            Some(extras.clone())
+                        }
+                        _ => None,
+                    });
+                let extras = extras.unwrap_or_default();
+                assert!(self.with(link, |channel, _, effects| {
+                    channel.settle_with(htlc.id, outcome, &extras, effects)
+                }));
                 if self.ends[link].channel.awaits_revocation() {
-                    self.with(link, |channel, _, effects| channel.reveal(htlc.id, effects));
+                    self.with(link, |channel, env, effects| channel.reveal(env, htlc.id, effects));
                 }
             }
         }

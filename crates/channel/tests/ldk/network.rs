@@ -72,6 +72,8 @@ pub struct Network {
     pub held: VecDeque<(usize, PaymentHash, PaymentPreimage)>,
     /// Why LDK closed channels.
     pub closes: Vec<String>,
+    /// What the last payer could verify of each node's hold time.
+    pub hold_times: Vec<u32>,
     pub connected: [bool; 2],
     opening_balances: [Msat; 2],
 }
@@ -168,6 +170,7 @@ impl Network {
             payments: HashMap::new(),
             held: VecDeque::new(),
             closes: Vec::new(),
+            hold_times: Vec::new(),
             connected: [true; 2],
         }
     }
@@ -224,6 +227,11 @@ impl Network {
     /// Lets a peer act, and puts what it sends on the wire.
     pub fn poll(&mut self, link: usize) {
         for event in self.peers[link].events() {
+            if let PeerEvent::PaymentPathSuccessful { hold_times, .. }
+            | PeerEvent::PaymentPathFailed { hold_times, .. } = &event
+            {
+                self.hold_times = hold_times.clone();
+            }
             let (hash, status) = match event {
                 PeerEvent::PaymentSent { payment_hash, .. } => (payment_hash, Status::Paid),
                 PeerEvent::PaymentPathFailed {

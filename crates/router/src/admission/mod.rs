@@ -29,6 +29,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::Amount;
+use lightning::types::features::InitFeatures;
 use picket_channel::{Channel, ChannelKey, Direction, HtlcId, NodeId};
 use picket_history::Limit;
 use picket_onchain::exposure::Cover;
@@ -68,6 +69,8 @@ pub(crate) struct Context<'a> {
     pub outage_at: Option<Duration>,
     /// Whether the peer has long left the channel without an answer.
     pub is_stalled: bool,
+    /// The peer's, while it is connected.
+    pub features: Option<&'a InitFeatures>,
 }
 
 impl<'a> Context<'a> {

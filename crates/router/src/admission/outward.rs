@@ -41,6 +41,8 @@ pub(crate) struct Round {
     gauge: Gauge,
     shares: Shares,
     max_expiry: u16,
+    /// Whether the peer offers route blinding.
+    takes_path_keys: bool,
     outcome: Offers,
 }
 
@@ -75,6 +77,11 @@ impl Admission {
         None
     }
 
+    /// Whether the channel is in use, and the forward meets its policy.
+    pub fn meets_terms(context: &Context, forward: &Forward) -> bool {
+        checks::usable(context).and_then(|link| checks::policy(context, link, forward)).is_ok()
+    }
+
     fn check_new(&self, context: &Context, forward: &Forward) -> Result<(), Grounds> {
         let link = checks::usable(context)?;
         checks::policy(context, link, forward)?;
@@ -106,7 +113,16 @@ impl Admission {
         gauge.wait.begin(line.front()?.since);
         let (bands, rules) = (&gauge.exposure.bands, context.settings.peer_rules.clone());
         let shares = Shares::new(channel, bands, self.directory.clone(), rules);
-        Some(Round { key, line, gauge, shares, max_expiry, outcome: Offers::default() })
+        let takes_path_keys = context.features.is_some_and(|it| it.supports_route_blinding());
+        Some(Round {
+            key,
+            line,
+            gauge,
+            shares,
+            max_expiry,
+            takes_path_keys,
+            outcome: Offers::default(),
+        })
     }
 
     pub fn end_round(&mut self, round: Round) -> Offers {
@@ -181,6 +197,10 @@ impl Round {
         // On a closed channel its source may have no output, so what we paid could not be collected.
         if !gauge.directory.is_open(htlc.source.channel) {
             return Verdict::Fail(FailureCode::PermanentChannelFailure.into());
+        }
+        // A path key is an even field. Such a peer would hang up on it, and on every retransmission.
+        if !htlc.extras.is_empty() && !self.takes_path_keys {
+            return Verdict::Fail(FailureCode::InvalidOnionPayload.into());
         }
         if let Err(grounds) = checks::expiry(env.height, self.max_expiry, &it.forward) {
             return Verdict::Fail(grounds);

@@ -64,6 +64,8 @@ impl Shard {
     ) -> T {
         let link = self.state.link(key);
         let away_at = link.map(|link| self.away_at(link.channel.peer())).unwrap_or_default();
+        let session =
+            link.and_then(|it| self.peers.contacts.get(&it.channel.peer())?.session.as_ref());
         let context = Context {
             key,
             link,
@@ -72,6 +74,7 @@ impl Shard {
             now: self.now,
             outage_at: self.scheduler.caught_up_at().map(|at| at.max(away_at)),
             is_stalled: link.is_some_and(|link| self.is_stalled(&link.channel)),
+            features: session.map(|it| &it.features),
         };
         ask(&mut self.admission, &context)
     }

@@ -45,7 +45,7 @@ pub(super) struct Session {
     pub(super) connection: Connection,
     address: SocketAddr,
     inbound: bool,
-    features: InitFeatures,
+    pub(super) features: InitFeatures,
     began_at: Duration,
     backed_up: bool,
     pub(super) is_resumed: bool,

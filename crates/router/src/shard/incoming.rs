@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use picket_channel::{
-    Carrier, ChannelKey, Failure, FailureCode, NewHtlc, Outcome, Route, ShortChannelId, Source,
+    ChannelKey, Extras, Failure, FailureCode, NewHtlc, Outcome, Route, ShortChannelId, Source,
 };
 use picket_history::Entry;
 use picket_sabotage::sabotaged;
@@ -45,22 +45,19 @@ impl Shard {
             self.admit(key, |it, context| it.admit_incoming(context, &held, pending))
         {
             let source = Source { channel: key, htlc };
+            let failed = |failure| Settle::here(source, Outcome::Failed(failure));
             match decision {
                 Decision::Route(waited) => match self.destination(source, waited) {
                     Ok((shard, letter)) => self.post(shard, letter),
-                    Err(failure) => self.fail_unrouted(source, failure, None),
+                    Err(failure) => self.settle_discreetly(failed(failure), None),
                 },
                 Decision::Settle(preimage) => {
                     self.settle(Settle::here(source, Outcome::Fulfilled(preimage)))
                 }
-                Decision::Fail(failure, cause) => self.fail_unrouted(source, failure, Some(cause)),
+                // It may have been given no room to wait in, and its failure says nothing of a path.
+                Decision::Fail(failure, cause) => self.settle_for(failed(failure), Some(cause)),
             }
         }
-    }
-
-    fn fail_unrouted(&mut self, source: Source, failure: Failure, cause: Option<Cause>) {
-        let outcome = Outcome::Failed(failure);
-        self.settle_for(Settle::here(source, outcome), cause);
     }
 
     fn destination(
@@ -90,6 +87,8 @@ impl Shard {
                 let (shard, key) =
                     self.directory.find(*scid).ok_or(FailureCode::UnknownNextPeer)?;
                 let extra = picket_channel::Msat(sabotaged("overpay").into());
+                let (next_key, names_node) =
+                    incoming.blinding().map(|it| (it.next_key, it.names_node)).unwrap_or_default();
                 let htlc = NewHtlc {
                     source,
                     source_amount: incoming.amount + extra,
@@ -97,11 +96,15 @@ impl Shard {
                     hash: incoming.hash,
                     expiry: *expiry,
                     onion: onion.clone(),
-                    extras: channel.extras(Carrier::PeerAdd, source.htlc),
+                    extras: next_key.map(Extras::with_path_key).unwrap_or_default(),
                 };
                 let inbound_fees = link.inbound_fees.honoured(self.now.unix_s());
-                let forward =
-                    Forward { waited, inbound_fees, ..Forward::new(htlc, incoming.expiry, *scid) };
+                let forward = Forward {
+                    waited,
+                    names_node,
+                    inbound_fees,
+                    ..Forward::new(htlc, incoming.expiry, *scid)
+                };
                 Ok((shard, Letter::Forward(key, forward)))
             }
         }
@@ -115,16 +118,16 @@ impl Shard {
 
     pub(super) fn settle_for(&mut self, settle: Settle, cause: Option<Cause>) {
         self.observe_settling(&settle, cause);
-        let Settle { source, mut outcome, extras, scid, keeper } = settle;
+        let Settle { source, mut outcome, mut extras, scid, keeper } = settle;
         let key = source.channel;
-        self.fit_failure(key, &mut outcome);
+        self.fit_failure(key, &mut outcome, &mut extras);
         let line = self.ledger_line(source, scid);
         // Behind a backlog the signature may be seconds away.
         let may_reveal = self.scheduler.has_backlog() && self.turn.signings.is_empty();
-        let settled = self.decide(key, |channel, _, effects| {
+        let settled = self.decide(key, |channel, env, effects| {
             let is_settled = channel.settle_with(source.htlc, outcome.clone(), &extras, effects);
             if is_settled && may_reveal {
-                channel.reveal(source.htlc, effects);
+                channel.reveal(env, source.htlc, effects);
             }
             is_settled
         });

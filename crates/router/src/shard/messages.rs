@@ -13,7 +13,7 @@ impl Shard {
             // We have hung up, and this was already on its way.
             return;
         }
-        let handled = match picket_channel::decode_keeping(bytes, self.settings.kept_extras()) {
+        let handled = match picket_channel::decode(bytes) {
             Ok(message) => return self.dispatch(peer, message),
             Err(DecodeError::OtherType(picket_channel::onion_message::KIND)) => {
                 return self.take_onion_message(peer, &bytes[2..]);
@@ -69,8 +69,8 @@ impl Shard {
     }
 
     pub(super) fn deliver(&mut self, peer: NodeId, key: ChannelKey, mut message: Message) {
-        if let Message::RemoveHtlc { outcome, .. } = &mut message {
-            self.fit_failure(key, outcome);
+        if let Message::RemoveHtlc { outcome, extras, .. } = &mut message {
+            self.fit_failure(key, outcome, extras);
         }
         let id = message.channel_id();
         let is_reestablish = matches!(message, Message::Reestablish(_));

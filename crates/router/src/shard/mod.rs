@@ -2,6 +2,7 @@
 
 mod admitting;
 mod announcing;
+mod blinded;
 mod books;
 mod checkpoint;
 mod closing;
@@ -90,6 +91,7 @@ pub struct Shard {
     scheduler: Scheduler,
     /// What it may take of long failures until the next tick.
     spare_failure_bytes: usize,
+    delayed: blinded::Delayed,
     callers: Callers,
     /// Attempts of our own that a predecessor logged, and that no channel has been given yet.
     inherited_attempts: Vec<u64>,
@@ -152,6 +154,7 @@ impl Shard {
             unread: BTreeMap::new(),
             scheduler,
             spare_failure_bytes: 0,
+            delayed: Default::default(),
             callers: Callers::new(),
             inherited_attempts: Vec::new(),
             receiving: Receiving::default(),
@@ -193,7 +196,12 @@ impl Shard {
 
     /// How long the next turn may wait if there is no input.
     pub fn patience(&self) -> Duration {
-        let others = [self.scheduler.next_move(), self.gossip_due(), self.onion_messages_due()];
+        let others = [
+            self.scheduler.next_move(),
+            self.gossip_due(),
+            self.onion_messages_due(),
+            self.delayed.due(),
+        ];
         let next = others.into_iter().flatten().fold(self.next_tick, Duration::min);
         next.saturating_sub(self.now.online)
     }
@@ -234,6 +242,7 @@ impl Shard {
         while let Some((key, kept)) = self.scheduler.pop_rested() {
             self.decide(key, |_, _, effects| effects.messages = kept);
         }
+        self.release_delayed();
         if now.online >= self.next_tick {
             self.next_tick = now.online + TICK;
             self.scheduler.tick();
@@ -262,12 +271,12 @@ impl Shard {
         match mail.0 {
             Letter::Forward(key, forward) => self.enqueue(key, forward),
             Letter::Settle(settle) if settle.source.is_own() => self.settle_attempt(settle),
-            Letter::Settle(settle) => self.settle(settle),
+            Letter::Settle(settle) => self.settle_discreetly(settle, None),
             Letter::OnionMessage(peer, message) => self.send_onion_message(peer, message),
             Letter::Retry(key) => self.retry(key),
             Letter::Receive(hash, part) => self.gather_part(hash, part),
             Letter::Acknowledge(Source::OWN, source) => self.part_acknowledged(source),
-            Letter::Refuse(settle, cause) => self.settle_for(settle, Some(cause)),
+            Letter::Refuse(settle, cause) => self.settle_discreetly(settle, Some(cause)),
             Letter::Acknowledge(key, source) => {
                 self.change(Item::Acknowledged(key, source));
                 self.remove_if_finished(key);
@@ -303,8 +312,14 @@ impl Shard {
         let max_onions = self.admission.storage.onion_limit(link.channel.incoming().len());
         let mut effects = Effects::default();
         let (htlcs, was_closed) = (link.htlcs(), link.channel.is_closed());
-        let env =
-            Env { max_onions, peak_feerate: self.peak.rate(), ..self.settings.env(&self.chain) };
+        let (unix_ms, channel_with) = (self.now.unix_ms, &|peer| self.directory.channel_with(peer));
+        let env = Env {
+            unix_ms,
+            channel_with,
+            max_onions,
+            peak_feerate: self.peak.rate(),
+            ..self.settings.env(&self.chain)
+        };
         let result = decision(&mut link.channel, &env, &mut effects);
         effects.notices.iter().for_each(|notice| link.note(notice));
         if link.channel.is_closed() && !was_closed {

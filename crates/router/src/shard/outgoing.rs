@@ -15,10 +15,11 @@ use crate::schedule::Signed;
 /// So many updates are worth a signature of their own, and a rest would only hold up slots.
 const FULL_BATCH: usize = 32;
 /// Bounds the work for a forward that fits none of a hub's channels.
-const SIBLINGS_TRIED: usize = 32;
+pub(super) const SIBLINGS_TRIED: usize = 32;
 
 impl Shard {
     pub(super) fn enqueue(&mut self, key: ChannelKey, forward: Forward) {
+        let key = if forward.names_node { self.channel_meant(key, &forward) } else { key };
         match self.admit(key, |admission, context| admission.enqueue(context, forward)) {
             None => self.scheduler.touch([key]),
             Some(refused) => self.refuse(key, refused),

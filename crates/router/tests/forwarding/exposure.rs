@@ -160,7 +160,9 @@ fn abandoned_failures(bytes: usize) -> Fixture {
 
 #[test]
 fn a_channels_long_failures_take_no_more_room_than_their_onions_but_for_one() {
-    let [usual, long] = [Onion::LENGTH, 32_768].map(|it| checkpoint(&mut abandoned_failures(it)));
+    // The first is as long as an onion with its attribution data.
+    let [usual, long] =
+        [Onion::LENGTH - 924, 32_768].map(|it| checkpoint(&mut abandoned_failures(it)));
     assert!(usual < 483 * 1_500 && long < usual + 32_768, "{usual}, {long}");
 }
 

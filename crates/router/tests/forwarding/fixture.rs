@@ -1,10 +1,12 @@
 //! A node of two shards between a payer and a receiver, moved one step at a time.
 
+mod blinded;
 mod limits;
 mod mishaps;
 mod opening;
 mod own;
 mod peer;
+mod replies;
 mod resuming;
 
 pub(crate) use limits::{also_with_lifted_limits, lift_limits, usual_limits};
@@ -70,6 +72,9 @@ pub fn env<'a>(keys: &'a Keys, limits: &'a Limits, view: &'a View) -> Env<'a> {
         least_feerate: Feerate::FLOOR,
         peak_feerate: Feerate::FLOOR,
         max_onions: usize::MAX,
+        level: picket_format::Level::NEWEST,
+        unix_ms: 0,
+        channel_with: &|_| None,
         close_script,
     }
 }
@@ -149,7 +154,6 @@ impl Fixture {
             reconnect_wait: Duration::from_secs(90),
             backlog: Backlog::default(),
             state_bytes: 256 << 20,
-            extras: &[],
             level: picket_format::Level::NEWEST.into(),
         };
         change(&mut settings);
@@ -229,15 +233,8 @@ impl Fixture {
         peer.connection = Some(connection);
         peer.reestablish();
         let (id, address) = (peer.keys.node_id(), ([127, 0, 0, 1], 9735).into());
-        self.turn(index, |shard| {
-            shard.handle_connected(
-                id,
-                connection,
-                address,
-                true,
-                picket_router::features(picket_format::Level::NEWEST),
-            )
-        });
+        let features = peer.features.clone();
+        self.turn(index, |shard| shard.handle_connected(id, connection, address, true, features));
     }
 
     /// The peer connects, and neither sends `channel_reestablish` nor reads the node's.
@@ -360,7 +357,7 @@ impl Fixture {
             hash,
             expiry: Height(expiry),
             onion: Arc::new(Onion(onion.encode().try_into().unwrap())),
-            extras: self.peers[PAYER].extras.clone(),
+            extras: Default::default(),
         };
         self.last_payment = Some((htlc, session_key));
         self.replay();
@@ -370,23 +367,6 @@ impl Fixture {
     pub fn replay(&mut self) {
         let (htlc, _) = self.last_payment.clone().unwrap();
         self.peers[PAYER].act(|peer, _, _| peer.to_offer.push(htlc));
-    }
-
-    /// The node's own failure of the last payment, as the payer decrypts it.
-    pub fn last_failure(&self) -> Vec<u8> {
-        use bitcoin::hashes::{HashEngine, Hmac, HmacEngine, sha256};
-        use chacha20::cipher::{KeyIvInit, StreamCipher};
-        let Some(Outcome::Failed(Failure::Downstream(packet))) = self.peers[PAYER].outcomes.last()
-        else {
-            panic!("the payment was not failed");
-        };
-        let (node, (_, session_key)) =
-            (self.settings.keys.node_id(), self.last_payment.as_ref().unwrap());
-        let mut engine = HmacEngine::<sha256::Hash>::new(b"ammag");
-        engine.input(SharedSecret::new(&node.key(), session_key).as_ref());
-        let (key, mut plain) = (Hmac::from_engine(engine).to_byte_array(), packet.clone());
-        chacha20::ChaCha20::new(&key.into(), &[0; 12].into()).apply_keystream(&mut plain);
-        plain[34..][..u16::from_be_bytes([plain[32], plain[33]]).into()].to_vec()
     }
 
     /// Why the node itself failed each payment that it did, as its log has it.
@@ -446,6 +426,14 @@ impl Fixture {
         true
     }
 
+    /// As [`step`](Self::step), but first lets a second pass if only that can bring one.
+    pub fn step_in_time(&mut self) -> bool {
+        self.step() || {
+            self.let_pass(1000);
+            self.step()
+        }
+    }
+
     pub fn settle(&mut self) {
         while self.step() {}
     }
@@ -471,9 +459,13 @@ impl Fixture {
     }
 
     pub fn wait_ms(&mut self, ms: u64) {
+        self.let_pass(ms);
+        self.settle();
+    }
+
+    fn let_pass(&mut self, ms: u64) {
         self.now.online += Duration::from_millis(ms);
         self.now.unix_ms += ms;
         (0..2).for_each(|shard| self.turn(shard, |_| ()));
-        self.settle();
     }
 }

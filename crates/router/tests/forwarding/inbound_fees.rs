@@ -7,7 +7,7 @@ use picket_router::{InboundFee, PolicyChange};
 use crate::fixture::*;
 use crate::take_over_and_reconnect;
 
-fn set(node: &mut Fixture, fee: InboundFee) {
+pub fn set(node: &mut Fixture, fee: InboundFee) {
     let change =
         PolicyChange { inbound: Some(fee), ..PolicyChange::new(node.key(PAYER), None, None) };
     node.turn(PAYER, |shard| shard.set_terms(change));

@@ -13,7 +13,7 @@ use crate::peer_limits::limited;
 use crate::take_over_and_reconnect;
 use crate::waiting::{ends, limits, payment};
 
-fn seat_tool(node: &mut Fixture) -> Receiver<Intercepted> {
+pub fn seat_tool(node: &mut Fixture) -> Receiver<Intercepted> {
     let (tool, questions) = channel();
     node.turn(PAYER, |shard| shard.set_interceptor(Some(Arc::new(move |it| _ = tool.send(it)))));
     questions
@@ -28,7 +28,7 @@ fn intercept(node: &mut Fixture, payment: Payment) -> Intercepted {
     question
 }
 
-fn rule(node: &mut Fixture, question: &Intercepted, ruling: Ruling) {
+pub fn rule(node: &mut Fixture, question: &Intercepted, ruling: Ruling) {
     node.turn(PAYER, |shard| shard.rule(question.source, ruling));
     node.settle();
 }

@@ -1,13 +1,14 @@
 //! Forwarding between two channels, with takeovers, absent peers and bad offers.
 
 mod announcing;
+mod attribution;
 mod backlog;
+mod blinded;
 mod bolts;
 mod books;
 mod doubt;
 mod endings;
 mod exposure;
-mod extras;
 mod fixture;
 mod hostile;
 mod implementations;

@@ -12,7 +12,7 @@ use crate::take_over_and_reconnect;
 use crate::waiting::{ends, limits, payment};
 
 /// The node has nothing in the channel that payers name. Also gives the other one.
-fn with_an_empty_channel(level: Level) -> (Fixture, ChannelKey) {
+pub fn with_an_empty_channel(level: Level) -> (Fixture, ChannelKey) {
     let mut node =
         Fixture::without_channels([usual_limits(), usual_limits()], |it| it.level = level.into());
     node.open_as_usual(PAYER);
@@ -23,7 +23,7 @@ fn with_an_empty_channel(level: Level) -> (Fixture, ChannelKey) {
 }
 
 /// How many HTLCs the receiver got over the named channel, and over the other.
-fn received(node: &Fixture) -> [usize; 2] {
+pub fn received(node: &Fixture) -> [usize; 2] {
     let named = &node.peers[RECEIVER];
     [named, named.twin.as_ref().unwrap()].map(|end| end.received.len())
 }

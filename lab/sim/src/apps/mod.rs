@@ -1,5 +1,6 @@
 //! What runs on top of the log: a node, and the peers that would notice its mistakes.
 
+mod blinded;
 mod counters;
 mod own;
 mod payment;

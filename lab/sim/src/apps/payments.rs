@@ -24,7 +24,7 @@ use rand::Rng;
 use super::own::{self, Calls, Own};
 use super::payment::Payment;
 use super::peer::{Peer, onion};
-use super::{App, Input, PEERS, siblings};
+use super::{App, Input, PEERS, blinded, siblings};
 use crate::links::LinkId;
 use crate::process::{Io, Stamp};
 use crate::schedule::Schedule;
@@ -83,6 +83,9 @@ fn env<'a>(settings: &'a Settings, chain: &'a View) -> Env<'a> {
         least_feerate: feerate,
         peak_feerate: feerate,
         max_onions: usize::MAX,
+        level: picket_format::Level::NEWEST,
+        unix_ms: 0,
+        channel_with: &|_| None,
         close_script,
     }
 }
@@ -166,14 +169,16 @@ impl Payments {
         for notice in std::mem::take(&mut effects.notices) {
             match notice {
                 Notice::LockedIn(id) => {
-                    let hash = channel.incoming_htlc(id).expect("it is locked in").hash;
+                    let htlc = channel.incoming_htlc(id).expect("it is locked in");
+                    let hash = htlc.hash;
                     if let Some(outcome) = self.own.answer(hash) {
                         schedule.coverage.note("payments sent by the node");
                         channel.settle(id, outcome?, effects);
                         continue;
                     }
                     let payment = &mut self.payments[self.by_hash[&hash.0]];
-                    channel.settle(id, payment.arrive(peer, schedule)?, effects);
+                    let outcome = payment.arrive(peer, htlc, schedule)?;
+                    channel.settle(id, outcome, effects);
                 }
                 Notice::Resolved { source, outcome, .. } if source.channel == own::PART => {
                     let is_paid = matches!(outcome, Outcome::Fulfilled(_));
@@ -218,7 +223,6 @@ impl App for Payments {
             keys: Keys::from_seed(&schedule.rng.random()),
             limits: if schedule.lifts_limits { Limits::uniform() } else { Limits::default() },
             state_bytes: 256 << 20,
-            extras: &[],
             level: Level::ONE.into(),
             chain_hash: ChainHash::REGTEST,
             profile: Default::default(),
@@ -377,7 +381,12 @@ impl App for Payments {
         let scid = payee.channel.scid().filter(|_| is_routable).unwrap_or(ShortChannelId(1));
         let delta = POLICY.expiry_delta.into();
         let first_hop = (self.settings.keys.node_id(), fee, delta);
-        let onion = onion(first_hop, (payee.keys.node_id(), scid, amount, EXPIRY.0), hash);
+        let payee = payee.keys.node_id();
+        let last_hop = (payee, is_routable.then_some(scid), amount, EXPIRY);
+        let blinded = blinded::draw(&self.settings, last_hop, hash, schedule);
+        let plain =
+            || (onion(first_hop, (payee, scid, amount, EXPIRY.0), hash), Default::default());
+        let (onion, extras) = blinded.as_ref().map_or_else(plain, blinded::onion);
 
         let source = Source { channel: ChannelKey(0), htlc: HtlcId(self.payments.len() as u64) };
         self.by_hash.insert(hash.0, self.payments.len());
@@ -387,6 +396,7 @@ impl App for Payments {
             fee,
             to,
             should_settle,
+            blinded,
             arrived: false,
             ended: false,
         });
@@ -399,7 +409,7 @@ impl App for Payments {
             hash,
             expiry,
             onion,
-            extras: Default::default(),
+            extras,
         });
         if schedule.one_in(2) {
             self.own.add_load(&self.settings.keys, payer, schedule);
