@@ -30,6 +30,8 @@ def run(options: argparse.Namespace) -> int:
             not is_attached,
             options.floating,
             options.arbiters or options.changes,
+            # Those begin at the last release's format level.
+            not (is_attached or options.upgrade_from),
         )
     )
     picket, lab = (str(options.programs.resolve() / name) for name in ("picket", "picket-lab"))

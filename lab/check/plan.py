@@ -10,6 +10,7 @@ from availability import ARBITERS, FORGETS, HOSTS
 
 Table = dict[str, float | str]
 
+BLINDED_SHARE = 0.2
 MEAN_GAP_S = 9
 CHEAT_EVERY_S = 70
 # The last cheat leaves the node its whole contest delay.
@@ -103,6 +104,7 @@ def workload(
     with_faults: bool,
     is_floating: bool = False,
     has_arbiters: bool = False,
+    has_blinded: bool = True,
 ) -> str:
     rng = random.Random(seed)
     tables = [("cheats", cheat) for cheat in cheats(seconds, rng)]
@@ -110,7 +112,8 @@ def workload(
         tables += [("faults", one) for one in (doubled(fault, rng) if has_arbiters else [fault])]
     text = Template(Path(__file__).with_name("workload.toml").read_text())
     round_trips, floating = FAR if is_floating else NEAR, json.dumps(is_floating)
-    lines = [text.substitute(round_trips, seed=seed, seconds=seconds, floating=floating)]
+    values = {"floating": floating, "blinded": BLINDED_SHARE * has_blinded}
+    lines = [text.substitute(round_trips, seed=seed, seconds=seconds, **values)]
     # With this, the lab applies the round trips to packets.
     lines += ["outage_p99_s = 60"] * is_floating
     lines += ["[hosts]", "arbiters = 2"] * has_arbiters

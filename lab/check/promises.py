@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 import api
 import availability
+import blinded
 import closes
 import epochs
 import money
@@ -35,6 +36,7 @@ CHECKS: dict[str, Callable[[Record], Result]] = {
     "No stall or wall clock causes a takeover": epochs.moves_only_with_cause,
     "No accepted payment is lost": money.loses_no_payment,
     "Only what is irrevocable is passed on": money.waits_until_irrevocable,
+    "A blinded path stays hidden": blinded.paths_stay_hidden,
     "A payment on a closed channel ends rightly": closes.payments_end,
     "The node sweeps its balance after a close": closes.balance_is_swept,
     "The node fails no payment of healthy peers": money.fails_no_payment,

@@ -27,7 +27,9 @@ class Htlc:
     offered: float
     whole_hash: bytes
     expiry: int
+    has_path_key: bool = False
     settled: bool | None = None
+    malformed: str | None = None  # The code, in hex, if it was failed as malformed.
     ended: float = 0
     irrevocable: float = inf  # When the peer's offer of it, or the peer's answer to it, became so.
 
@@ -217,6 +219,7 @@ class Wire:
         if kind == ADD:
             whole_hash, expiry = bytes.fromhex(body[32:96]), int(body[96:104], 16)
             htlc = Htlc(channel, body[32:48], int(body[16:32], 16), at, whole_hash, expiry)
+            htlc.has_path_key = body[104:].startswith("0021")
             channel.sides[sender].htlcs[number] = htlc
             if sender == NODE:
                 self.outgoing[htlc.hash].append(htlc)
@@ -229,6 +232,7 @@ class Wire:
             self.breaches["stale"].append((at, channel, f"{sender} ends no HTLC: {number}"))
             return None
         ended.settled, ended.ended = kind == FULFILL, at
+        ended.malformed = body[80:] if kind == MALFORMED else None
         if ended.settled:
             channel.node_msat += ended.msat if sender == NODE else -ended.msat
         return ended

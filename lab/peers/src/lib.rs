@@ -30,6 +30,7 @@ pub use error::Error;
 pub use ldk::{NoRouter, ldk_config, take_events, unix_time};
 pub use message::{Message, Outgoing};
 pub use observation::*;
+pub use picket_paths::Place;
 pub use report::*;
 pub use script::{Direction, Script, Verdict};
 pub use shared::most_connected;

@@ -51,6 +51,8 @@ pub(crate) struct Shared {
     pub channels: RwLock<Vec<ChannelEntry>>,
     /// Every payment ever made. One table would stop all peers whenever it grows.
     pub payments: DashMap<PaymentHash, Payment>,
+    /// The blinded ones that their receivers have failed, which a payer cannot tell.
+    pub declined: dashmap::DashSet<PaymentHash>,
     /// No hold lasts beyond this.
     pub holds_end: Mutex<Option<Instant>>,
     pub open_sockets: AtomicUsize,

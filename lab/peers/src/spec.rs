@@ -213,6 +213,8 @@ pub enum Routing {
     ToShortChannelId(u64),
     /// By LDK's router, from the graph that the payer built from gossip.
     FromGossip,
+    /// As `Direct`, along a blinded path of the receiver's in which the node has this place.
+    Blinded(crate::Place),
 }
 
 /// One payment from a peer, through the node, to another peer.

@@ -81,6 +81,7 @@ impl Swarm {
             options,
             identities: peers.iter().map(|_| Default::default()).collect(),
             channels: Default::default(),
+            declined: Default::default(),
             payments: Default::default(),
             holds_end: Default::default(),
             open_sockets: Default::default(),

@@ -133,6 +133,7 @@ impl Peer {
     /// Gives LDK a message, and notes what it means for the payments on its channel.
     fn deliver(&mut self, message: Message, arrived: Instant) {
         let index = self.channel_of(&message);
+        self.note_blinded_failure(&message);
         let mut covered = Vec::new();
         if let Some((index, channel)) = index.and_then(|i| Some((i, self.channels.get_mut(&i)?))) {
             match &message {
@@ -173,7 +174,10 @@ impl Peer {
 
     /// Sends what LDK says on the current connection. Without one, LDK says it again later.
     pub(super) fn say(&mut self, output: Outgoing) {
-        for message in output.messages {
+        for mut message in output.messages {
+            if let Message::UpdateAddHTLC(add) = &mut message {
+                self.blind(add);
+            }
             self.note_outbound(&message);
             self.screen_outbound(message);
         }

@@ -1,5 +1,6 @@
 //! One peer: a stock LDK node, and the part of its host that the lab plays.
 
+mod blinded;
 mod channels;
 mod cheating;
 mod connections;
@@ -93,6 +94,7 @@ pub(crate) struct Peer {
 
     /// The channels on which payments may be waiting.
     queues: BTreeSet<ChannelIndex>,
+    blinded: blinded::Offers,
     sending: HashMap<PaymentHash, Sending>,
     payments_sent: u64,
     holding: HashMap<PaymentHash, crate::Payment>,
@@ -151,6 +153,7 @@ impl Peer {
             has_cheated: false,
             has_announced: false,
             queues: BTreeSet::new(),
+            blinded: Default::default(),
             sending: HashMap::new(),
             payments_sent: 0,
             holding: HashMap::new(),

@@ -100,6 +100,7 @@ impl Peer {
             }
         };
         let sent = self.route(&payment).zip(secret.ok()).and_then(|(route, secret)| {
+            self.plan_blinded(&payment, secret);
             let (onion, id) =
                 (RecipientOnionFields::secret_only(secret), channelmanager::PaymentId(hash.0));
             self.stir().manager.send_payment_with_route(route, hash, onion, id).ok()
@@ -117,7 +118,7 @@ impl Peer {
         let lag = self.context.tip.get().map_or(0, |(_, height)| height.saturating_sub(own_height));
         let expiry_blocks = payment.expiry_blocks + lag;
         let (policy, short_channel_id) = match payment.routing {
-            Routing::Direct => (to.policy, to.short_channel_id),
+            Routing::Direct | Routing::Blinded(_) => (to.policy, to.short_channel_id),
             Routing::AtPolicy(policy) => (policy, to.short_channel_id),
             Routing::ToShortChannelId(id) => (to.policy, id),
             Routing::FromGossip => {
@@ -189,6 +190,7 @@ impl Peer {
     }
 
     pub(super) fn free_slot(&mut self, hash: PaymentHash) -> Option<Sending> {
+        self.blinded.remove(&hash);
         let sending = self.sending.remove(&hash)?;
         self.channel_mut(sending.order.payment.from).slots_used -= 1;
         Some(sending)
@@ -196,6 +198,10 @@ impl Peer {
 
     pub(super) fn failed(&mut self, hash: PaymentHash) {
         let failure = self.ldk.hooks.failures.lock().remove(&hash);
+        let blinded = self
+            .blinded
+            .get(&hash)
+            .and_then(|it| it.outcome(self.shared().declined.contains(&hash)));
         let Some(Sending { order, is_offered }) = self.free_slot(hash) else { return };
         if !is_offered {
             return self.set_timer(Instant::now() + RETRY_WAIT, Timer::Offer(Box::new(order)));
@@ -206,7 +212,7 @@ impl Peer {
             None if self.channels[&order.payment.from].closure.is_some() => Outcome::FailedOnChain,
             None => Outcome::FailedByNode { code: None },
         };
-        self.step(order.payment.id, Step::Ended(outcome));
+        self.step(order.payment.id, Step::Ended(blinded.unwrap_or(outcome)));
     }
 
     /// Changes what LDK's fee estimator says. As a funder, LDK follows with `update_fee`.

@@ -6,7 +6,7 @@ use lightning::types::payment::PaymentHash;
 use rand::Rng;
 
 use super::{Peer, Timer};
-use crate::{Answer, Step};
+use crate::{Answer, Routing, Step};
 
 impl Peer {
     /// Starts the hold of a payment that is locked in.
@@ -39,6 +39,9 @@ impl Peer {
     pub(super) fn failed_back(&mut self, hash: PaymentHash) {
         self.holding.remove(&hash);
         if let Some(payment) = self.shared().payment(&hash) {
+            if matches!(payment.routing, Routing::Blinded(_)) {
+                self.shared().declined.insert(hash);
+            }
             self.step(payment.id, Step::Answered { settled: false });
         }
     }

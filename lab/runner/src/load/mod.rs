@@ -5,4 +5,5 @@ pub mod churn;
 pub mod ledger;
 pub mod popularity;
 pub mod population;
+pub(crate) mod routing;
 pub mod seed;

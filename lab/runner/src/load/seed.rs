@@ -18,6 +18,7 @@ pub(crate) enum Purpose {
     SampledChannels,
     Sample,
     Cheats,
+    Routing,
 }
 
 impl Seed {

@@ -13,6 +13,7 @@ use crate::load::arrivals::Arrival;
 use crate::load::ledger::{Ledger, Route};
 use crate::load::popularity::{End, Popularity};
 use crate::load::population::Population;
+use crate::load::routing::routing;
 use crate::load::seed::Purpose;
 use crate::record::{Payment, Record, View};
 use crate::units::Span;
@@ -256,6 +257,7 @@ impl<'a> Driver<'a> {
             answer: payment.intent,
             hold: duration(hold),
             expiry_blocks: EXPIRY_BLOCKS,
+            routing: routing(self.workload, id),
             ..picket_peers::Payment::new(PaymentId(id as u64), from, to, route.amount.0)
         });
         self.ledger.begin(route);

@@ -14,16 +14,19 @@ use anyhow::{Context, Result};
 use bitcoin::consensus::encode::serialize_hex;
 use bitcoin::hex::DisplayHex;
 use parking_lot::Mutex;
-use picket_peers::{Direction, Event, Observation, PaymentId};
+use picket_peers::{Direction, Event, Observation, PaymentId, Routing};
 use picket_simchain::Sender;
 use picket_testbed::Host;
 use serde_json::{Value, json};
 
 use super::Clock;
+use crate::load::routing::routing;
 use crate::record::Record;
 use crate::{Cluster, Seconds};
 
 const FORMAT: u32 = 1;
+/// Of an `update_add_htlc` with no path key.
+const ADD_LENGTH: usize = 1_452;
 
 /// A folder that is being written. Clones write to the same one.
 #[derive(Clone)]
@@ -65,9 +68,13 @@ impl Transcript {
         let kind = bytes.first_chunk().map_or(0, |kind| u16::from_be_bytes(*kind));
         let channel = bytes.get(26..34).unwrap_or(&[0]).as_hex();
         let rest = bytes.get(34..).unwrap_or_default();
+        let path_key = bytes.get(ADD_LENGTH..).filter(|_| kind == 128).unwrap_or_default().as_hex();
         let rest = rest[..rest.len().min(bytes_kept(kind))].as_hex();
         self.write(|wire| {
-            writeln!(wire, "{at:.4} {connection:x} {host} {sender} {kind} {channel} x{rest}")
+            writeln!(
+                wire,
+                "{at:.4} {connection:x} {host} {sender} {kind} {channel} x{rest}{path_key}"
+            )
         });
     }
 
@@ -147,9 +154,11 @@ impl Transcript {
                 "no_effect": struck.no_effect,
             })
         });
+        let hash = |id: usize| PaymentId(id as u64).hash().0[..8].to_lower_hex_string();
+        let is_blinded = |id: &usize| routing(&record.workload, *id) != Routing::Direct;
+        let blinded = Vec::from_iter((0..record.payments.len()).filter(is_blinded).map(hash));
         let payments = record.payments.iter().enumerate().map(|(id, payment)| {
-            let hash = PaymentId(id as u64).hash().0[..8].to_lower_hex_string();
-            (hash, payment.route.from, payment.route.to, self.unix(clock.0) + payment.scheduled)
+            (hash(id), payment.route.from, payment.route.to, self.unix(clock.0) + payment.scheduled)
         });
         self.write(BufWriter::flush);
         if let Err(error) = &*self.wire.lock() {
@@ -159,6 +168,7 @@ impl Transcript {
             "drained": self.unix(clock.0) + record.end,
             "channels": channels.collect::<Vec<_>>(),
             "payments": payments.collect::<Vec<_>>(),
+            "blinded": blinded,
             "broadcasts": broadcasts,
             "faults": faults.collect::<Vec<_>>(),
         });
@@ -180,7 +190,8 @@ fn bytes_kept(kind: u16) -> usize {
         1 | 17 | 32..=34 => usize::MAX,
         128 => 52,
         130 => 40,
-        131 | 135 => 8,
+        131 => 8,
+        135 => 42,
         132 | 136 => 16,
         133 => 32,
         _ => 0,

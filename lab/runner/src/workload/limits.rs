@@ -89,6 +89,7 @@ fn check_class(class: &PeerClass) -> Checked {
 }
 
 fn check_phases(workload: &Workload) -> Checked {
+    within("blinded_share", workload.payments.blinded_share, SHARE)?;
     let (mut start, mut attempts) = (0.0, 0.0);
     for phase in &workload.phases {
         within("a phase's until_s", phase.until_s, start + 1e-3..=workload.duration_s)?;

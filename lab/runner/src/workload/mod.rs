@@ -171,6 +171,8 @@ pub(crate) struct Payments {
     pub fail_share: f64,
     #[serde(default)]
     pub probe_share: f64,
+    #[serde(default)]
+    pub blinded_share: f64,
     #[serde(default = "no_hold")]
     pub hold_ms: Dist,
 }

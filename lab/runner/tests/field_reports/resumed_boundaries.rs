@@ -11,7 +11,7 @@ use crate::retransmission::{PEERS, Stopped, stop_at_every_boundary};
 fn take_over_at_every_boundary(node: Node) -> (Scenario, Vec<Stopped>) {
     let scenario =
         Scenario::start(Setup { node, floating_address: true, ..Setup::with_peers(PEERS) });
-    let stopped = stop_at_every_boundary(&scenario);
+    let stopped = stop_at_every_boundary(&scenario, Default::default());
     // Time for each connection that can rest to be logged so.
     std::thread::sleep(Duration::from_secs(1));
     scenario.take_over();

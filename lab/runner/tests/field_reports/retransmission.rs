@@ -5,7 +5,8 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use picket_lab::Scenario;
 use picket_peers::{
-    Answer, Direction, Message, Outcome, Payment, PaymentId, PeerIndex, Script, Verdict,
+    Answer, Direction, Message, Outcome, Payment, PaymentId, PeerIndex, Place, Routing, Script,
+    Verdict,
 };
 use picket_testbed::isolated;
 
@@ -21,7 +22,7 @@ pub struct Stopped {
 
 /// One payment for each message boundary, at each end, settled and failed, on its own two peers.
 /// Returns once all have reached their boundary.
-pub fn stop_at_every_boundary(scenario: &Scenario) -> Vec<Stopped> {
+pub fn stop_at_every_boundary(scenario: &Scenario, routing: Routing) -> Vec<Stopped> {
     let endings = [(Answer::Settle, Outcome::Settled), (Answer::Fail, Outcome::FailedByReceiver)];
     let cases = endings.into_iter().flat_map(|ending| {
         [0, 1].into_iter().flat_map(move |end| (0..MESSAGES).map(move |at| (ending, end, at)))
@@ -38,7 +39,8 @@ pub fn stop_at_every_boundary(scenario: &Scenario) -> Vec<Stopped> {
             Verdict::Pass
         });
         scenario.swarm.set_script(peer, Some(script));
-        let payment = Payment { answer, ..scenario.payment(2 * case, 2 * case + 1, 10_000) };
+        let payment =
+            Payment { answer, routing, ..scenario.payment(2 * case, 2 * case + 1, 10_000) };
         Stopped { payment: scenario.send(payment), expected, peer }
     });
     let stopped: Vec<Stopped> = stopped.collect();
@@ -56,9 +58,23 @@ fn is_update(message: &Message) -> bool {
 /// lnd #4085 and LDK #3615: a restart between two steps of one update ended in a force close.
 #[test]
 fn a_takeover_at_every_message_boundary() {
+    take_over_at_every_boundary(Routing::Direct);
+}
+
+#[test]
+fn a_takeover_at_every_message_boundary_of_an_introduction_node() {
+    take_over_at_every_boundary(Routing::Blinded(Place::Introduction));
+}
+
+#[test]
+fn a_takeover_at_every_message_boundary_of_a_later_blinded_hop() {
+    take_over_at_every_boundary(Routing::Blinded(Place::Later));
+}
+
+fn take_over_at_every_boundary(routing: Routing) {
     isolated(|| {
         let scenario = Scenario::with_peers(PEERS);
-        let stopped = stop_at_every_boundary(&scenario);
+        let stopped = stop_at_every_boundary(&scenario, routing);
         scenario.take_over();
         for Stopped { payment, expected, .. } in stopped {
             assert_eq!(scenario.outcome(payment), expected, "{payment:?}");

@@ -33,7 +33,7 @@ fn assert_nothing_signed_since(scenario: &Scenario, moment: Instant) {
 fn a_failed_write_at_every_step_of_a_payment_sends_no_error() {
     isolated(|| {
         let scenario = Scenario::with_peers(PEERS);
-        let stopped = stop_at_every_boundary(&scenario);
+        let stopped = stop_at_every_boundary(&scenario, Default::default());
         scenario.testbed.inject(&[Fault::new(Target::StoreMajority, Action::Kill, 600.0)]);
         stopped.iter().for_each(|stopped| scenario.swarm.resume(stopped.peer));
         wait_for_log(&scenario, Service::Node, "no quorum");
