@@ -7,9 +7,18 @@ use lightning::types::features::InitFeatures;
 use picket_format::Level;
 
 /// The features that came after level 1, each with its level.
-const LATER: &[(Level, SetFeature)] = &[];
+const LATER: &[(Level, SetFeature)] = &[
+    (Level::TWO, InitFeatures::set_onion_messages_optional),
+    (Level::TWO, InitFeatures::set_route_blinding_optional),
+    (Level::TWO, set_attribution_data_optional),
+];
 
 type SetFeature = fn(&mut InitFeatures);
+
+/// Bit 37, for which LDK has no name.
+fn set_attribution_data_optional(features: &mut InitFeatures) {
+    *features |= InitFeatures::from_le_bytes(vec![0, 0, 0, 0, 1 << 5]);
+}
 
 /// What the node offers in its `init` and its `node_announcement`, at this level.
 pub fn features(level: Level) -> InitFeatures {

@@ -16,10 +16,13 @@ pub fn described(bits: impl IntoIterator<Item = u16>) -> HashMap<u32, Feature> {
             16 => "multi-path-payments",
             18 => "wumbo-channels",
             22 => "anchors-zero-fee-htlc-tx",
+            24 => "route-blinding",
             26 => "shutdown-any-segwit",
+            38 => "onion-messages",
             44 => "explicit-commitment-type",
             46 => "scid-alias",
             48 => "payment-metadata",
+            262 => "bolt-11-blinded-paths",
             _ => "unknown",
         };
         let (is_required, is_known) = (bit.is_multiple_of(2), name != "unknown");

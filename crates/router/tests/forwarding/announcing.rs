@@ -10,6 +10,7 @@ use lightning::ln::msgs::{
 use lightning::routing::gossip::NodeId as Name;
 use lightning::types::features::ChannelFeatures;
 use picket_channel::*;
+use picket_format::{ClusterLevel, Level};
 use picket_gossip::{Announcement, Update, verify};
 use picket_onchain::Finding;
 use picket_router::{Policy, Shard};
@@ -27,7 +28,10 @@ const DONT_FORWARD: u8 = 2;
 /// The receiver's channel is public and buried, and the payer subscribes to gossip. Gives the
 /// receiver's `announcement_signatures`, which it has not sent.
 fn unannounced() -> (Fixture, Vec<u8>) {
-    let mut node = without_channels();
+    with_channels(without_channels())
+}
+
+fn with_channels(mut node: Fixture) -> (Fixture, Vec<u8>) {
     node.open_as_usual(PAYER);
     let theirs = open_public(&mut node, RECEIVER);
     subscribe(&mut node, PAYER);
@@ -60,8 +64,13 @@ fn subscribe(node: &mut Fixture, peer: usize) -> Vec<UnsignedChannelUpdate> {
     updates(node, peer)
 }
 
-fn announced() -> Fixture {
-    let (mut node, theirs) = unannounced();
+pub fn announced() -> Fixture {
+    announced_at(Level::NEWEST.into())
+}
+
+pub fn announced_at(level: ClusterLevel) -> Fixture {
+    let node = Fixture::without_channels([usual_limits(), usual_limits()], |it| it.level = level);
+    let (mut node, theirs) = with_channels(node);
     node.send_raw(RECEIVER, theirs);
     node.wait(2);
     assert_eq!(updates(&node, PAYER).last().unwrap().channel_flags & DISABLED, 0);

@@ -88,7 +88,6 @@ fn a_hold_time_counts_an_outage_and_ends_when_the_outcome_first_leaves() {
 fn a_blinded_path_shows_no_time_and_a_later_hop_sends_only_the_payload() {
     for place in [Place::Introduction, Place::Later] {
         let mut node = Fixture::new();
-        node.offer_blinding(true);
         node.peers[RECEIVER].holds = true;
         node.pay_blinded(&node.blinded(2, place));
         node.wait(3);

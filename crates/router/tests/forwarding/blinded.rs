@@ -19,12 +19,6 @@ use crate::{assert_each_ended_once, doubt, inbound_fees, interceptor, take_over_
 
 const PLACES: [Place; 2] = [Place::Introduction, Place::Later];
 
-fn fixture() -> Fixture {
-    let mut node = Fixture::new();
-    node.offer_blinding(true);
-    node
-}
-
 fn paid() -> [Outcome; 1] {
     [Outcome::Fulfilled(Payment::new(2).preimage)]
 }
@@ -53,7 +47,7 @@ fn a_takeover_after_any_step_finishes_each_once_and_repeats_the_same_bytes() {
     ];
     for (place, take_over) in PLACES.into_iter().flat_map(|it| takeovers.map(|how| (it, how))) {
         for steps in 0.. {
-            let mut node = fixture();
+            let mut node = Fixture::new();
             let payments = [2, 3].map(|number| node.blinded(number, place));
             payments.iter().for_each(|it| node.pay_blinded(it));
             if !(0..steps).all(|_| node.step_in_time()) {
@@ -79,13 +73,13 @@ fn whatever_fails_it_the_payer_sees_the_same_and_the_operator_sees_why() {
         (|_, it| it.scid = Some(1), Reason::UnknownChannel),
         (|_, it| (it.scid, it.payee) = (None, it.node), Reason::UnknownChannel),
         (|node, _| node.hang_up(RECEIVER), Reason::PeerOffline),
-        (|node, _| node.offer_blinding(false), Reason::BadOnion),
+        (|node, _| node.refuse_path_keys(), Reason::BadOnion),
         (|_, it| it.payee = it.node, Reason::Downstream),
     ];
     for (place, (trouble, reason)) in
         PLACES.into_iter().flat_map(|it| troubles.map(|how| (it, how)))
     {
-        let mut node = fixture();
+        let mut node = Fixture::new();
         let mut payment = node.blinded(3, place);
         trouble(&mut node, &mut payment);
         node.pay_blinded(&payment);
@@ -104,7 +98,7 @@ fn a_damaged_or_replayed_htlc_is_failed_like_any_other_and_the_channel_goes_on()
         |it| it.blinding_point = it.onion_routing_packet.public_key.ok(),
         |_| (),
     ];
-    let mut node = fixture();
+    let mut node = Fixture::new();
     let payment = node.blinded(2, Place::Later);
     node.pay_blinded(&payment);
     node.settle();
@@ -121,7 +115,7 @@ fn a_damaged_or_replayed_htlc_is_failed_like_any_other_and_the_channel_goes_on()
 #[test]
 fn neither_an_interceptor_nor_a_limit_nor_the_chain_gives_a_path_away() {
     for place in PLACES {
-        let mut node = fixture();
+        let mut node = Fixture::new();
         let (questions, payment) = (interceptor::seat_tool(&mut node), node.blinded(2, place));
         node.pay_blinded(&payment);
         node.settle();
@@ -129,7 +123,7 @@ fn neither_an_interceptor_nor_a_limit_nor_the_chain_gives_a_path_away() {
         interceptor::rule(&mut node, &questions.try_recv().unwrap(), ruling);
         assert_hidden(&node, &payment.htlc());
 
-        let mut node = fixture();
+        let mut node = Fixture::new();
         node.reconfigure(|settings| settings.state_bytes = 1);
         take_over_and_reconnect(&mut node);
         node.wait(1);
@@ -137,7 +131,7 @@ fn neither_an_interceptor_nor_a_limit_nor_the_chain_gives_a_path_away() {
         node.wait(2);
         assert_hidden(&node, &payment.htlc());
 
-        let mut node = fixture();
+        let mut node = Fixture::new();
         node.peers[RECEIVER].holds = true;
         node.pay_blinded(&payment);
         node.settle();
@@ -153,7 +147,7 @@ fn neither_an_interceptor_nor_a_limit_nor_the_chain_gives_a_path_away() {
 
 #[test]
 fn only_an_introduction_nodes_failure_waits_and_for_a_random_time() {
-    let mut node = fixture();
+    let mut node = Fixture::new();
     let mut tenths = |number, place| {
         let before = node.peers[PAYER].outcomes.len();
         node.pay_blinded(&node.blinded(number, place));
@@ -174,7 +168,6 @@ fn only_an_introduction_nodes_failure_waits_and_for_a_random_time() {
 #[test]
 fn a_sibling_takes_it_with_its_path_key_and_a_discount_does_not_change_its_amount() {
     let (mut node, _) = with_an_empty_channel(Level::TWO);
-    node.offer_blinding(true);
     inbound_fees::set(&mut node, (-500, 0));
     node.pay_blinded(&node.blinded(2, Place::Introduction));
     node.settle();
@@ -185,7 +178,7 @@ fn a_sibling_takes_it_with_its_path_key_and_a_discount_does_not_change_its_amoun
 #[test]
 fn a_path_that_names_the_next_node_takes_whichever_channel_has_its_terms() {
     for is_twin_dear in [false, true] {
-        let mut node = fixture();
+        let mut node = Fixture::new();
         let twin = node.open_twin();
         let dear = if is_twin_dear { twin } else { node.key(RECEIVER) };
         let change = PolicyChange::new(dear, Some(Policy { rate_ppm: 900, ..POLICY }), None);
@@ -199,7 +192,7 @@ fn a_path_that_names_the_next_node_takes_whichever_channel_has_its_terms() {
 
 #[test]
 fn one_that_a_lost_state_may_have_forwarded_is_held_and_collected() {
-    let mut node = fixture();
+    let mut node = Fixture::new();
     node.hang_up(RECEIVER);
     node.pay_blinded(&BlindedPayment { scid: None, ..node.blinded(2, Place::Introduction) });
     node.settle();
@@ -218,7 +211,6 @@ fn one_that_a_lost_state_may_have_forwarded_is_held_and_collected() {
 #[test]
 fn at_level_1_it_is_failed_in_the_same_way_and_nothing_new_is_logged() {
     let mut node = Fixture::configured(|it| it.level = Level::ONE.into());
-    node.offer_blinding(true);
     for place in PLACES {
         let payment = node.blinded(2, place);
         node.pay_blinded(&payment);
