@@ -44,12 +44,14 @@ demo: build
 SLOW := kind(test) & package(/^picket-(lab|testbed|store)$$/) | binary(seeds)
 quick: test-tools lint
 	python3 -m unittest discover lab/check
+	$(GO) test
 	cargo nextest run $(NODE) -E 'kind(bin) | binary(layers)'
 	cargo nextest run $(LAB) -E 'not ($(SLOW))'
 	for workload in counters store together payments; do $(BIN)/picket-sim $$workload --count 100; done
 
 test: test-tools exporter build-test-node build-test-lab build-test-sim build-test-releases
 	python3 -m unittest discover lab/check
+	$(GO) test
 	cargo nextest run $(NODE) --no-tests=pass
 	cargo nextest run $(LAB)
 	if [[ -x $(BIN)/picket-0.5.0 ]]; then \

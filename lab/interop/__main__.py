@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import machines
+from leaving import DATABASES
 from race import Race
 from trials import KINDS, MEASUREMENTS, TAKEOVERS, TRIALS, Setup
 
@@ -28,8 +29,15 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--together", action="store_true", help="run the trials side by side")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--lease-s", type=int, default=90, help="of LND's cluster")
-    parser.add_argument("--pairs", type=int, default=1, help="of nodes of each program, in a race")
-    parser.add_argument("--channels", type=int, default=0, help="in a race; LND peers add the rest")
+    parser.add_argument(
+        "--pairs", type=int, default=1, help="of nodes of each program, in a race or a move"
+    )
+    parser.add_argument(
+        "--channels", type=int, default=0, help="in a race or a move; LND peers add the rest"
+    )
+    parser.add_argument(
+        "--database", choices=DATABASES, default="bolt", help="of an LND that moves"
+    )
     parser.add_argument("--inside", help=argparse.SUPPRESS)
     return parser.parse_args()
 
@@ -45,8 +53,8 @@ def lacking(trial: str, programs: dict[str, Path]) -> list[str]:
     if trial == "rebalancing":
         peers = ["ldk", "bos"]
     hub = ["lnd", "etcd"] if trial == "race-lnd" else ["picket"]
-    if trial == "fixture":
-        hub = ["lnd", "exporter"]
+    if trial in ("moving", "fixture"):
+        hub += ["lnd", "exporter"]
     return [name for name in (*hub, "bitcoind", *peers) if name not in programs]
 
 
@@ -73,7 +81,7 @@ def main() -> int:
         machines.make_bridge()
         out = args.out.absolute() / trial
         race = Race(args.lease_s, args.pairs, args.channels)
-        setup = Setup(programs, out, args.takeovers, args.seed, args.only, race)
+        setup = Setup(programs, out, args.takeovers, args.seed, args.only, race, args.database)
         # A failure leaves the network in an unknown state, so it ends the trial.
         is_good = all((TRIALS | MEASUREMENTS)[trial](setup, trial))
         # Payers may still wait for an answer. The kernel ends every program with this process.

@@ -82,7 +82,7 @@ class Fixture:
         hub.call("/v1/chanpolicy", {"global": True, "inbound_fee": discount} | policy)
         wait_for_routes([*self.nodes])
         hub.wait_until_idle()
-        hub.copy(self.out / "hub-early")
+        hub.snapshot(self.out / "hub-early")
         self.hold_htlcs()
         for amount_msat in (3_000_001, 3_000_002, 150_000):
             until("a payment", partial(hub.pay, b.invoice(amount_msat)))
@@ -105,7 +105,7 @@ class Fixture:
             for peer in (a, b):
                 until("its end", partial(lambda it: it.channels()[0].htlcs == 4, peer))
                 peer.stop()
-                peer.copy(self.out / f"{peer.name}-early")
+                peer.snapshot(self.out / f"{peer.name}-early")
                 peer.start()
             until("the peers", lambda: all(it.is_active for it in hub.channels()))
             for (_, payee, _, _), preimage in zip(plans, preimages, strict=True):
@@ -117,7 +117,7 @@ class Fixture:
         node.stamp()
         node.stop()
         shutil.copy(node.census, self.files / f"{name}.census")
-        folder = node.copy(self.out / f"{name}-left")
+        folder = node.snapshot(self.out / f"{name}-left")
         self.export(folder, node, "state", name)
         return folder
 

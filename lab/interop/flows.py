@@ -2,7 +2,6 @@
 
 import os
 import shutil
-import signal
 import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -13,7 +12,7 @@ import failures
 import mempool
 import own
 from cluster import Cluster
-from machines import SUBNET, expect, run, send, until
+from machines import SUBNET, expect, run, until
 from network import Network, wait_for_routes
 from peer import Channel, Peer
 
@@ -89,7 +88,7 @@ class Flows:
                 return []
             held.append(Held(payee, preimage, self.payers.submit(payer.pay, invoice)))
             for peer in self.peers:
-                until("the HTLC", lambda p=peer: p.channels()[0].htlcs == len(held))  # type: ignore[misc]
+                until("the HTLC", lambda p=peer: p.htlcs() == len(held))  # type: ignore[misc]
         # No program says when both of its commitments have the last one.
         time.sleep(3)
         return held
@@ -160,31 +159,38 @@ class Flows:
 
     def penalty(self) -> str:
         """`a` is started from an old copy of its folder, out of our reach, and closes by force."""
-        a, old = self.a, self.a.folder.with_suffix(".old")
-        channel = self.ready()[0]
+        self.ready()
+        revoked = self.keep_old_state()
+        try:
+            return self.cheat(revoked)
+        finally:
+            self.replace_cheat()
+
+    def keep_old_state(self) -> list[Channel]:
+        """Returns the channels that have HTLCs in the copy."""
         held = self.hold([(self.a, self.b), (self.b, self.a)])
-        pids = a.machine.family("peer")
-        send(pids, signal.SIGSTOP)
-        run("cp", "-a", a.folder, old)
-        send(pids, signal.SIGCONT)
+        channels = [channel for channel in self.a.channels() if channel.htlcs or not held]
+        self.a.snapshot(self.a.folder.with_suffix(".old"))
         for htlc in held:
             htlc.payee.release(htlc.preimage, True)
             expect(htlc.is_paid.result(), "a payment failed")
         wait_for_routes(self.peers)
-        until("the HTLCs to end", lambda: a.channels()[0].htlcs == 0)
-        due = self.wealth() + a.channels()[0].balance_sat
+        return channels
+
+    def cheat(self, revoked: list[Channel]) -> str:
+        a, points = self.a, {channel.point for channel in revoked}
+        until("the HTLCs to end", lambda: a.htlcs() == 0)
+        due = self.wealth() + sum(it.balance_sat for it in a.channels() if it.point in points)
         a.stop()
         run(*a.machine.inside("nft", f"add rule ip f i ip saddr {SUBNET}.100 drop"))
         a.folder.rename(a.folder.with_suffix(".honest"))
-        old.rename(a.folder)
-        try:
-            a.start()
+        a.folder.with_suffix(".old").rename(a.folder)
+        a.start()
+        for channel in revoked:
             a.close(channel, force=True)
-            self.wait_for_spends([channel])
-            self.settle_on_chain([channel], "breach_close", due - FEES_SAT)
-        finally:
-            self.replace_cheat()
-        return f"{len(held)} HTLCs"
+        self.wait_for_spends(revoked)
+        self.settle_on_chain(revoked, "breach_close", due - FEES_SAT)
+        return f"{sum(channel.htlcs for channel in revoked)} HTLCs"
 
     def replace_cheat(self) -> None:
         a = self.a

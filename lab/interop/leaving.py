@@ -1,6 +1,5 @@
 """An LND that will move to Picket, and what its operator does to it beforehand."""
 
-import shutil
 import signal
 import time
 from pathlib import Path
@@ -12,10 +11,31 @@ from peer import PORT, Peer
 from web import Json
 
 PASSWORD = "correct horse"
+DATABASES = ("bolt", "sqlite", "sqlite-native", "postgres", "postgres-native", "etcd")
+LAX = ("--noseedbackup", "--no-macaroons")
+
+
+def start_database(kind: str, machine: Machine, etcd: Path | None) -> str:
+    """Returns the lines for lnd.conf. Postgres's programs must be on the PATH."""
+    backend = kind.removesuffix("-native")
+    lines = f"[db]\ndb.backend={backend}\ndb.use-native-sql={backend != kind}\n"
+    data = machine.folder.with_name(backend)
+    if backend == "etcd":
+        limits = ("--max-txn-ops=16384", "--max-request-bytes=104857600")
+        machine.start("etcd", etcd or "etcd", f"--data-dir={data}", *limits)
+        lines += "db.etcd.host=127.0.0.1:2379\ndb.etcd.disabletls=true\n"
+    elif backend == "postgres":
+        # It refuses to run as root.
+        user = ("unshare", "--map-user=1")
+        run(*user, "initdb", "--no-sync", "--auth=trust", "--username=postgres", data)
+        machine.start("postgres", *user, "postgres", "-D", data, "-k", "", "-h", "127.0.0.1")
+        until("Postgres", lambda: run(*machine.inside("pg_isready", "-h", "127.0.0.1")))
+        lines += "db.postgres.dsn=postgres://postgres@127.0.0.1/postgres?sslmode=disable\n"
+    return lines
 
 
 class Leaving(Lnd):
-    """As in service, its wallet has a password, and lnd.conf says where its database is."""
+    """As in service, it has macaroons and a password, and lnd.conf says where its database is."""
 
     def __init__(
         self, program: Path, machine: Machine, chain: Bitcoind, exporter: Path, database: str = ""
@@ -26,14 +46,16 @@ class Leaving(Lnd):
         self.unlock = f"--wallet-unlock-password-file={self.folder}/password"
         self.exporter = machine.inside(exporter, f"--lnddir={self.folder}", self.unlock)
         (self.folder / "password").write_text(f"{PASSWORD}\n")
-        (self.folder / "lnd.conf").write_text(
-            f"[Application Options]\nno-macaroons=true\n[Bitcoin]\nbitcoin.regtest=true\n{database}"
-        )
+        (self.folder / "lnd.conf").write_text(f"[Bitcoin]\nbitcoin.regtest=true\n{database}")
 
     def command(self) -> list[str | Path]:
         own = ["--wallet-unlock-allow-create", "--protocol.option-scid-alias", "--maxbackoff=2s"]
-        usual = [option for option in super().command() if option != "--noseedbackup"]
+        usual = [option for option in super().command() if option not in LAX]
         return [*usual, self.unlock, *own, *self.options]
+
+    def macaroon(self) -> bytes:
+        file = self.folder / "data/chain/bitcoin/regtest/admin.macaroon"
+        return file.read_bytes() if file.exists() else b""
 
     def identity(self) -> tuple[str, str] | None:
         if self.call("/v1/state")["state"] == "NON_EXISTING":
@@ -46,11 +68,6 @@ class Leaving(Lnd):
         process = self.machine.programs.pop("peer")
         send([process.pid], signal.SIGTERM)
         process.wait()
-
-    def copy(self, to: Path) -> Path:
-        """Call it while LND is stopped or idle."""
-        shutil.copytree(self.folder, to)
-        return to
 
     def connect(self, peer: Peer) -> None:
         if all(row["pub_key"] != peer.id for row in self.call("/v1/peers")["peers"]):
@@ -68,7 +85,7 @@ class Leaving(Lnd):
         def is_idle() -> bool:
             before = self.numbers()
             time.sleep(2)
-            return before == self.numbers() and not any(it.htlcs for it in self.channels())
+            return before == self.numbers() and not self.htlcs()
 
         until(f"{self.name}'s updates to end", is_idle)
 

@@ -41,9 +41,14 @@ class Lnd(Peer):
             max-cltv-expiry=2100"""
         return [self.program, *(f"--{option}" for option in options.split())]
 
+    def macaroon(self) -> bytes:
+        return b""
+
     def call(self, path: str, body: Json = None, method: str = "") -> Json:
         text = None if body is None else json.dumps(body)
-        answer = web.call(f"{self.machine.address}:8080", path, text, method=method)
+        answer = web.call(
+            f"{self.machine.address}:8080", path, text, method=method, macaroon=self.macaroon()
+        )
         expect(not answer.get("error"), f"{self.name}{path}: {answer}")
         return answer.get("result", answer)
 

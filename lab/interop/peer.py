@@ -1,11 +1,12 @@
 """What the flows ask of a Lightning node, whichever program it is."""
 
+import signal
 from abc import ABC, abstractmethod
 from dataclasses import dataclass
 from pathlib import Path
 
 from bitcoind import Bitcoind
-from machines import Machine, until
+from machines import Machine, run, send, until
 
 PORT = 9735
 
@@ -57,6 +58,17 @@ class Peer(ABC):
 
     def stop(self) -> None:
         self.machine.kill("peer")
+
+    def snapshot(self, to: Path) -> Path:
+        """Copies its folder, as a power loss would leave it."""
+        pids = self.machine.family("peer") if "peer" in self.machine.programs else []
+        send(pids, signal.SIGSTOP)
+        run("cp", "-a", self.folder, to)
+        send(pids, signal.SIGCONT)
+        return to
+
+    def htlcs(self) -> int:
+        return sum(channel.htlcs for channel in self.channels())
 
     @abstractmethod
     def command(self) -> list[str | Path]: ...

@@ -86,12 +86,12 @@ def connection(peer: Peer) -> set[tuple[str, str]]:
 def take_over(network: Network[Cluster], count: int, seed: int) -> list[str]:
     """Fails on a closed channel, a lost or refused payment or a wrong balance. Returns figures."""
     picket, peers = network.hub, network.peers
-    channels = [peer.channels()[0] for peer in peers]
+    channels = [channel for peer in peers for channel in peer.channels()]
 
     def our_balances() -> list[int]:
         until("our HTLCs to end", lambda: not any(row["htlcs"] for row in picket.ask("channels")))
-        rows = {row["channel"]: row for row in picket.ask("channels")}
-        return [rows[channel.short_id]["local_sat"] for channel in channels]
+        rows = picket.ask("channels")
+        return [sum(row["local_sat"] for row in rows if row["peer"] == it.id) for it in peers]
 
     def refusals() -> list[Json]:
         return picket.ask("failures", "--reason", "ours")

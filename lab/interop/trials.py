@@ -19,6 +19,7 @@ from hub import Hub
 from ldk import LdkNode
 from lnd import Lnd
 from machines import Failure, Machine, until
+from moving import Move
 from network import CAPACITY_SAT, CONFIRMATIONS, Network, mine, start_peers, wait_for_routes
 from peer import Peer
 from race import Race, add_channels, outage, rate
@@ -34,6 +35,8 @@ TAKEOVERS = {
     "no-floating": ("fixed", False),
     "zones": ("routed", True),
 }
+# Those that can hold an HTLC by themselves.
+HOLDERS = ("lnd", "cln", "ldk")
 REPEATS = 3
 
 H = TypeVar("H", bound=Hub)
@@ -47,6 +50,7 @@ class Setup:
     seed: int
     only: str
     race: Race
+    database: str
 
     def chain(self) -> Bitcoind:
         return Bitcoind(self.programs["bitcoind"], self.out / "bitcoind")
@@ -153,6 +157,17 @@ def race(setup: Setup, name: str) -> Iterator[bool]:
             yield judge(what, measure)
 
 
+def moving(setup: Setup, _: str) -> Iterator[bool]:
+    kinds = {
+        name: (KINDS[name], setup.programs[name]) for name in HOLDERS if name in setup.programs
+    }
+    chain = setup.chain()
+    peers = start_peers(kinds, setup.race.pairs, chain, setup.out)
+    move = Move(setup.programs, chain, peers, setup.out, setup.database)
+    for what, step in move.all(setup.race.channels, setup.takeovers, setup.seed).items():
+        yield judge(what, step)
+
+
 def record_fixture(setup: Setup, _: str) -> Iterator[bool]:
     yield judge("the fixture", Fixture(setup.programs, setup.chain(), setup.out).record)
 
@@ -162,10 +177,11 @@ TRIALS: dict[str, Callable[[Setup, str], Iterator[bool]]] = {
     **dict.fromkeys(TAKEOVERS, takeovers),
     "rebalancing": rebalancing,
 }
-# These only measure, so they run when they are named.
+# These run only when they are named.
 MEASUREMENTS = {
     "connections": connections,
     "race-picket": race,
     "race-lnd": race,
+    "moving": moving,
     "fixture": record_fixture,
 }

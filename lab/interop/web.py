@@ -20,11 +20,14 @@ def call(
     kind: str = "application/json",
     method: str = "",
     timeout_s: float = TIMEOUT_S,
+    macaroon: bytes = b"",
 ) -> Json:
     """Returns the first line of the answer, which is also the first message of a stream."""
     headers = {"Content-Type": kind}
     if login:
         headers["Authorization"] = f"Basic {base64.b64encode(login.encode()).decode()}"
+    if macaroon:
+        headers["Grpc-Metadata-macaroon"] = macaroon.hex()
     connection = http.client.HTTPConnection(host, timeout=timeout_s)
     try:
         method = method or ("GET" if body is None else "POST")

@@ -53,9 +53,6 @@ func readMark(tx kvdb.RTx) (*pb.Mark, error) {
 }
 
 func writeMark(tx kvdb.RwTx, mark *pb.Mark, stage pb.Stage) error {
-	if stage == pb.Stage_STAGE_UNMARKED {
-		return tx.DeleteTopLevelBucket(channeldb.TombstoneKey)
-	}
 	mark.Stage = stage
 	encoded, err := proto.Marshal(mark)
 	if err != nil {
@@ -91,8 +88,8 @@ func (n *node) update(request *pb.Request, write func(kvdb.RwTx, *pb.Mark) error
 	}, func() {})
 }
 
-// Raises or lifts every channel's fence while the mark is at `during`, and then moves it to `after`.
-func (n *node) changeFences(request *pb.Request, channels []*channeldb.OpenChannel, during, after pb.Stage) error {
+// Raises or lifts every channel's fence while the mark is at `during`.
+func (n *node) changeFences(request *pb.Request, channels []*channeldb.OpenChannel, during pb.Stage) error {
 	change := (*channeldb.OpenChannel).ApplyChanStatus
 	if during == pb.Stage_STAGE_UNDOING {
 		change = (*channeldb.OpenChannel).ClearChanStatus
@@ -118,7 +115,7 @@ func (n *node) changeFences(request *pb.Request, channels []*channeldb.OpenChann
 			return err
 		}
 	}
-	return n.update(request, func(tx kvdb.RwTx, mark *pb.Mark) error { return writeMark(tx, mark, after) }, during)
+	return nil
 }
 
 func mark(n *node, request *pb.Request) error {
@@ -141,7 +138,20 @@ func mark(n *node, request *pb.Request) error {
 	if err != nil {
 		return err
 	}
-	return n.changeFences(request, channels, pb.Stage_STAGE_MARKING, pb.Stage_STAGE_MARKED)
+	if err := n.changeFences(request, channels, pb.Stage_STAGE_MARKING); err != nil {
+		return err
+	}
+	// An LND that still runs may have advanced a channel until its fence stood.
+	s, err := n.readState(true)
+	if err != nil {
+		return err
+	}
+	return n.update(request, func(tx kvdb.RwTx, mark *pb.Mark) error {
+		if err := s.requireDigest(mark.Digest); err != nil {
+			return err
+		}
+		return writeMark(tx, mark, pb.Stage_STAGE_MARKED)
+	}, pb.Stage_STAGE_MARKING)
 }
 
 // Writes the tombstone, and returns the channels to fence.
@@ -154,16 +164,12 @@ func (n *node) beginMark(request *pb.Request) ([]*channeldb.OpenChannel, error) 
 	if len(s.obstacles) > 0 {
 		return nil, fmt.Errorf("%s: %s", s.obstacles[0].Subject, s.obstacles[0].Reason)
 	}
-	digest, err := digestOf(s.digested())
-	if err != nil {
+	if err := s.requireDigest(request.Digest); err != nil {
 		return nil, err
-	}
-	if !bytes.Equal(digest, request.Digest) {
-		return nil, errors.New("LND's channels have changed since they were proved; run `picket import undo`, and prove them again")
 	}
 	return s.channels, n.update(request, func(tx kvdb.RwTx, _ *pb.Mark) error {
 		return writeMark(tx, &pb.Mark{
-			ClusterId: request.ClusterId, Attempt: request.Attempt, Digest: digest,
+			ClusterId: request.ClusterId, Attempt: request.Attempt, Digest: request.Digest,
 			FinishPermitHash: request.FinishPermitHash, UndoPermitHash: request.UndoPermitHash,
 		}, pb.Stage_STAGE_MARKING)
 	}, pb.Stage_STAGE_UNMARKED)
@@ -201,5 +207,10 @@ func undo(n *node, request *pb.Request) error {
 	if err != nil {
 		return err
 	}
-	return n.changeFences(request, channels, pb.Stage_STAGE_UNDOING, pb.Stage_STAGE_UNMARKED)
+	if err := n.changeFences(request, channels, pb.Stage_STAGE_UNDOING); err != nil {
+		return err
+	}
+	return n.update(request, func(tx kvdb.RwTx, _ *pb.Mark) error {
+		return tx.DeleteTopLevelBucket(channeldb.TombstoneKey)
+	}, pb.Stage_STAGE_UNDOING)
 }

@@ -25,18 +25,8 @@ func writeReceipt(n *node, request *pb.Request, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	receipt := &pb.Receipt{Challenge: request.Challenge, Stage: mark.Stage, ClusterId: mark.ClusterId, Attempt: mark.Attempt}
-	switch mark.Stage {
-	case pb.Stage_STAGE_FINAL:
-		receipt.Digest = mark.Digest
-	case pb.Stage_STAGE_MARKED:
-		s, err := n.readState(true)
-		if err != nil {
-			return err
-		}
-		if receipt.Digest, err = digestOf(s.digested()); err != nil {
-			return err
-		}
+	receipt := &pb.Receipt{
+		Challenge: request.Challenge, Stage: mark.Stage, ClusterId: mark.ClusterId, Attempt: mark.Attempt, Digest: mark.Digest,
 	}
 	encoded, err := proto.Marshal(receipt)
 	if err != nil {

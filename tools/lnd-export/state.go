@@ -1,6 +1,8 @@
 package main
 
 import (
+	"bytes"
+	"errors"
 	"io"
 	"slices"
 
@@ -57,6 +59,14 @@ func (s *state) digested() []*pb.Record {
 		records = append(records, &pb.Record{Record: &pb.Record_Obstacle{Obstacle: it}})
 	}
 	return records
+}
+
+func (s *state) requireDigest(proved []byte) error {
+	digest, err := digestOf(s.digested())
+	if err == nil && !bytes.Equal(digest, proved) {
+		return errors.New("LND's channels have changed since they were proved; run `picket import undo`, and prove them again")
+	}
+	return err
 }
 
 func writeState(n *node, request *pb.Request, out io.Writer) error {

@@ -99,6 +99,6 @@ func (w *wallet) onlyWatches(tx kvdb.RTx, script []byte) bool {
 	if err != nil {
 		return false
 	}
-	watches, err := scope.IsWatchOnlyAccount(bucket, account)
+	watches, err := w.manager.IsWatchOnlyAccount(bucket, scope.Scope(), account)
 	return err == nil && watches
 }
