@@ -1,0 +1,316 @@
+//! A model check of moving in from LND: every interleaving of two operators' commands, each of which
+//! may be killed at any step, with LND starting whenever it can, and a store that is put back.
+//!
+//! This is a model of the design and shares no code with the node. All channels are one number, which
+//! each update raises, and which also serves as the digest.
+
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+const ONE_ACTS: &str = "LND cannot start once Picket has signed";
+const LATEST: &str = "Picket begins from LND's last state";
+const VOID_FIRST: &str = "Picket dials no peer while LND can start";
+const ONE_CAN: &str = "commands can always bring one of the two into service";
+const ONE_COMMAND: &str = "one command does, unless the store was put back";
+
+/// One rule of the design, left out.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Flaw {
+    TriesWithoutAMark,
+    IgnoresTheDigest,
+    MarksAChangedState,
+    GoesLiveBeforeTheMarkIsFinal,
+    UnmarksBeforeVoiding,
+    UnmarksAFinalMark,
+    VoidsWhileCommitting,
+    VoidsWhatItHasNotSeen,
+    UndoesOnlyItsOwnAttempt,
+    TakesOnlyItsOwnFinalMark,
+    KeepsAnyAttemptUnderAFinalMark,
+}
+
+type Attempt = u8;
+type Digest = u8;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Mark {
+    #[default]
+    Absent,
+    Marking(Attempt),
+    Marked(Attempt),
+    Final(Attempt),
+    Undoing(Attempt),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Phase {
+    #[default]
+    Awaiting,
+    Proved,
+    Trial,
+    Committing,
+    Live,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Log {
+    phase: Phase,
+    attempt: Attempt,
+    digest: Digest,
+}
+
+type Receipt = (Mark, Digest);
+
+/// What a command does next, with what it remembers. Each is one call to Picket, or one transaction of LND's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Step {
+    Export,
+    Prove(Digest),
+
+    Try,
+    BeginMark(Log),
+    EndMark(Log),
+    ShowMark(Receipt),
+
+    Commit,
+    Finish(Attempt),
+    ShowFinal(Receipt),
+
+    Undo,
+    ReadMark(Log),
+    Void(Log, Receipt),
+    BeginUnmark(Attempt),
+    EndUnmark(Attempt),
+}
+
+const COMMANDS: [Step; 4] = [Step::Export, Step::Try, Step::Commit, Step::Undo];
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct State {
+    mark: Mark,
+    /// What the mark was made for. A final receipt repeats it, and does not read the channels.
+    marked: Digest,
+    channels: Digest,
+    log: Log,
+    backup: Option<Log>,
+    commands: [Option<Step>; 2],
+    attempts: Attempt,
+    was_put_back: bool,
+    has_signed: bool,
+}
+
+impl State {
+    fn receipt(&self) -> Receipt {
+        (self.mark, if matches!(self.mark, Mark::Final(_)) { self.marked } else { self.channels })
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Action {
+    /// This kills the operator's last command, if that still runs.
+    Run(usize, Step),
+    Continue(usize),
+    LndUpdates,
+    BackUpStore,
+    PutBackStore,
+}
+
+#[derive(Clone, Copy)]
+struct Moving(Option<Flaw>);
+
+impl Moving {
+    fn has(self, flaw: Flaw) -> bool {
+        self.0 == Some(flaw)
+    }
+
+    /// Returns the next step, unless the command has ended or was refused.
+    fn take(self, state: &mut State, step: Step) -> Option<Step> {
+        let State { mark, channels, log, .. } = *state;
+        let is_proved = |digest| digest == log.digest || self.has(Flaw::IgnoresTheDigest);
+        let is_final = |mark| match mark {
+            Mark::Final(of) => of == log.attempt || !self.has(Flaw::TakesOnlyItsOwnFinalMark),
+            _ => false,
+        };
+        match (step, log.phase) {
+            (Step::Export, _) => return Some(Step::Prove(channels)),
+            (Step::Prove(digest), Phase::Awaiting | Phase::Proved) => {
+                state.attempts += 1;
+                state.log = Log { phase: Phase::Proved, attempt: state.attempts, digest };
+            }
+            (Step::Try, Phase::Proved) => return Some(Step::BeginMark(log)),
+            (Step::BeginMark(seen), _) => {
+                if mark == Mark::Absent {
+                    state.mark = Mark::Marking(seen.attempt);
+                    state.marked = seen.digest;
+                }
+                return Some(Step::EndMark(seen));
+            }
+            (Step::EndMark(seen), _) => {
+                let is_same = channels == state.marked || self.has(Flaw::MarksAChangedState);
+                if mark == Mark::Marking(seen.attempt) && is_same {
+                    state.mark = Mark::Marked(seen.attempt);
+                }
+                return Some(Step::ShowMark(state.receipt()));
+            }
+            (Step::ShowMark((mark, digest)), Phase::Proved) if is_proved(digest) => {
+                let is_marked = mark == Mark::Marked(log.attempt) || is_final(mark);
+                if is_marked || self.has(Flaw::TriesWithoutAMark) {
+                    state.log.phase = Phase::Trial;
+                }
+            }
+            (Step::Commit, Phase::Trial | Phase::Committing) => {
+                let is_hasty = self.has(Flaw::GoesLiveBeforeTheMarkIsFinal);
+                state.log.phase = if is_hasty { Phase::Live } else { Phase::Committing };
+                return Some(Step::Finish(log.attempt));
+            }
+            (Step::Finish(attempt), _) => {
+                if mark == Mark::Marked(attempt) {
+                    state.mark = Mark::Final(attempt);
+                }
+                return Some(Step::ShowFinal(state.receipt()));
+            }
+            (Step::ShowFinal((mark, digest)), Phase::Committing)
+                if is_final(mark) && is_proved(digest) =>
+            {
+                state.log.phase = Phase::Live;
+            }
+            (Step::Undo, phase) if phase != Phase::Live => return Some(Step::ReadMark(log)),
+            (Step::ReadMark(seen), _) if self.has(Flaw::UnmarksBeforeVoiding) => {
+                return Some(Step::BeginUnmark(seen.attempt));
+            }
+            (Step::ReadMark(seen), _) => return Some(Step::Void(seen, state.receipt())),
+            (Step::Void(seen, receipt), phase) if phase != Phase::Live => {
+                return self.void(state, seen, receipt);
+            }
+            (Step::BeginUnmark(attempt), _) => {
+                let is_forced = self.has(Flaw::UnmarksAFinalMark) && mark == Mark::Final(attempt);
+                if is_forced || [Mark::Marking(attempt), Mark::Marked(attempt)].contains(&mark) {
+                    state.mark = Mark::Undoing(attempt);
+                }
+                return Some(Step::EndUnmark(attempt));
+            }
+            (Step::EndUnmark(attempt), _) if mark == Mark::Undoing(attempt) => {
+                state.mark = Mark::Absent;
+            }
+            _ => {}
+        }
+        None
+    }
+
+    fn void(self, state: &mut State, seen: Log, (mark, digest): Receipt) -> Option<Step> {
+        let log = state.log;
+        let may_finish = log.phase == Phase::Committing && mark == Mark::Marked(log.attempt);
+        let can_commit = digest == log.digest || self.has(Flaw::KeepsAnyAttemptUnderAFinalMark);
+        if matches!(mark, Mark::Final(_)) && can_commit
+            || may_finish && !self.has(Flaw::VoidsWhileCommitting)
+            || seen != log && !self.has(Flaw::VoidsWhatItHasNotSeen)
+        {
+            return None;
+        }
+        state.log = Log::default();
+        let (Mark::Marking(of) | Mark::Marked(of) | Mark::Undoing(of)) = mark else { return None };
+        (of == log.attempt || !self.has(Flaw::UndoesOnlyItsOwnAttempt))
+            .then_some(Step::BeginUnmark(of))
+    }
+
+    /// Whether at most so many commands, run to their ends, leave one of the two able to act.
+    fn is_within(self, commands: usize, state: &State) -> bool {
+        let after = |command: &Step| {
+            let (mut state, mut next) = (*state, Some(*command));
+            while let Some(step) = next {
+                next = self.take(&mut state, step);
+            }
+            state
+        };
+        state.mark == Mark::Absent
+            || state.log.phase == Phase::Live
+            || commands > 0 && COMMANDS.iter().any(|it| self.is_within(commands - 1, &after(it)))
+    }
+}
+
+impl Model for Moving {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State::default()]
+    }
+
+    fn actions(&self, _: &State, actions: &mut Vec<Action>) {
+        for operator in 0..2 {
+            actions.extend(COMMANDS.map(|command| Action::Run(operator, command)));
+            actions.push(Action::Continue(operator));
+        }
+        actions.extend([Action::LndUpdates, Action::BackUpStore, Action::PutBackStore]);
+    }
+
+    fn next_state(&self, state: &State, action: Action) -> Option<State> {
+        let mut state = *state;
+        match action {
+            Action::Run(operator, step) => state.commands[operator] = self.take(&mut state, step),
+            Action::Continue(operator) => {
+                let step = state.commands[operator]?;
+                state.commands[operator] = self.take(&mut state, step);
+            }
+            // One that runs against the rules is stopped only by the last fence.
+            Action::LndUpdates if matches!(state.mark, Mark::Absent | Mark::Marking(_)) => {
+                state.channels += 1;
+            }
+            Action::BackUpStore if state.backup.is_none() => state.backup = Some(state.log),
+            Action::PutBackStore => (state.log, state.was_put_back) = (state.backup?, true),
+            _ => return None,
+        }
+        state.has_signed |= state.log.phase == Phase::Live;
+        state.commands.sort_unstable();
+        (state.channels <= 1 && state.attempts <= 2).then_some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(ONE_ACTS, |_, state: &State| {
+                !state.has_signed || matches!(state.mark, Mark::Final(_))
+            }),
+            Property::always(LATEST, |_, state: &State| {
+                state.log.phase != Phase::Live || state.log.digest == state.channels
+            }),
+            Property::always(VOID_FIRST, |_, state: &State| {
+                state.was_put_back || state.log.phase < Phase::Trial || state.mark != Mark::Absent
+            }),
+            Property::always(ONE_CAN, |model: &Self, state| model.is_within(4, state)),
+            Property::always(ONE_COMMAND, |model: &Self, state: &State| {
+                state.was_put_back || model.is_within(1, state)
+            }),
+            Property::sometimes("a second import goes live", |_, state: &State| {
+                state.log == Log { phase: Phase::Live, attempt: 2, digest: 1 }
+            }),
+        ]
+    }
+}
+
+#[test]
+fn never_two_act_and_one_always_can() {
+    let checker = Moving(None).checker().spawn_bfs().join();
+    println!("{} states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+#[test]
+fn each_rule_is_needed() {
+    for (flaw, broken) in [
+        (Flaw::TriesWithoutAMark, VOID_FIRST),
+        (Flaw::IgnoresTheDigest, LATEST),
+        (Flaw::MarksAChangedState, LATEST),
+        (Flaw::GoesLiveBeforeTheMarkIsFinal, ONE_ACTS),
+        (Flaw::UnmarksBeforeVoiding, VOID_FIRST),
+        (Flaw::UnmarksAFinalMark, ONE_ACTS),
+        (Flaw::VoidsWhileCommitting, ONE_COMMAND),
+        (Flaw::VoidsWhatItHasNotSeen, ONE_COMMAND),
+        (Flaw::UndoesOnlyItsOwnAttempt, ONE_CAN),
+        (Flaw::TakesOnlyItsOwnFinalMark, ONE_CAN),
+        (Flaw::KeepsAnyAttemptUnderAFinalMark, ONE_CAN),
+    ] {
+        let checker = Moving(Some(flaw)).checker();
+        let checker =
+            checker.finish_when(HasDiscoveries::AllOf([broken].into())).spawn_bfs().join();
+        assert!(checker.discovery(broken).is_some(), "{flaw:?} does no harm");
+    }
+}
