@@ -12,6 +12,7 @@ mod directory;
 mod features;
 mod lanes;
 mod mail;
+pub mod moving;
 mod output;
 pub mod own;
 mod peer;
@@ -43,7 +44,7 @@ pub use resume::{Share, resume};
 pub use settings::{Backlog, Now, Settings, Store};
 pub use shard::{
     Applicant, HtlcEvent, HtlcStep, InDoubt, Legs, OpenRequest, PolicyChange, SCREENING_WITHIN,
-    Shard, Stats, Stock,
+    Shard, Stats, Stock, Testimony,
 };
 pub use stale::Stale;
 pub use state::{Link, State};

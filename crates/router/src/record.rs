@@ -55,6 +55,8 @@ pub enum Item {
     Own(crate::own::Change),
     /// The operator gave a channel an inbound fee at this Unix time in seconds. From level 2.
     InboundFee(ChannelKey, InboundFee, u32),
+    /// For a move from LND. From level 2.
+    Move(crate::moving::Step),
 }
 
 /// Why a committed record cannot be read.

@@ -34,6 +34,8 @@ pub struct Link {
     /// The incoming HTLCs below this were in the log at the last [`Item::Doubt`], so a lost state
     /// may have forwarded them.
     pub(crate) doubted_below: u64,
+    /// What an imported channel had received and sent when it came.
+    pub(crate) probation: Option<(Msat, Msat)>,
 }
 
 impl Link {
@@ -51,6 +53,7 @@ impl Link {
             burn: Msat::ZERO,
             bounds: Bounds::default(),
             doubted_below: 0,
+            probation: None,
         }
     }
 
@@ -186,7 +189,7 @@ impl State {
             Item::Peer(id, None) => drop(self.peers.remove(&id)),
             Item::Peer(id, Some(peer)) => drop(self.peers.insert(id, peer)),
             Item::Barrier | Item::History(_) | Item::Chain(_) | Item::Endpoints(_) => {}
-            Item::Shared(_) => {}
+            Item::Shared(_) | Item::Move(_) => {}
         }
     }
 

@@ -133,6 +133,6 @@ pub(crate) fn source(attempt: u64) -> Source {
     Source { channel: Source::OWN, htlc: HtlcId(attempt) }
 }
 
-fn encode(detail: &impl Serialize) -> Vec<u8> {
+pub(crate) fn encode(detail: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(detail).expect("writing to memory succeeds")
 }

@@ -41,6 +41,9 @@ pub struct Payment {
     /// Oldest first.
     pub attempts: Vec<Attempt>,
     pub(crate) status: Status,
+    /// The fee of one that LND made, which has no attempts. Its entry in the history stores this.
+    #[serde(skip)]
+    pub(crate) imported_fee: Msat,
 }
 
 /// One HTLC along one route.
@@ -113,12 +116,15 @@ impl Payment {
 
     /// The proof of payment, which may come while other parts are pending.
     pub fn preimage(&self) -> Option<Preimage> {
-        self.attempts.iter().find_map(Attempt::preimage)
+        match self.status {
+            Status::Succeeded(preimage) => Some(preimage),
+            _ => self.attempts.iter().find_map(Attempt::preimage),
+        }
     }
 
     /// The fees of the attempts that have not failed.
     pub fn fee(&self) -> Msat {
-        self.standing().map(|attempt| attempt.path.fee()).sum()
+        self.imported_fee + self.standing().map(|attempt| attempt.path.fee()).sum()
     }
 
     /// The attempts that are pending or paid.
@@ -188,6 +194,7 @@ impl Payment {
 
 impl From<Own> for Payment {
     fn from(entry: Own) -> Self {
-        postcard::from_bytes(&entry.detail).expect("verified history decodes")
+        let payment: Self = postcard::from_bytes(&entry.detail).expect("verified history decodes");
+        Self { imported_fee: Msat(entry.fee_msat).saturating_sub(payment.fee()), ..payment }
     }
 }

@@ -12,6 +12,8 @@ impl Shard {
         if self.session(peer).is_none() {
             // We have hung up, and this was already on its way.
             return;
+        } else if self.trial.is_some() {
+            return self.overhear(peer, bytes).unwrap_or_default();
         }
         let handled = match picket_channel::decode(bytes) {
             Ok(message) => return self.dispatch(peer, message),
@@ -72,7 +74,15 @@ impl Shard {
         if let Message::RemoveHtlc { outcome, extras, .. } = &mut message {
             self.fit_failure(key, outcome, extras);
         }
-        let id = message.channel_id();
+        match self.hear_first(key, &message) {
+            Ok(true) => {}
+            Ok(false) => return,
+            Err(violation) => {
+                // Parked, it is not named on this connection either.
+                self.decide(key, |channel, _, _| channel.park());
+                return self.answer_violation(peer, key, violation);
+            }
+        }
         let is_reestablish = matches!(message, Message::Reestablish(_));
         if let Message::Error(error) = &message {
             self.note_error(peer, key, &error.data);
@@ -101,20 +111,30 @@ impl Shard {
                 self.channel_reestablished(key);
             }
             None | Some(Ok(())) => {}
-            Some(Err(Violation::Decline(reason))) => self.decline(peer, key, &reason),
-            Some(Err(Violation::Warn(reason))) => self.refuse_message(peer, key, &reason),
-            Some(Err(Violation::Fail(reason))) if self.is_resumed(peer) => {
+            Some(Err(violation)) => self.answer_violation(peer, key, violation),
+        }
+    }
+
+    fn answer_violation(&mut self, peer: NodeId, key: ChannelKey, violation: Violation) {
+        let id = self.state.links[&key].channel.id();
+        match violation {
+            Violation::Decline(reason) => self.decline(peer, key, &reason),
+            Violation::Warn(reason) => self.refuse_message(peer, key, &reason),
+            Violation::Fail(reason) if self.is_resumed(peer) => {
                 self.disconnect(peer, id, &reason);
             }
-            Some(Err(Violation::Fail(reason))) if self.state.links[&key].is_in_doubt() => {
+            Violation::Fail(reason) if self.state.links[&key].is_in_doubt() => {
                 self.hold_back_close(peer, key, reason);
             }
-            Some(Err(Violation::Fail(reason))) => self.force_close(key, &reason),
-            Some(Err(Violation::ClaimedBehind(reason))) => {
+            Violation::Fail(reason) if self.state.links[&key].is_on_probation() => {
+                self.refuse_message(peer, key, &reason);
+            }
+            Violation::Fail(reason) => self.force_close(key, &reason),
+            Violation::ClaimedBehind(reason) => {
                 tracing::error!(%peer, channel = %id, reason, "stopped a channel");
                 self.decide(key, |channel, _, effects| channel.stop(effects));
             }
-            Some(Err(proof @ Violation::ProvenBehind { revoked, .. })) => {
+            proof @ Violation::ProvenBehind { revoked, .. } => {
                 let reason = format!("on channel {id}, {proof}");
                 self.turn.output.halt =
                     Some(Stale { channel: key, reached: revoked.next(), reason });

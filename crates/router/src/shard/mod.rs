@@ -20,6 +20,7 @@ mod opening;
 mod operator;
 mod outgoing;
 mod paying;
+mod probation;
 mod proposing;
 mod quarrels;
 mod receiving;
@@ -29,6 +30,7 @@ mod screening;
 mod sources;
 mod stalls;
 mod strays;
+mod trial;
 mod turn;
 mod unanswered;
 mod unread;
@@ -59,6 +61,8 @@ pub use self::proposing::OpenRequest;
 use self::proposing::Proposals;
 use self::receiving::Receiving;
 pub use self::screening::{Applicant, SCREENING_WITHIN};
+pub use self::trial::Testimony;
+use self::trial::Trial;
 use self::turn::Turn;
 use self::unread::Unread;
 use crate::admission::Admission;
@@ -102,6 +106,8 @@ pub struct Shard {
     checkpoint: Checkpoint,
     /// Forwards that have been collected upstream, and are not decided here.
     collected: HashSet<Source>,
+    /// Set until a move from LND is live.
+    trial: Option<Trial>,
     stats: Stats,
     turn: Turn,
 }
@@ -163,6 +169,7 @@ impl Shard {
             onion_messages: OnionMessages::default(),
             checkpoint: Checkpoint::default(),
             collected: HashSet::new(),
+            trial: None,
             stats: Stats::default(),
             turn: Turn { record, ..Turn::default() },
         };

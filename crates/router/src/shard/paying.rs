@@ -105,7 +105,8 @@ impl Shard {
         self.check_room_for_payments()?;
         let (hash, index) = (order.hash, self.count(|counters| &mut counters.payments));
         let (created_unix_ms, status) = (self.now.unix_ms, Status::InFlight);
-        let payment = Payment { index, order, created_unix_ms, attempts: Vec::new(), status };
+        let (attempts, imported_fee) = Default::default();
+        let payment = Payment { index, order, created_unix_ms, attempts, status, imported_fee };
         self.change_own(Change::Payment(hash, Some(payment.into())));
         Ok(())
     }
@@ -240,6 +241,9 @@ impl Shard {
     }
 
     pub(super) fn check_room(&self, what: &'static str, bytes: usize) -> Result<(), Refused> {
+        if self.trial.is_some() {
+            return Err(Refused::Invalid(crate::moving::NOT_LIVE.into()));
+        }
         let is_full = bytes >= self.settings.state_bytes / SHARE_OF_STATE;
         if is_full || self.scheduler.store().is_short_of_room {
             return Err(Refused::NoRoom(what));

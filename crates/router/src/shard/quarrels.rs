@@ -64,6 +64,9 @@ impl Shard {
 
     /// Decides what part the channel has in its peer's new connection.
     pub(super) fn join_connection(&mut self, key: ChannelKey) {
+        if self.state.link(key).is_some_and(|link| link.hears_peer_first()) {
+            return;
+        }
         let at = self.channel(key).map(Channel::local_number);
         let Some(quarrel) = self.peers.stalls.quarrels.get_mut(&key).filter(|it| it.at == at)
         else {

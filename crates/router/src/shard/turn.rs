@@ -57,6 +57,7 @@ impl Shard {
             self.measure_state();
         }
         self.publish();
+        self.keep_silent();
         mem::take(&mut self.turn.output)
     }
 

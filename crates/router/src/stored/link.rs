@@ -23,7 +23,7 @@ frozen! {
         peer_update: Option<PeerUpdate>,
         swept: bool,
         in_doubt: bool,
-    } without { burn, bounds, doubted_below, outcome_extras, inbound_fees }
+    } without { burn, bounds, doubted_below, outcome_extras, inbound_fees, probation }
 }
 
 frozen! {
@@ -44,6 +44,7 @@ pub(super) enum LinkField {
     Channel(ChannelField),
     OutcomeExtras(Source, Extras),
     InboundFees((i32, i32), Vec<((i32, i32), u32)>),
+    Probation((Msat, Msat)),
 }
 
 impl LinkField {
@@ -62,6 +63,7 @@ impl LinkField {
             has_doubted.then_some(Self::DoubtedBelow(link.doubted_below)),
             (link.burn > Msat::ZERO).then_some(Self::Burn(link.burn)),
             has_inbound.then_some(Self::InboundFees(inbound, earlier_inbound)),
+            link.probation.filter(|_| link.is_on_probation()).map(Self::Probation),
         ];
         let extras = link.outcome_extras.clone().into_iter();
         (single.into_iter().flatten())
@@ -79,6 +81,7 @@ pub(super) fn restore(base: Link, fields: Vec<LinkField>) -> Box<crate::Link> {
             LinkField::Bounds(bounds) => link.bounds = bounds,
             LinkField::DoubtedBelow(id) => link.doubted_below = id,
             LinkField::Burn(burn) => link.burn = burn,
+            LinkField::Probation(counters) => link.probation = Some(counters),
             LinkField::Channel(field) => field.restore(&mut link.channel),
             LinkField::OutcomeExtras(source, it) => drop(link.outcome_extras.insert(source, it)),
             LinkField::InboundFees(current, earlier) => {
@@ -116,7 +119,10 @@ fn write_at_level_1(
                 rest.push(Item::Acknowledged(Source::OWN, bound));
             }
             LinkField::Burn(burn) => rest.push(Item::Burn(key, burn)),
-            LinkField::Channel(_) | LinkField::OutcomeExtras(..) | LinkField::InboundFees(..) => {
+            LinkField::Channel(_)
+            | LinkField::OutcomeExtras(..)
+            | LinkField::InboundFees(..)
+            | LinkField::Probation(_) => {
                 unreachable!("only level 2 has these, and the level never falls")
             }
         }

@@ -50,6 +50,7 @@ enum Item<'a> {
     LinkImage(Box<Link>, Vec<LinkField>),
     PeerImage(NodeId, Peer, Vec<PeerField>),
     InboundFee(ChannelKey, (i32, i32), u32),
+    Move(Cow<'a, crate::moving::Step>),
 }
 
 impl Item<'_> {
@@ -83,6 +84,7 @@ pub(crate) fn write(item: &Live, level: Level, record: &mut Vec<u8>) {
         Live::Bounds(key, bounds) => Item::Bounds(*key, *bounds),
         Live::InboundFee(key, fee, unix_s) => Item::InboundFee(*key, *fee, *unix_s),
         Live::Own(change) => Item::Own(Borrowed(change)),
+        Live::Move(step) => Item::Move(Borrowed(step)),
     };
     stored.write(record);
 }
@@ -122,6 +124,7 @@ pub(crate) fn read(mut bytes: &[u8]) -> postcard::Result<Vec<Live>> {
             Item::Bounds(key, bounds) => Live::Bounds(key, bounds),
             Item::InboundFee(key, fee, unix_s) => Live::InboundFee(key, fee, unix_s),
             Item::Own(change) => Live::Own(change.into_owned()),
+            Item::Move(step) => Live::Move(step.into_owned()),
         };
         items.push(item);
     }

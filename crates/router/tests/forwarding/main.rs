@@ -15,6 +15,7 @@ mod hostile;
 mod implementations;
 mod inbound_fees;
 mod interceptor;
+mod moving;
 mod onion_messages;
 mod own;
 mod peer_limits;

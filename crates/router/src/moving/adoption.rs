@@ -1,0 +1,65 @@
+//! Going live: one record makes all the arrivals the node's own, before any shard runs.
+
+use picket_channel::{Channel, Msat};
+use picket_history::{Booking, Entry, Kind, Line};
+
+use super::{Arrival, Decision, Move, Phase, Progress};
+use crate::own::{Change, Counters};
+use crate::{Bounds, Item, Link, Peer, Policy, State};
+
+impl Move {
+    /// If the move is committed, the items to apply to `state`, and the rest of their record.
+    pub fn adopt(
+        &self,
+        state: &State,
+        least_expiry_delta: u16,
+        unix_ms: u64,
+    ) -> Option<(Vec<Item>, Decision)> {
+        self.require(&[Phase::Committed]).ok()?;
+        let counters = Counters { payments: self.payments.count, ..state.own.counters };
+        let mut items = vec![Item::Own(Change::Counters(counters))];
+        let mut decision = Decision::from(Progress { phase: Phase::Live, ..self.progress });
+        for arrival in self.arrivals() {
+            let mut peer = Peer::default();
+            peer.set_announced(&arrival.addresses);
+            items.push(peer.item(arrival.channel.peer()));
+            items.push(Item::Link(arrival.link(least_expiry_delta).into()));
+            decision.entries.extend(opening_line(&arrival.channel, unix_ms));
+        }
+        Some((items, decision))
+    }
+}
+
+impl Arrival {
+    fn link(&self, least_expiry_delta: u16) -> Link {
+        let (mut link, counters) = (Link::new(self.channel.clone()), self.channel.counters());
+        (link.in_doubt, link.probation) = (true, Some((counters.received, counters.sent)));
+        link.peer_update.clone_from(&self.peer_update);
+        link.inbound_fees.current = self.inbound_fee;
+        link.set_update(self.update);
+        if let Some(update) = self.update {
+            link.policies.current = Some(Policy {
+                base_msat: update.base_msat,
+                rate_ppm: update.rate_ppm,
+                expiry_delta: update.expiry_delta.max(least_expiry_delta),
+            });
+            let (least, most) = link.bounds.range(self.channel.terms());
+            link.bounds = Bounds {
+                min: Some(update.htlc_minimum).filter(|it| *it > least),
+                max: Some(update.htlc_maximum).filter(|it| *it < most),
+                // LND also disables a channel whose peer is away.
+                is_disabled: false,
+            };
+        }
+        link
+    }
+}
+
+fn opening_line(channel: &Channel, unix_ms: u64) -> Option<Entry> {
+    let line = Line {
+        scid: channel.scid().map(|scid| scid.0),
+        note: "moved in from LND".into(),
+        ..Line::new(unix_ms, Kind::OpeningBalance, channel.worth().0.cast_signed())
+    };
+    (channel.worth() > Msat::ZERO).then_some(Entry::Booking(Booking::Line(line)))
+}
