@@ -27,7 +27,7 @@ pub use filing::final_closes;
 pub use node::{Breaches, Handle, Needs, Node, PartlyRetired, Retired};
 pub use pulse::Pulse;
 pub use retired::retired_htlcs;
-pub use service::{Options, Service};
+pub use service::{Found, Options, Service};
 pub use source::{ChainInfo, Landmark, Rpc, Scout, addresses, probe};
 pub use state::{Balance, Close, State};
 pub use wallet::descriptors;

@@ -195,6 +195,8 @@ pub(crate) enum Record {
     Pruned(Pruning),
     /// These closes have moved to the history, in the same record of the log. It takes level 2.
     Filed(Vec<ChannelKey>),
+    /// These funding outputs confirmed before they were watched. It takes level 2.
+    Imported(Vec<(ChannelKey, ShortChannelId)>),
 }
 
 impl State {
@@ -290,6 +292,7 @@ impl State {
                 self.attempts.retain(|_, attempt| attempt.key != Some(key));
             }
             Record::Filed(keys) => keys.iter().for_each(|key| _ = self.closes.remove(key)),
+            Record::Imported(places) => self.fundings.extend(places),
             Record::Books(step) => self.books.change(step),
             Record::Pruned(pruning) => pruning.apply(self),
             Record::Revealed(index) => self.revealed = Some(index),

@@ -48,6 +48,7 @@ enum Record<'a> {
     StateImage(Box<State>, Vec<StateField>),
     Digested(Digest, Vec<DigestField>),
     Filed(Cow<'a, [ChannelKey]>),
+    Imported(Cow<'a, [(ChannelKey, ShortChannelId)]>),
 }
 
 frozen! {
@@ -122,6 +123,7 @@ impl Live {
             Live::Books(step) => Record::Books(Borrowed(step)),
             Live::Pruned(pruning) => Record::Pruned(Borrowed(pruning)),
             Live::Filed(keys) => Record::Filed(Borrowed(keys)),
+            Live::Imported(places) => Record::Imported(Borrowed(places)),
         })
     }
 
@@ -167,6 +169,7 @@ impl Live {
             Record::Books(step) => Live::Books(step.into_owned()),
             Record::Pruned(pruning) => Live::Pruned(pruning.into_owned()),
             Record::Filed(keys) => Live::Filed(keys.into_owned()),
+            Record::Imported(places) => Live::Imported(places.into_owned()),
         })
     }
 }

@@ -1,5 +1,6 @@
 //! The active's chain thread: take the shards' messages, catch up with the chain, then act.
 
+mod arrivals;
 mod batches;
 mod bookkeeping;
 mod evidence;
@@ -21,6 +22,7 @@ use picket_config::ChainEndpoint;
 use picket_log::Gate;
 use picket_onchain::{Finding, Market, ToChain, View, reserve};
 
+pub use self::arrivals::Found;
 use crate::bidder::Bidder;
 use crate::closes::{Closes, Review};
 use crate::filing::file_closes;

@@ -1,0 +1,77 @@
+//! Funding outputs that confirmed before the node knew of them, since their channels are imported.
+
+use std::collections::{BTreeSet, HashMap};
+
+use anyhow::{Context, Result, ensure};
+use bitcoin::{BlockHash, TxOut, Txid};
+use picket_channel::{Channel, Height};
+use picket_onchain::ToChain;
+use picket_onchain::deadlines::{FINAL, is_buried};
+
+use crate::state::Record;
+use crate::{Handle, Rpc};
+
+const OUTPUTS_AT_ONCE: usize = 500;
+
+/// What a source says of one channel's funding.
+pub struct Found {
+    /// The transaction at the place that the short id names.
+    pub at_scid: Option<Txid>,
+    /// The output, unless it is spent.
+    pub unspent: Option<TxOut>,
+}
+
+impl Handle {
+    /// Follows these channels from the tip on, and then looks up their fundings as of that tip or later.
+    /// So no spend falls between the two. Nothing is broadcast for a channel that no shard owns.
+    pub fn import(&self, channels: &[&Channel]) -> Result<Vec<Found>> {
+        let tip = || self.with_state(|state| state.tip().filter(|_| state.books.is_open));
+        let (height, _) = tip().context("the node has not reached the chain; check `[[chain]]`")?;
+        let mut places = Vec::new();
+        for channel in channels {
+            let scid = channel.scid().filter(|it| is_buried(it.block(), FINAL, height));
+            places.push((
+                channel.key(),
+                scid.with_context(|| {
+                    let funding = channel.terms().funding;
+                    format!("channel {funding} is not {FINAL} blocks deep at block {height}")
+                })?,
+            ));
+        }
+        // The service begins by forgetting the fundings that nobody has told it of.
+        self.wait_for_review();
+        self.journal.record(Record::Imported(places));
+        channels.iter().copied().flat_map(ToChain::introduce).for_each(|it| self.send(it));
+        self.wait_for_review();
+        let tip = tip().expect("it had one");
+        let mut answer = Err(anyhow::anyhow!("no chain source is at the tip; check `[[chain]]`"));
+        for source in self.sources_at_tip() {
+            answer = answer.or_else(|_| look_up(&source, channels, tip));
+        }
+        answer
+    }
+}
+
+fn look_up(source: &Rpc, channels: &[&Channel], tip: (Height, BlockHash)) -> Result<Vec<Found>> {
+    // A block takes a twentieth of a second, and both ends have signed an announced channel's place.
+    let unannounced = channels.iter().filter(|it| it.announcement().is_none());
+    let mut blocks = HashMap::new();
+    for height in BTreeSet::from_iter(unannounced.filter_map(|it| Some(it.scid()?.block()))) {
+        blocks.extend(source.txids(height.0)?.map(|txids| (height, txids)));
+    }
+    let mut found = Vec::new();
+    for some in channels.chunks(OUTPUTS_AT_ONCE) {
+        let outputs = source.unspent(&Vec::from_iter(some.iter().map(|it| it.terms().funding)))?;
+        found.extend(some.iter().zip(outputs).map(|(channel, unspent)| {
+            let place = channel.scid().and_then(|it| Some((blocks.get(&it.block())?, it)));
+            let at_scid = match place {
+                Some((txids, scid)) => txids.get((scid.0 >> 16 & 0xff_ffff) as usize).copied(),
+                None => Some(channel.terms().funding.txid),
+            };
+            Found { at_scid, unspent }
+        }));
+    }
+    let is_on_our_chain = source.hashes([tip.0.0].into_iter())? == [tip.1];
+    ensure!(is_on_our_chain, "{} is on another branch of the chain; try again", source.url());
+    Ok(found)
+}
