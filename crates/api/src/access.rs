@@ -95,6 +95,8 @@ impl Call {
             ("lnrpc.Lightning", "ChannelAcceptor") | ("routerrpc.Router", "HtlcInterceptor") => {
                 Self::Duplex
             }
+            ("picket.Operator", "GetImport") => Self::Read,
+            ("picket.Operator", "Import") => Self::Repeatable,
             ("picket.Operator", "GetPeerLimits") => Self::Read,
             ("picket.Operator", "SetPeerLimits") => Self::Set,
             (

@@ -16,6 +16,7 @@ mod instance;
 mod lane;
 mod lnd;
 pub mod model;
+pub mod moving;
 mod node;
 mod operator;
 mod payments;

@@ -16,6 +16,7 @@ use picket_router::{Applicant, Interceptor, OpenRequest, Ruling};
 
 use crate::books::Accounts;
 use crate::model::{PolicyChange, PolicyInForce, Snapshot};
+use crate::moving;
 use crate::proto::picket::Activity;
 use crate::shared::{Choices, Outage};
 
@@ -160,6 +161,10 @@ pub trait Node: Send + Sync {
     fn withdraw(&self, to: Address, sum: Amount, rate: Option<FeeRate>) -> Result<Txid, Failure>;
     /// Raises an unconfirmed opening or withdrawal to `rate`, and returns the child that does so.
     fn bump(&self, txid: Txid, rate: FeeRate) -> Result<Txid, Failure>;
+    /// How far a move from LND has come.
+    fn import_status(&self) -> Result<crate::proto::picket::ImportStatus, Failure>;
+    /// Takes one step of it.
+    fn import(&self, request: moving::Request) -> Result<moving::Standing, Failure>;
     /// Raises the cluster's format level to the newest.
     fn raise_level(&self) -> Result<(), Failure>;
     /// Starts giving up the lease, and never blocks.

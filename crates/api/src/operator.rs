@@ -117,6 +117,16 @@ impl Operator for Operations {
         Ok(Response::new(FormatLevel { level: Level::NEWEST.number().into() }))
     }
 
+    async fn get_import(&self, _: Request<Empty>) -> Answer<ImportStatus> {
+        Ok(self.0.active()?.read(|node| node.import_status()).await?.into())
+    }
+
+    async fn import(&self, step: Request<ImportStep>) -> Answer<ImportAnswer> {
+        let request = crate::moving::Request::unwrap(step.get_ref())?;
+        let standing = self.0.active()?.change(|node| node.import(request)).await?;
+        Ok(ImportAnswer { opaque: crate::moving::encode(&standing) }.into())
+    }
+
     async fn open_channel(&self, request: Request<OpenRequest>) -> Answer<Opened> {
         let request = OpenManyRequest { channels: vec![request.into_inner()], sat_per_vb: None };
         Ok(self.open_channels(Request::new(request)).await?.map(|mut all| all.opened.remove(0)))

@@ -50,6 +50,11 @@ impl Census {
         Ok(Census { rest, channels })
     }
 
+    /// What the exporter must find stamped in LND's database.
+    pub fn token(&self) -> &[u8] {
+        &self.rest.token
+    }
+
     pub(crate) fn check_header(&self, header: &Header) -> Result<()> {
         let proto::Census { node_id, genesis_hash, token, .. } = &self.rest;
         let is_same_node = (node_id, genesis_hash) == (&header.node_id, &header.genesis_hash);

@@ -14,6 +14,7 @@ mod past;
 mod problem;
 mod proofs;
 mod read;
+mod receipt;
 mod state;
 
 /// The messages of the format.
@@ -29,4 +30,5 @@ pub use problem::{Problem, Problems};
 pub use proofs::{ProvedChannel, prove_funding};
 pub use proto::{Header, Kind};
 pub use read::{Export, read_keys};
+pub use receipt::read_receipt;
 pub use state::Proved;

@@ -26,6 +26,7 @@ pub struct Instance {
     pub health: Arc<Health>,
     pub outages: Unlogged,
     pub shared: Arc<shared::Keeper>,
+    pub moving: Arc<crate::moving::Keeper>,
     /// Set when this process has won its epoch.
     pub active: OnceLock<Active>,
     /// For requests between hosts and from operators. No payment waits on it.

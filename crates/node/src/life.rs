@@ -16,6 +16,7 @@ use crate::health::Health;
 use crate::history::Historian;
 use crate::hosts::Hosts;
 use crate::instance::Instance;
+use crate::moving::WrongKeys;
 use crate::replica::Replica;
 use crate::takeover::Standing;
 use crate::{duties, logging, shared};
@@ -66,6 +67,7 @@ fn live(args: Args) -> Result<()> {
     let entry = crate::entry::Entry::start(&config, args.holder, runtime.handle())?;
     let standing = Standing::prepare(&config)?;
     let (health, shared) = (Arc::<Health>::default(), Arc::new(shared::Keeper::new(&config)?));
+    let moving = Arc::new(crate::moving::Keeper::new(&config)?);
     runtime.spawn_blocking(picket_channel::curve::prepare);
     let mut member = Member::start(picket_log::Options {
         store: store_options(&config)?,
@@ -101,6 +103,7 @@ fn live(args: Args) -> Result<()> {
         health,
         outages: Default::default(),
         shared,
+        moving,
         active,
         runtime,
     });
@@ -110,6 +113,7 @@ fn live(args: Args) -> Result<()> {
     instance.spawn("graph-copy", duties::graph::copy);
     instance.spawn("feed", duties::feed::keep);
     instance.spawn("shared", duties::shared::keep);
+    instance.spawn("moving", duties::moving::keep);
     instance.spawn("outages", duties::outages::keep);
     instance
         .spawn("entry", |it| duties::entry::keep(it).unwrap_or_else(|error| fail(error.into())));
@@ -130,6 +134,7 @@ fn live(args: Args) -> Result<()> {
     let mut replica = Replica::new(
         instance.history.clone(),
         instance.shared.clone(),
+        instance.moving.clone(),
         channel_list,
         targets.clone(),
         instance.health.unwatched.clone(),
@@ -158,6 +163,8 @@ fn is_lasting(error: &anyhow::Error) -> bool {
     use picket_log::Error::{Options, OtherCluster, Replica, Unreadable, WrongSeed};
     error.is::<crate::folder::Foreign>()
         || error.is::<picket_format::BelowLevel>()
+        || error.is::<WrongKeys>()
+        || matches!(error.downcast_ref(), Some(Replica(why)) if why.is::<WrongKeys>())
         || matches!(error.downcast_ref(), Some(Replica(why)) if why.is::<shared::OtherNetwork>())
         || matches!(
             error.downcast_ref(),

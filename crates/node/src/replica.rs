@@ -19,6 +19,7 @@ pub struct Replica {
     pub routes: picket_transport::floating::Routes,
     history: Arc<Historian>,
     shared: Arc<shared::Keeper>,
+    moving: Arc<crate::moving::Keeper>,
     targets: Targets,
     channel_list: Keeper,
     unwatched: Arc<Mutex<Unwatched>>,
@@ -28,12 +29,13 @@ impl Replica {
     pub fn new(
         history: Arc<Historian>,
         shared: Arc<shared::Keeper>,
+        moving: Arc<crate::moving::Keeper>,
         channel_list: Keeper,
         targets: Targets,
         unwatched: Arc<Mutex<Unwatched>>,
     ) -> Self {
         let (router, chain, routes) = Default::default();
-        Self { router, chain, routes, history, shared, targets, channel_list, unwatched }
+        Self { router, chain, routes, history, shared, moving, targets, channel_list, unwatched }
     }
 }
 
@@ -42,12 +44,14 @@ impl picket_log::Replica for Replica {
         *self = Self::new(
             self.history.clone(),
             self.shared.clone(),
+            self.moving.clone(),
             self.channel_list.clone(),
             self.targets.clone(),
             self.unwatched.clone(),
         );
         *self.history.state.lock() = None;
         self.shared.reset();
+        self.moving.reset();
     }
 
     fn begin_batch(&mut self) {
@@ -84,6 +88,7 @@ impl picket_log::Replica for Replica {
                 }
                 Item::Endpoints(bytes) => self.routes.apply(&bytes)?,
                 Item::Shared(image) => self.shared.apply(&image)?,
+                Item::Move(step) => self.moving.apply(step)?,
                 item => {
                     self.channel_list.note(&item, || self.chain.tip().map(|(height, _)| height));
                     self.router.apply(item);

@@ -88,6 +88,7 @@ impl Standing {
         let carrier =
             instance.entry.open(&log)?.map(|tunnel| Carrier { tunnel, dial_ports, lease });
         let journal = Journal::new(log, instance.history.clone());
+        instance.moving.take_over(&journal, &mut replica.router)?;
         let claim = |address: FloatingAddress| {
             let (epoch, is_in_doubt) = (journal.log.epoch(), !journal.log.memory_survived());
             let follows_stall = journal.log.follows_stall();
@@ -125,6 +126,7 @@ impl Standing {
             disks,
             floating,
         };
+        instance.moving.brief(&active);
 
         // All listen before any worker runs: a connection that is being resumed blocks the port.
         let open = |each: Prepared| each.open(active.journal.log.gate(), active.floating.clone());

@@ -14,7 +14,7 @@ const MAX_TEXT_BYTES: usize = 2_000;
 /// A flag and a length come before a gRPC message.
 const FRAME_HEADER_BYTES: usize = 5;
 /// Fields whose names hold one of these could take a payment, or vouch. Any reader sees the record.
-const SECRETS: [&str; 4] = ["preimage", "receipt", "payment_addr", "custom_records"];
+const SECRETS: [&str; 5] = ["preimage", "receipt", "payment_addr", "custom_records", "opaque"];
 
 static PROTOS: LazyLock<DescriptorPool> = LazyLock::new(|| {
     let protos = tonic::include_file_descriptor_set!("protos");

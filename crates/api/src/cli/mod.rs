@@ -7,6 +7,7 @@ mod entry;
 mod forwards;
 mod limits;
 mod money;
+mod moving;
 mod outlook;
 mod output;
 mod paying;
@@ -101,6 +102,8 @@ pub enum Command {
     /// Reports then leave out what was in it, and one line makes the books add up. As the node cannot
     /// tell what it paid there, it pays only later invoices from then on, and its own.
     WriteOffHistory(With<books::WriteOff>),
+    /// Move an LND node in, with its id and its channels
+    Import(With<moving::Import>),
     /// Show or change the settings that all hosts share. picket.toml gives only their first values
     Settings(With<shared::Settings>),
     /// List, replace or revoke the API's tokens. Editing a token file does none of that. Needs the seed
@@ -194,6 +197,7 @@ async fn execute(command: Command, out: &mut dyn Write) -> Result<()> {
             (common, Access::Read)
         }
         Command::Entry(With { common, own }) => (common, own.access()),
+        Command::Import(With { common, own }) => (common, own.access()),
         Command::Fees(With { common, own }) => (common, own.access()),
         Command::Limits(With { common, own }) => (common, own.access()),
         Command::Wallet(With { common, own }) => (common, own.access()),
@@ -236,6 +240,7 @@ async fn execute(command: Command, out: &mut dyn Write) -> Result<()> {
         Command::WriteOffHistory(_) => books::write_off(session, printer).await,
         Command::Coins(_) => books::coins(session, printer).await,
         Command::Actions(with) => with.own.run(session, printer).await,
+        Command::Import(with) => with.own.run(session, printer).await,
         Command::Settings(with) => with.own.run(session, printer).await,
         Command::Token(with) => with.own.run(session, printer).await,
     }

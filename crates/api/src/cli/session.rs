@@ -78,7 +78,7 @@ impl Session {
             router: RouterClient::new(transport.clone()),
             wallet: WalletKitClient::new(transport.clone()),
             books: BooksClient::new(transport.clone()).max_decoding_message_size(MAX_ANSWER_BYTES),
-            operator: OperatorClient::new(transport),
+            operator: OperatorClient::new(transport).max_decoding_message_size(MAX_ANSWER_BYTES),
             config,
             only,
             access,

@@ -584,6 +584,17 @@ impl Node for Scripted {
         self.call("close", |_| ())
     }
 
+    fn import_status(&self) -> Result<picket_api::proto::picket::ImportStatus, Failure> {
+        self.call("import_status", |_| Default::default())
+    }
+
+    fn import(
+        &self,
+        _: picket_api::moving::Request,
+    ) -> Result<picket_api::moving::Standing, Failure> {
+        self.call("import", |_| Default::default())
+    }
+
     fn raise_level(&self) -> Result<(), Failure> {
         self.call("raise_level", |_| ())
     }

@@ -96,6 +96,7 @@ pub async fn measure(instance: &Instance, active: &Active) -> Activity {
     ];
     let raised = alerts.into_iter().filter(|(count, threshold, _)| count >= threshold);
     activity.alerts = raised.map(|(count, _, text)| format!("{count} {text}")).collect();
+    activity.alerts.extend(crate::importing::Importer::new(instance).alert());
     activity
 }
 

@@ -14,9 +14,9 @@ use std::time::Duration;
 
 use bitcoin::{Address, Amount, FeeRate, OutPoint, Txid};
 use picket_api::model::{PolicyChange, PolicyInForce, Snapshot};
-use picket_api::proto::picket::Activity;
+use picket_api::proto::picket::{Activity, ImportStatus};
 use picket_api::shared::Choices;
-use picket_api::{Change, Failure, Node};
+use picket_api::{Change, Failure, Node, moving};
 use picket_chain::{Balance, Close};
 use picket_channel::{ChannelKey, HtlcId, NodeId, PeerAddress, ShortChannelId, Source};
 use picket_config::HostId;
@@ -29,6 +29,7 @@ pub use self::member::Member;
 pub use self::payments::Cashier;
 use crate::active::Active;
 use crate::background;
+use crate::importing::Importer;
 use crate::instance::Instance;
 
 /// How long an answer waits for its commit.
@@ -64,6 +65,10 @@ impl Ties {
         let owner =
             workers.directory.shard_of_channel(key).ok_or(refused("the channel is gone"))?;
         Ok(self.0.runtime.block_on(workers.ask(owner, job)))
+    }
+
+    fn ensure_live(&self) -> Result<(), Failure> {
+        self.0.moving.unfinished().map_or(Ok(()), |_| Err(refused(picket_router::moving::NOT_LIVE)))
     }
 
     fn insist(&self) -> Result<(), Failure> {
@@ -170,10 +175,12 @@ impl Node for Ties {
         requests: Vec<OpenRequest>,
         is_wanted: &dyn Fn() -> bool,
     ) -> Result<Vec<OutPoint>, Failure> {
+        self.ensure_live()?;
         self.committed(control::open(&self.active().workers, requests, is_wanted))?.map_err(refused)
     }
 
     fn connect(&self, peer: NodeId, at: PeerAddress, patience: Duration) -> Result<(), Failure> {
+        self.ensure_live()?;
         self.committed(control::connect(&self.active().workers, peer, at, patience))?
             .map_err(refused)
     }
@@ -257,6 +264,20 @@ impl Node for Ties {
     fn bump(&self, txid: Txid, rate: FeeRate) -> Result<Txid, Failure> {
         let child = self.active().chain.bump(txid, rate).map_err(refused)?;
         self.committed(async { child })
+    }
+
+    fn import_status(&self) -> Result<ImportStatus, Failure> {
+        let status = Importer::new(&self.0).status();
+        self.committed(async { status })?.map_err(refused)
+    }
+
+    fn import(&self, request: moving::Request) -> Result<moving::Standing, Failure> {
+        let importer = Importer::new(&self.0);
+        if matches!(request, moving::Request::Remember(_)) {
+            self.in_time(importer.await_room())?;
+        }
+        let standing = importer.serve(request);
+        self.committed(async { standing })?.map_err(refused)
     }
 
     fn raise_level(&self) -> Result<(), Failure> {

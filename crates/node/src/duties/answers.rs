@@ -41,6 +41,7 @@ pub fn serve(instance: &Arc<Instance>) -> Result<()> {
             get(async |State(node): Shared| Json(link_trials::time_ballast(&node).await)),
         )
         .route("/network", get(async |State(node): Shared| Json(node.config.network.name())))
+        .route(crate::importing::KEYS_PATH, get(async |State(node): Shared| Json(node.moving.keys)))
         .route("/files", get(async |State(node): Shared| Json(node.shared.from_files.clone())))
         .route(
             "/graph/stamp",

@@ -44,6 +44,7 @@ pub fn keep(instance: &Arc<Instance>) {
             let channel_bytes = active.workers.directory.state_bytes();
             let history_bytes = active.journal.checkpoint_history();
             let bytes = instance.shared.checkpoint(active)
+                + instance.moving.checkpoint(&active.journal)
                 + active.chain.checkpoint() as usize
                 + active.floating.as_ref().map_or(0, |floating| floating.append_image() as usize)
                 + checkpoint_shards(instance, active);

@@ -16,6 +16,7 @@ pub mod folding;
 pub mod graph;
 pub mod history;
 mod link_trials;
+pub mod moving;
 pub mod outages;
 pub mod reach;
 mod saving;

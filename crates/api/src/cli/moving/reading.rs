@@ -1,0 +1,163 @@
+//! The steps that only read LND's database. The proofs are made here, and the active gets the results.
+
+use std::collections::HashMap;
+use std::fs::File;
+use std::mem;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use picket_config::Fees;
+use picket_history::clock;
+use picket_import::{self as import, Census, Export, Proved, ProvedChannel, proto};
+use picket_router::moving::{
+    Arrival, Attempt, Cursor, Paid, Past, Phase, Refusal, Revoked, fingerprint,
+};
+use picket_router::own::Order;
+use tempfile::NamedTempFile;
+
+use super::{Exporter, Printer, Session, row, take};
+use crate::moving::{Request, Standing};
+
+/// About so much of the history goes into one call, and one record.
+const PART_BYTES: usize = 256 << 10;
+const HTLC_BYTES: usize = 40;
+const OTHER_BYTES: usize = 150;
+const CHANNELS_PER_CALL: usize = 128;
+
+pub async fn keys(session: &mut Session, exporter: &Exporter, printer: Printer<'_>) -> Result<()> {
+    let phase = take(session, Request::Look).await?.progress.phase;
+    ensure!(phase == Phase::Awaiting, Refusal::Phase(phase));
+    let config = &session.config;
+    let path = &config.files.imported_keys;
+    let folder = path.parent().expect("a file has a folder");
+    let draft = exporter.run(config, "keys", Default::default(), folder)?;
+    let keys = config.keys_with(draft.path())?;
+    picket_config::init::take_owner(draft.path(), path)?;
+    draft.as_file().sync_all()?;
+    draft.persist(path)?;
+    File::open(folder)?.sync_all()?;
+    eprintln!("Copy that file to the other two hosts, and keep it wherever you keep the seed.");
+    printer.print(["node_id", "file"], [row![keys.node_id().to_string(), path]])
+}
+
+pub async fn history(session: &mut Session, exporter: &Exporter) -> Result<()> {
+    let standing = take(session, Request::Remember(Past::default())).await?;
+    let (export, _file) = read(session, exporter, "history", lacking(&standing))?;
+    remember(session, &export, standing.payments.last_index).await
+}
+
+#[derive(clap::Args)]
+pub struct Prove {
+    /// The census whose token the exporter's `stamp` left in LND
+    #[arg(long, value_name = "FILE")]
+    census: PathBuf,
+    #[command(flatten)]
+    exporter: Exporter,
+}
+
+impl Prove {
+    pub async fn run(self, session: &mut Session) -> Result<()> {
+        let census = Census::read(&self.census)?;
+        let standing = take(session, Request::Begin).await?;
+        let request = proto::Request { token: census.token().into(), ..lacking(&standing) };
+        let (export, _file) = read(session, &self.exporter, "state", request)?;
+        let proved = export.prove(&census, (clock::own_unix_ms() / 1000).try_into()?);
+        let arrivals = arrivals(proved.map_err(|problems| anyhow!("{problems}"))?);
+        remember(session, &export, standing.payments.last_index).await?;
+        for some in arrivals.chunks(CHANNELS_PER_CALL) {
+            take(session, Request::Stage(some.to_vec())).await?;
+        }
+        let keys = session.config.keys()?.imported_digest().context("no keys are imported")?;
+        let attempt = Attempt { id: rand::random(), digest: export.digest, keys };
+        take(session, Request::Prove(attempt, fingerprint(&arrivals))).await.map(drop)
+    }
+}
+
+fn lacking(standing: &Standing) -> proto::Request {
+    let cursor = |it: &Cursor| proto::Cursor { funding: Some(it.funding.into()), next: it.next.0 };
+    let cursors = standing.cursors.iter().map(cursor).collect();
+    proto::Request { cursors, paid_index: standing.payments.last_index, ..Default::default() }
+}
+
+fn read(
+    Session { config, .. }: &Session,
+    exporter: &Exporter,
+    verb: &str,
+    request: proto::Request,
+) -> Result<(Export, NamedTempFile)> {
+    let file = exporter.ask(config, verb, request)?;
+    Ok((Export::open(file.path(), &config.destination()?, &config.keys()?)?, file))
+}
+
+async fn remember(session: &mut Session, export: &Export, paid_after: u64) -> Result<()> {
+    let (mut part, mut bytes) = (Past { paid_after, ..Past::default() }, 0);
+    for past in export.history() {
+        match past? {
+            import::Past::Revoked(import::Revoked {
+                key,
+                funding,
+                commitments,
+                secrets,
+                htlcs,
+            }) => {
+                bytes += OTHER_BYTES + htlcs.len() * HTLC_BYTES;
+                let from = Cursor { funding, next: commitments.start, secrets: secrets[0] };
+                let to = Cursor { funding, next: commitments.end, secrets: secrets[1] };
+                let mut revoked = Revoked { key, from, to, htlcs };
+                // Only the last piece of a long one moves the cursor.
+                while let Some(rest @ 1..) =
+                    revoked.htlcs.len().checked_sub(PART_BYTES / HTLC_BYTES)
+                {
+                    let htlcs = revoked.htlcs.split_off(rest);
+                    part.revoked.push(Revoked { key, from, to: from, htlcs });
+                    send(session, &mut part).await?;
+                }
+                part.revoked.push(revoked);
+            }
+            import::Past::Paid(paid) => {
+                bytes += OTHER_BYTES + paid.payment_request.len();
+                part.paid.push(payment(paid));
+            }
+        }
+        if bytes >= PART_BYTES {
+            send(session, &mut part).await?;
+            bytes = 0;
+        }
+    }
+    send(session, &mut part).await
+}
+
+async fn send(session: &mut Session, part: &mut Past) -> Result<()> {
+    let paid_after = part.paid.last().map_or(part.paid_after, |paid| paid.index);
+    let full = mem::replace(part, Past { paid_after, ..Past::default() });
+    take(session, Request::Remember(full)).await.map(drop)
+}
+
+fn payment(paid: import::Paid) -> Paid {
+    Paid {
+        index: paid.index,
+        order: Order { hash: paid.hash, amount: paid.amount, request: paid.payment_request },
+        preimage: paid.preimage,
+        fee: paid.fee,
+        created_unix_ms: paid.created_unix_ns / 1_000_000,
+        settled_unix_ms: paid.settled_unix_ns / 1_000_000,
+    }
+}
+
+/// Also tells the operator what will differ from LND.
+fn arrivals(proved: Proved) -> Vec<Arrival> {
+    let (addresses, least) = (HashMap::<_, _>::from_iter(proved.peers), Fees::MIN_EXPIRY_DELTA);
+    let arrival = |ProvedChannel { channel, further_aliases, update, peer_update }| {
+        let note = |text: &str| eprintln!("Channel {}: {text}.", channel.terms().funding);
+        let addresses = addresses.get(&channel.peer()).cloned().unwrap_or_default();
+        if update.is_some_and(|it| it.expiry_delta < least) {
+            note(&format!("its expiry delta will rise to {least} blocks"));
+        }
+        if !further_aliases.is_empty() {
+            note(&format!("of its aliases, only {} will work", channel.alias()));
+        }
+        let inbound_fee = update.map(|it| it.inbound).unwrap_or_default();
+        Arrival { channel, update, inbound_fee, peer_update, addresses }
+    };
+    proved.channels.into_iter().map(arrival).collect()
+}

@@ -1,0 +1,249 @@
+//! The active's side of `picket import`: it decides each step of a move, logs it and carries it out.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bitcoin::OutPoint;
+use picket_api::moving::{Request, Standing};
+use picket_api::proto::picket::{ImportStatus, ImportedChannel};
+use picket_import::proto::Stage;
+use picket_import::{Problems, prove_funding, read_receipt};
+use picket_onchain::ToChain;
+use picket_router::moving::{Arrival, Attempt, Decision, Mark, Move, Phase, Refusal};
+use picket_router::{Record, Shard, Testimony};
+
+use crate::active::Active;
+use crate::instance::Instance;
+use crate::moving::OTHER_KEYS;
+
+/// Where a host gives the digest of the imported keys that it runs with.
+pub const KEYS_PATH: &str = "/imported-keys";
+/// With so many segments of history still in the store, no more is taken in.
+const MAX_UNSAVED_SEGMENTS: usize = 3;
+const NO_MOVE: &str = "this cluster was not made by `picket init --moving-in`";
+
+pub struct Importer<'a> {
+    instance: &'a Instance,
+    active: &'a Active,
+}
+
+impl<'a> Importer<'a> {
+    pub fn new(instance: &'a Instance) -> Self {
+        Self { instance, active: instance.active.wait() }
+    }
+
+    /// Waits until the store can take more of LND's history.
+    pub async fn await_room(&self) {
+        let unsaved =
+            || self.instance.history.state.lock().as_ref().map(|it| it.unsaved_segments());
+        while unsaved() >= Some(MAX_UNSAVED_SEGMENTS) || self.active.journal.log.needs_checkpoint()
+        {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    }
+
+    /// The answer has not committed yet.
+    pub fn serve(&self, request: Request) -> Result<Standing> {
+        let keeper = &self.instance.moving;
+        let _turn = keeper.turn.lock();
+        match request {
+            Request::Look => {}
+            Request::Begin => self.change(Move::begin)?,
+            Request::Remember(past) => self.change(|it| it.remember(past))?,
+            Request::Stage(arrivals) => self.change(|it| it.stage(arrivals))?,
+            Request::Prove(attempt, staged) => self.prove(attempt, staged)?,
+            Request::Try(receipt) => {
+                let mark = self.read_mark(&receipt)?;
+                self.ensure_own_keys()?;
+                self.change(|it| it.begin_trial(mark))?;
+            }
+            Request::Commit => {
+                self.ensure_own_keys()?;
+                self.refute_if_proved_old();
+                self.change(Move::commit)?;
+            }
+            Request::Finish(receipt) => {
+                let mark = self.read_mark(&receipt)?;
+                self.change(|it| it.finish(mark))?;
+            }
+            Request::Undo(seen, receipt) => {
+                let mark = self.read_mark(&receipt)?;
+                self.change(|it| it.undo(seen, mark))?;
+            }
+        }
+        keeper.read(Standing::of).context(NO_MOVE)
+    }
+
+    fn decide(&self, decide: impl FnOnce(&Move) -> Result<Decision, Refusal>) -> Result<Decision> {
+        Ok(self.instance.moving.read(decide).context(NO_MOVE)??)
+    }
+
+    fn change(&self, decide: impl FnOnce(&Move) -> Result<Decision, Refusal>) -> Result<()> {
+        let (keeper, decision) = (&self.instance.moving, self.decide(decide)?);
+        let (watched, was_listening) = (keeper.proved(), keeper.is_listening());
+        keeper.log(&self.active.journal, Record::default(), decision);
+        if keeper.unfinished() == Some(Phase::Awaiting) {
+            self.stop_watching(&watched);
+        }
+        if keeper.is_listening() != was_listening {
+            keeper.instruct_shards(self.active);
+            self.instance.runtime.block_on(self.active.workers.ask_each(|_| ()));
+        }
+        Ok(())
+    }
+
+    fn stop_watching(&self, arrivals: &[Arrival]) {
+        let chain = &self.active.chain;
+        arrivals.iter().for_each(|it| chain.send(ToChain::Forget(it.channel.key())));
+        if !arrivals.is_empty() {
+            // Or it might forget what a later attempt has imported.
+            chain.wait_for_review();
+        }
+    }
+
+    fn prove(&self, attempt: Attempt, staged: [u8; 32]) -> Result<()> {
+        if self.decide(|it| it.prove(attempt, staged))?.steps.is_empty() {
+            return Ok(());
+        }
+        self.ensure_keys_everywhere(attempt.keys)?;
+        let arrivals = self.instance.moving.arrivals();
+        self.prove_fundings(&arrivals).inspect_err(|_| self.stop_watching(&arrivals))?;
+        self.change(|it| it.prove(attempt, staged))
+    }
+
+    fn prove_fundings(&self, arrivals: &[Arrival]) -> Result<()> {
+        let channels = Vec::from_iter(arrivals.iter().map(|it| &it.channel));
+        let found = channels.iter().zip(self.active.chain.import(&channels)?);
+        let problems = Vec::from_iter(found.filter_map(|(channel, found)| {
+            prove_funding(channel, found.at_scid, found.unspent.as_ref()).err()
+        }));
+        ensure!(problems.is_empty(), "{}", Problems(problems));
+        Ok(())
+    }
+
+    fn ensure_own_keys(&self) -> Result<()> {
+        let keeper = &self.instance.moving;
+        let has_keys = keeper.has_keys_for(keeper.read(Move::progress).context(NO_MOVE)?);
+        ensure!(has_keys, "{}: {OTHER_KEYS}", self.instance.config.host);
+        Ok(())
+    }
+
+    fn ensure_keys_everywhere(&self, keys: [u8; 32]) -> Result<()> {
+        let Instance { config, hosts, runtime, moving, .. } = self.instance;
+        let ask = |other| hosts.ask_patiently::<Option<[u8; 32]>>(other, KEYS_PATH);
+        let (second, third) = runtime.block_on(async { tokio::join!(ask(0), ask(1)) });
+        let all = [config.host].into_iter().chain(config.host.others());
+        for (host, loaded) in all.zip([Ok(moving.keys), second, third]) {
+            ensure!(
+                loaded.ok().with_context(|| format!("{host} does not answer"))? == Some(keys),
+                "{host} does not run with this imported.keys; copy the file to it, beside its seed"
+            );
+        }
+        Ok(())
+    }
+
+    fn read_mark(&self, receipt: &[u8]) -> Result<Mark> {
+        let config = &self.instance.config;
+        let receipt = read_receipt(receipt, &config.destination()?, &config.keys()?)?;
+        let (attempt, digest) = (receipt.attempt[..].try_into(), receipt.digest[..].try_into());
+        Ok(match (receipt.stage(), attempt, digest) {
+            (Stage::Marked, Ok(attempt), Ok(digest)) => Mark::Marked { attempt, digest },
+            (Stage::Final, _, Ok(digest)) => Mark::Final { digest },
+            _ => Mark::Incomplete,
+        })
+    }
+
+    fn testimonies(&self) -> HashMap<OutPoint, Testimony> {
+        let each = self.active.workers.ask_each(|shard| shard.testimonies());
+        self.instance.runtime.block_on(each).into_iter().flatten().collect()
+    }
+
+    /// Ends a trial in which a peer has proved the state old. The caller has the turn.
+    pub fn refute_if_proved_old(&self) {
+        let refuted = self.testimonies().into_iter().find(|(_, it)| *it == Testimony::Refutes);
+        if let Some((channel, _)) = refuted
+            && self.change(|it| it.refute(channel)).is_ok()
+        {
+            tracing::error!("{}", Phase::Refuted(channel).advice());
+        }
+    }
+
+    /// The channels whose funding outputs have been spent since they were proved.
+    fn spent(&self) -> Vec<OutPoint> {
+        let named = |it: &Arrival| (it.channel.key(), it.channel.terms().funding);
+        let all = self.instance.moving.read(|it| Vec::from_iter(it.arrivals().map(named)));
+        self.active.chain.with_state(|chain| {
+            let spent = all.into_iter().flatten().filter(|(key, _)| chain.trail(*key).is_some());
+            spent.map(|(_, funding)| funding).collect()
+        })
+    }
+
+    /// Between the proof and the end of a move, neither program claims anything.
+    pub fn alert(&self) -> Option<String> {
+        let (phase, spent) = (self.instance.moving.unfinished()?, self.spent().len());
+        (spent > 0).then(|| {
+            let advice = phase.advice();
+            format!(
+                "{spent} channels have closed during the move, and nobody defends them; {advice}"
+            )
+        })
+    }
+
+    pub fn status(&self) -> Result<ImportStatus> {
+        let keeper = &self.instance.moving;
+        let Standing { progress, cursors, payments } =
+            keeper.read(Standing::of).context(NO_MOVE)?;
+        let channels = match progress.phase {
+            Phase::Awaiting => Vec::new(),
+            Phase::Live => {
+                self.instance.runtime.block_on(self.active.workers.ask_each(adopted)).concat()
+            }
+            _ => {
+                let (mut testimonies, spent) = (self.testimonies(), self.spent());
+                let describe = |Arrival { channel, .. }: &Arrival| {
+                    let funding = channel.terms().funding;
+                    match testimonies.remove(&funding).unwrap_or(Testimony::Unheard) {
+                        _ if spent.contains(&funding) => row(channel, "closed"),
+                        _ if progress.phase == Phase::Refuted(funding) => row(channel, "refuted"),
+                        Testimony::Unheard => row(channel, "unheard"),
+                        Testimony::Agrees => row(channel, "agreed"),
+                        Testimony::Refutes => row(channel, "refuted"),
+                        Testimony::Disagrees(reason) => {
+                            ImportedChannel { reason, ..row(channel, "disagreed") }
+                        }
+                    }
+                };
+                keeper.arrivals().iter().map(describe).collect()
+            }
+        };
+        Ok(ImportStatus {
+            phase: progress.phase.name().into(),
+            advice: progress.phase.advice(),
+            revoked_states: cursors.iter().map(|it| it.next.0).sum(),
+            payments: payments.count,
+            channels,
+        })
+    }
+}
+
+fn adopted(shard: &mut Shard) -> Vec<ImportedChannel> {
+    let keys = &shard.settings().keys;
+    let links = shard.state().links().filter(|link| keys.is_imported(link.channel.key()));
+    Vec::from_iter(links.map(|link| match &link.channel {
+        channel if channel.is_closed() => row(channel, "closed"),
+        channel if link.is_in_doubt() => row(channel, "in doubt"),
+        channel if link.is_on_probation() => row(channel, "on probation"),
+        channel => row(channel, "passed"),
+    }))
+}
+
+fn row(channel: &picket_channel::Channel, state: &str) -> ImportedChannel {
+    ImportedChannel {
+        channel_point: channel.terms().funding.to_string(),
+        peer: channel.peer().to_string(),
+        local_msat: channel.worth().0,
+        state: state.into(),
+        reason: String::new(),
+    }
+}

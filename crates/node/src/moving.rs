@@ -1,0 +1,158 @@
+//! This instance's copy of what the log says of a move from LND, and the active's way to change it.
+
+use anyhow::{Result, ensure};
+use parking_lot::Mutex;
+use picket_config::{Config, Fees};
+use picket_format::Level;
+use picket_history::clock;
+use picket_onchain::ToChain;
+use picket_router::moving::{Arrival, Decision, Move, Phase, Progress, Step};
+use picket_router::{Item, Record, State};
+
+use crate::active::Active;
+use crate::journal::Journal;
+
+/// This host would act with the wrong keys.
+#[derive(Debug)]
+pub struct WrongKeys(&'static str);
+
+impl std::fmt::Display for WrongKeys {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str(self.0)
+    }
+}
+
+impl std::error::Error for WrongKeys {}
+
+pub const OTHER_KEYS: WrongKeys = WrongKeys(
+    "this host lacks the imported.keys with which the channels were proved; copy that file from \
+     another host",
+);
+
+pub struct Keeper {
+    /// The digest of the imported keys that this process has loaded.
+    pub keys: Option<[u8; 32]>,
+    is_expected: bool,
+    /// As of the last record applied or appended.
+    logged: Mutex<Option<Move>>,
+    /// Held from a decision until it has been carried out.
+    pub turn: Mutex<()>,
+}
+
+impl Keeper {
+    pub fn new(config: &Config) -> Result<Self> {
+        let keys = config.keys()?.imported_digest();
+        let is_expected = config.cluster.moving_in;
+        Ok(Self { keys, is_expected, logged: Mutex::default(), turn: Mutex::default() })
+    }
+
+    /// `None` unless the cluster was made for a move.
+    pub fn read<T>(&self, read: impl FnOnce(&Move) -> T) -> Option<T> {
+        self.logged.lock().as_ref().map(read)
+    }
+
+    /// The phase of a move that is not live yet.
+    pub fn unfinished(&self) -> Option<Phase> {
+        self.read(|it| it.progress().phase).filter(|phase| *phase != Phase::Live)
+    }
+
+    pub fn arrivals(&self) -> Vec<Arrival> {
+        self.read(|it| it.arrivals().cloned().collect()).unwrap_or_default()
+    }
+
+    /// Those of them that are proved, and whose fundings must be watched.
+    pub fn proved(&self) -> Vec<Arrival> {
+        if self.unfinished() == Some(Phase::Awaiting) { Vec::new() } else { self.arrivals() }
+    }
+
+    pub fn has_keys_for(&self, progress: Progress) -> bool {
+        progress.attempt.is_none_or(|attempt| Some(attempt.keys) == self.keys)
+    }
+
+    /// Takes in a committed step. The keys of an attempt that may yet be undone bind no host.
+    pub fn apply(&self, step: Step) -> Result<(), WrongKeys> {
+        if let Step::Progress(it @ Progress { phase: Phase::Committed | Phase::Live, .. }) = step
+            && !self.has_keys_for(it)
+        {
+            return Err(OTHER_KEYS);
+        }
+        self.logged.lock().get_or_insert_default().apply(step);
+        Ok(())
+    }
+
+    pub fn reset(&self) {
+        *self.logged.lock() = None;
+    }
+
+    /// Appends an image, and returns its size.
+    pub fn checkpoint(&self, journal: &Journal) -> usize {
+        let (logged, mut record) = (self.logged.lock(), Record::default());
+        let Some(logged) = &*logged else { return 0 };
+        logged.image().for_each(|step| record.push(&Item::Move(step)));
+        journal.log.append(record.bytes());
+        record.bytes().len()
+    }
+
+    /// Appends `decision` behind the items of `record`, and applies it.
+    pub fn log(&self, journal: &Journal, mut record: Record, decision: Decision) {
+        let mut logged = self.logged.lock();
+        for step in decision.steps {
+            record.push(&Item::Move(step.clone()));
+            logged.get_or_insert_default().apply(step);
+        }
+        journal.append_with(record, decision.entries);
+    }
+
+    /// Begins the move in a new cluster, or ends it by adding the channels to `state`.
+    pub fn take_over(&self, journal: &Journal, state: &mut State) -> Result<()> {
+        let mut record = Record::at(journal.log.level().clone());
+        match self.read(|it| it.adopt(state, Fees::MIN_EXPIRY_DELTA, clock::unix_ms())) {
+            None if self.is_expected => {
+                journal.log.level().require(Level::TWO, "moving in")?;
+                ensure!(
+                    state.links().len() == 0 && state.own().counters == Default::default(),
+                    WrongKeys(
+                        "no node can move into a cluster that has been used; remove \
+                         `cluster.moving_in` from this host"
+                    )
+                );
+                self.log(journal, record, Progress::default().into());
+            }
+            Some(Some((items, decision))) => {
+                for item in items {
+                    record.push(&item);
+                    state.apply(item);
+                }
+                self.log(journal, record, decision);
+                tracing::info!(channels = state.links().len(), "the imported channels are live");
+            }
+            None | Some(None) => {}
+        }
+        Ok(())
+    }
+
+    /// Tells the shards and the chain service of an unfinished move, before either starts.
+    pub fn brief(&self, active: &Active) {
+        for arrival in self.proved() {
+            ToChain::introduce(&arrival.channel).for_each(|it| active.chain.send(it));
+        }
+        self.instruct_shards(active);
+    }
+
+    /// Whether the node may connect to peers under LND's id.
+    pub fn is_listening(&self) -> bool {
+        self.read(Move::progress).is_some_and(|progress| {
+            matches!(progress.phase, Phase::Trial | Phase::Committing | Phase::Committed)
+                && self.has_keys_for(progress)
+        })
+    }
+
+    pub fn instruct_shards(&self, active: &Active) {
+        let arrivals = if self.is_listening() { self.arrivals() } else { Vec::new() };
+        let arrivals = std::sync::Arc::new(arrivals);
+        for shard in active.workers.shards().filter(|_| self.unfinished().is_some()) {
+            let arrivals = arrivals.clone();
+            active.workers.tell(shard, move |shard| shard.listen_only(&arrivals));
+        }
+    }
+}
