@@ -119,6 +119,9 @@ impl Ledger {
         let parent = self.tip();
         let height = parent.height + 1;
         let fees = txs.iter().map(|(_, fee)| *fee).sum();
+        // A replayed chain may spend its rewards. Those made here are burnt.
+        let first = Place { height, index: 0, fee: Amount::ZERO };
+        self.places.extend(self.next_coinbase.as_ref().map(|tx| (tx.compute_txid(), first)));
         let mut txdata =
             vec![self.next_coinbase.take().unwrap_or(coinbase(height, self.blocks.len(), fees))];
         for (tx, fee) in txs {

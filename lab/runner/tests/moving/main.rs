@@ -1,0 +1,218 @@
+//! The hub of `crates/import/fixtures` moves into a cluster. A second cluster plays one of its peers.
+
+mod exporters;
+mod site;
+
+use std::fs;
+
+use bitcoin::consensus::encode::deserialize_hex;
+use bitcoin::{Address, Amount, OutPoint, Transaction, TxOut};
+use picket_channel::commitment::ANCHOR;
+use picket_simchain::Client;
+use picket_testbed::isolated;
+use serde_json::Value;
+
+use crate::exporters::{real, stand_in, within};
+use crate::site::{Site, eventually, prove, recorded, start_chain};
+
+const KILLED_BEFORE: &str = "kill -9 $PPID";
+const KILLED_AFTER: &str = "\"$@\" && kill -9 $PPID";
+
+fn text(value: &Value) -> &str {
+    value.as_str().unwrap()
+}
+
+fn deposit(site: &Site, chain: &Client) {
+    let address: Address<_> = text(&site.ask("wallet address", &[])[0]["address"]).parse().unwrap();
+    let script_pubkey = address.assume_checked().script_pubkey();
+    chain.fund(vec![TxOut { value: Amount::ONE_BTC, script_pubkey }]).unwrap();
+    chain.mine(1).unwrap();
+}
+
+/// Returns it live, with its channels' points.
+fn start_peer(name: &'static str, hub: &Site, chain: &Client) -> (Site, Vec<String>) {
+    let peer = Site::new(2);
+    let exporter = stand_in(&peer, name, hub);
+    deposit(&peer, chain);
+    peer.import_keys(&exporter);
+    peer.prove(name, &exporter);
+    peer.ask("import try --wait 0", &exporter);
+    peer.ask("import commit", &exporter);
+    let channels = peer.ask("import status --channels", &[]);
+    let points = Vec::from_iter(channels.iter().map(|it| text(&it["channel_point"]).to_owned()));
+    // It then names its channels first, as any other node does.
+    points.iter().for_each(|point| drop(peer.ask(&format!("vouch {point}"), &[])));
+    (peer, points)
+}
+
+/// Kills the command on either side of the exporter, and the active instance after each try.
+#[track_caller]
+fn through_kills(hub: &Site, line: &str, lnd: &[String]) {
+    for script in [KILLED_BEFORE, KILLED_AFTER] {
+        hub.attempt(line, &within(script, lnd)).unwrap_err();
+        hub.kill_active();
+    }
+    hub.insist(line, lnd);
+    hub.kill_active();
+}
+
+#[test]
+fn a_node_moves_in_through_a_kill_at_each_step_and_then_forwards_and_closes() {
+    isolated(|| {
+        let (server, hub) = (start_chain(), Site::new(1));
+        let (chain, lnd) = (server.client(), &real(&hub));
+        let (peer, points) = start_peer("b", &hub, &chain);
+        deposit(&hub, &chain);
+        hub.ask("import keys", lnd);
+        hub.refuses(&prove("hub"), lnd, "host-");
+        hub.import_keys(lnd);
+        hub.refuses("invoice 1000", &[], "still moving in");
+        hub.refuses("import commit", lnd, "the move is awaiting");
+
+        through_kills(&hub, &prove("hub"), lnd);
+        through_kills(&hub, "import try --wait 0", lnd);
+        hub.reaches("on trial", "3 agreed, 1 unheard");
+        through_kills(&hub, "import undo", lnd);
+        hub.reaches("awaiting", "");
+        // The exporter would refuse this attempt if the first one's mark were still there.
+        hub.prove("hub", lnd);
+        hub.ask("import try --wait 0", lnd);
+        assert_eq!(hub.ask("channels", &[]).len(), 0);
+        through_kills(&hub, "import commit", lnd);
+        hub.reaches("live", "1 in doubt, 3 on probation");
+        hub.refuses("import undo", lnd, "the move is live");
+
+        let paid = hub.ask("payments", &[]);
+        assert_eq!(hub.ask("import status", &[])[0]["payments"], paid.len());
+        hub.refuses(&format!("pay {}", exporters::paid_invoice(&hub)), &[], "already paid");
+
+        let mut own = peer.ask("import status --channels", &[]);
+        own.sort_by_key(|it| it["local_msat"].as_u64());
+        let [to, from] = [0, 2].map(|index| text(&own[index]["channel_point"]));
+        peer.insist(&format!("rebalance --from {from} --to {to} --max-fee-sat 500 20000"), &[]);
+        assert_eq!(hub.ask("forwards", &[]).len(), 1);
+
+        // On one of them the hub has promised a script that is not in this wallet.
+        points.iter().for_each(|point| drop(hub.ask(&format!("close {point}"), &[])));
+        eventually("the closes", || {
+            let is_spent =
+                |point: &String| chain.spender(point.parse().unwrap()).unwrap().is_some();
+            points.iter().all(is_spent).then_some(()).ok_or(String::new())
+        });
+        chain.mine(1).unwrap();
+        eventually("the closes in the books", || {
+            let lines = hub.attempt("export", &[])?;
+            let has = |kind| lines.iter().any(|line| line["kind"] == kind);
+            (has("close") && has("withdrawal")).then_some(()).ok_or(format!("{lines:?}"))
+        });
+    });
+}
+
+#[test]
+fn an_old_export_and_an_old_receipt_are_refused() {
+    isolated(|| {
+        let (server, hub) = (start_chain(), Site::new(1));
+        let (peer, _) = start_peer("a", &hub, &server.client());
+        let (old_copy, lnd) = (&stand_in(&hub, "hub.old", &peer), &real(&hub));
+        hub.import_keys(lnd);
+        hub.refuses(&prove("hub"), old_copy, "census");
+        hub.prove("hub.old", old_copy);
+        hub.refuses("import try", lnd, "`mark` failed");
+        assert_eq!(hub.ask("import try --wait 60", old_copy)[0]["phase"], "refuted");
+        hub.kill_active();
+        hub.refuses("import commit", old_copy, "has proved its state to be old");
+        hub.ask("import undo", old_copy);
+        hub.ask("import history", lnd);
+        hub.refuses(&prove("hub.old"), old_copy, "the database is an old copy");
+
+        hub.prove("hub", lnd);
+        let kept = hub.folder.path().join("receipt");
+        hub.attempt("import try", &within(&format!("\"$@\" > {kept:?}"), lnd)).unwrap_err();
+        hub.refuses("import try", &within(&format!("cat {kept:?}"), lnd), "an old receipt");
+        hub.ask("import try --wait 0", lnd);
+        peer.kill_active();
+        hub.reaches("on trial", "1 agreed, 3 unheard");
+        assert!(
+            server.client().mempool().unwrap().iter().all(|it| it.tx.input[0].witness.len() < 4)
+        );
+    });
+}
+
+#[test]
+fn cheats_from_before_the_import_that_confirm_during_the_trial_are_punished_whole() {
+    isolated(|| {
+        let (server, hub) = (start_chain(), Site::new(1));
+        let (chain, lnd) = (server.client(), &real(&hub));
+        hub.import_keys(lnd);
+        hub.insist("import history", lnd);
+        for is_undone in [true, false] {
+            hub.prove("hub", lnd);
+            hub.ask("import try --wait 0", lnd);
+            if is_undone {
+                hub.ask("import undo", lnd);
+            }
+        }
+        hub.kill_active();
+        let read = |it: Value| deserialize_hex::<Transaction>(text(&it["transaction"])).unwrap();
+        let cheats = Vec::from_iter(recorded("revoked").into_iter().map(read));
+        chain.mine_with(cheats.clone()).unwrap();
+        chain.mine(3).unwrap();
+        hub.reaches("on trial", "2 closed, 2 unheard");
+        eventually("the alert", || {
+            let (_, out, _) = hub.run("status", &[]);
+            out.contains("2 channels have closed during the move").then_some(()).ok_or(out)
+        });
+        assert_eq!(chain.broadcasts().unwrap().len(), 0);
+
+        hub.ask("import commit", lnd);
+        let outputs = cheats.iter().flat_map(|tx| {
+            (0..).map(|vout| OutPoint::new(tx.compute_txid(), vout)).zip(&tx.output)
+        });
+        let outputs = Vec::from_iter(outputs.filter(|(_, output)| output.value != ANCHOR));
+        assert!(outputs.len() > 2 * cheats.len(), "some are HTLCs");
+        eventually("the penalties", || {
+            let left = outputs.iter().find(|(at, _)| chain.spender(*at).unwrap().is_none());
+            left.map_or(Ok(()), |left| Err(format!("{left:?}")))
+        });
+        chain.mine(1).unwrap();
+        eventually("the penalties in the books", || {
+            let now = hub.attempt("balance", &[])?.remove(0);
+            (now["unswept_msat"] == 0 && now["wallet_msat"] != 0)
+                .then_some(())
+                .ok_or(now.to_string())
+        });
+    });
+}
+
+#[test]
+fn a_lost_store_can_neither_strand_lnd_nor_free_it_and_a_host_needs_the_keys() {
+    isolated(|| {
+        let (_server, mut hub) = (start_chain(), Site::new(1));
+        let lnd = &real(&hub);
+        hub.import_keys(lnd);
+        hub.prove("hub", lnd);
+        hub.ask("import try --wait 0", lnd);
+        hub.start_empty();
+        hub.ask("import undo", lnd);
+
+        hub.prove("hub", lnd);
+        hub.ask("import try --wait 0", lnd);
+        hub.attempt("import commit", &within(KILLED_AFTER, lnd)).unwrap_err();
+        hub.refuses("import undo", lnd, "past undoing");
+        hub.start_empty();
+        hub.refuses("import undo", lnd, "mark is final");
+        hub.prove("hub", lnd);
+        hub.ask("import try --wait 0", lnd);
+        hub.ask("import commit", lnd);
+        hub.stop();
+        hub.start();
+        hub.reaches("live", "4 in doubt");
+
+        hub.configs.iter().for_each(|it| fs::remove_file(&it.files.imported_keys).unwrap());
+        hub.kill_active();
+        eventually("the refusal", || {
+            let has_refused = (0..3).any(|host| hub.log(host).contains("lacks the imported.keys"));
+            has_refused.then_some(()).ok_or(String::new())
+        });
+    });
+}
