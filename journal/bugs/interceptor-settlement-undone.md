@@ -16,4 +16,5 @@ closed the channel first, and one that met a stale chain for 90 s. Two kinds of 
 
 **Cost.** Forwards that wait for a slow or absent tool hold their incoming room, so those behind them can fail for want of it.
 
-**What stays.** Questions are not logged. A successor admits afresh, so a takeover together with a stop, a tighter limit or a close still fails a forward that the tool was asked about.
+**What stays.** Questions are not logged. A successor admits afresh, and where a tool is required it spares inherited forwards the limits on their peer.
+A takeover together with a close, or with less room on the channel, still fails a forward that the tool was asked about. Asking again could have the tool pay for an HTLC that the node cannot collect.

@@ -24,6 +24,8 @@ pub(super) struct Line(Vec<Unrouted>);
 pub(super) struct Unrouted {
     id: HtlcId,
     pub since: Duration,
+    /// It was locked in before the takeover.
+    is_inherited: bool,
     pub is_in_doubt: bool,
     /// It has its room, and waits only for the interceptor.
     pub is_admitted: bool,
@@ -56,10 +58,11 @@ pub(crate) enum Decision {
 
 impl Admission {
     /// Takes an HTLC that is locked in.
-    pub fn receive(&mut self, source: Source, now: Duration) {
+    pub fn receive(&mut self, source: Source, now: Duration, is_inherited: bool) {
         let htlc = Unrouted {
             id: source.htlc,
             since: now,
+            is_inherited,
             is_in_doubt: false,
             is_admitted: false,
             hearing: Hearing::default(),
@@ -143,7 +146,8 @@ fn decide(
     let (now, is_forward) =
         (context.now.online, matches!(htlc.route(), Some(Route::Forward { .. })));
     if !it.is_admitted {
-        if let Some(limit) = quota.refusal(now).filter(|_| is_forward) {
+        let may_have_been_asked = it.is_inherited && quota.limits.needs_interceptor;
+        if let Some(limit) = quota.refusal(now).filter(|_| is_forward && !may_have_been_asked) {
             return Some(Decision::Fail(FailureCode::TemporaryChannelFailure.into(), limit.into()));
         }
         match try_route(gauge, context, htlc, it.since) {

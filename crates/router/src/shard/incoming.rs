@@ -27,7 +27,7 @@ impl Shard {
         }
         for source in accepted {
             if !forwarded.contains(&source) || sabotaged("forward_twice") {
-                self.admission.receive(source, self.now.online);
+                self.admission.receive(source, self.now.online, true);
             }
         }
         for (key, source, outcome) in outcomes {

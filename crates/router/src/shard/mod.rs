@@ -364,7 +364,7 @@ impl Shard {
                 self.channel_ready(key);
             }
             Notice::LockedIn(htlc) => {
-                self.admission.receive(Source { channel: key, htlc }, self.now.online)
+                self.admission.receive(Source { channel: key, htlc }, self.now.online, false)
             }
             Notice::Preimage { source, preimage, extras } => {
                 self.report_preimage(key, source, preimage, extras)

@@ -179,3 +179,15 @@ fn whatever_the_tool_tells_the_payer_the_failure_is_ours() {
         assert_eq!(ends(&node), (0, vec![Limit::Interceptor.reason()]));
     }
 }
+
+#[test]
+fn a_stop_and_a_takeover_spare_what_the_tool_was_asked_about() {
+    let mut node = limited(PeerLimits { needs_interceptor: true, ..PeerLimits::default() });
+    intercept(&mut node, Payment::new(2));
+    node.reconfigure(|it| Arc::make_mut(&mut it.peer_rules).default.is_stopped = true);
+    take_over_and_reconnect(&mut node);
+    node.pay(Payment::new(4));
+    node.wait(5);
+    let questions = seat_tool(&mut node);
+    assert_eq!((settle_all(&mut node, &questions), collected(&node)), (1, 1));
+}
