@@ -45,8 +45,8 @@ pub use address::PeerAddress;
 pub use attribution::Hold;
 pub use blinding::Blinding;
 pub use channel::{
-    Awaited, Balances, Channel, Claim, Closure, Counters, LocalCommitment, Owed, Parts, Signing,
-    Unsound, Work, stored,
+    Answer, Awaited, Balances, Channel, Closure, Counters, Errand, LocalCommitment, Owed, Parts,
+    Question, Signing, Unsound, Work, stored,
 };
 pub use effects::{Effects, Notice, Refusal, Violation};
 pub use env::Env;

@@ -6,9 +6,9 @@ use picket_graph::Network;
 use picket_log::{Cause, Log, StopId};
 use picket_transport::floating::Floating;
 
+use crate::errands::Errands;
 use crate::health::Disks;
 use crate::journal::Journal;
-use crate::verifiers::Verifiers;
 use crate::workers::Workers;
 
 /// What an instance has once it holds an epoch.
@@ -16,7 +16,7 @@ use crate::workers::Workers;
 pub struct Active {
     pub journal: Journal,
     pub workers: Workers,
-    pub verifiers: Verifiers,
+    pub errands: Errands,
     pub chain: picket_chain::Handle,
     pub network: Arc<Network>,
     pub floating: Option<Floating>,

@@ -8,6 +8,7 @@ mod background;
 mod chain;
 mod duties;
 mod entry;
+mod errands;
 mod feed;
 mod fencing;
 mod floating;
@@ -35,7 +36,6 @@ mod restored;
 mod shared;
 mod takeover;
 mod upgrade;
-mod verifiers;
 mod worker;
 mod workers;
 

@@ -15,11 +15,11 @@ use picket_transport::floating::{Carrier, FloatingAddress, Succession};
 use crate::active::Active;
 use crate::api::Cashier;
 use crate::chain::Ties;
+use crate::errands::Errands;
 use crate::health::Screen;
 use crate::instance::Instance;
 use crate::journal::Journal;
 use crate::replica::Replica;
-use crate::verifiers::Verifiers;
 use crate::worker::Worker;
 use crate::workers::Workers;
 use crate::{duties, shared};
@@ -116,12 +116,12 @@ impl Standing {
         let file = duties::graph::file(&instance.config);
         let graph = Arc::new(Network::new(settings.keys.node_id(), settings.chain_hash, file));
         let cores = instance.config.node.workers();
-        let verifiers = Verifiers::start(&instance.hosts, cores, instance.runtime.handle());
+        let errands = Errands::start(&instance.hosts, cores, instance.runtime.handle());
         let active = Active {
             network: graph,
             journal,
             workers,
-            verifiers,
+            errands,
             chain: service.handle(),
             disks,
             floating,

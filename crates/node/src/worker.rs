@@ -69,6 +69,7 @@ impl Worker {
             self.offer_features();
             let (log, space) = (&self.active.journal.log, self.active.disks.of_quorum());
             self.active.journal.set_channel_bytes(self.active.workers.directory.state_bytes());
+            self.shard.set_prompt_help(self.active.errands.are_prompt());
             self.shard.set_store(Store {
                 is_slow: log.is_store_slow(),
                 is_congested: must_wait(log),
@@ -187,7 +188,7 @@ impl Worker {
         if !output.events.is_empty() {
             self.feed.uncommitted.lock().push((self.logged, output.events));
         }
-        output.verifications.into_iter().for_each(|each| self.active.verifiers.offer(each));
+        self.active.errands.offer(output.errands);
         output.payments.into_iter().for_each(|hash| drop(self.active.workers.payments.send(hash)));
         output.chain.into_iter().for_each(|request| self.active.chain.send(request));
         for (connection, message) in output.messages {

@@ -27,7 +27,6 @@ mod stale;
 mod state;
 mod stored;
 mod uptime;
-mod verification;
 
 pub use admission::{Intercepted, Interceptor, Losses, PeerLimits, PeerRules, Ruling};
 pub use directory::{Directory, ShardId};
@@ -49,4 +48,3 @@ pub use shard::{
 pub use stale::Stale;
 pub use state::{Link, State};
 pub use uptime::Uptime;
-pub use verification::Verification;

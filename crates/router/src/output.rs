@@ -5,7 +5,7 @@ use std::sync::Weak;
 use picket_channel::{NodeId, PaymentHash, PeerAddress};
 use picket_onchain::ToChain;
 
-use crate::{HtlcEvent, Mail, ShardId, Verification};
+use crate::{HtlcEvent, Mail, ShardId};
 
 /// The caller's name for one connection. It must never name a second.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,7 +30,7 @@ pub struct Output {
     /// For operators, once the shard's latest record has committed.
     pub events: Vec<HtlcEvent>,
     /// For idle cores, if there are any. Each is gone once the shard has seen to it.
-    pub verifications: Vec<Weak<Verification>>,
+    pub errands: Vec<Weak<picket_channel::Errand>>,
     /// The state is proven stale: send nothing more, and halt the cluster if it is the latest.
     pub halt: Option<crate::Stale>,
 }

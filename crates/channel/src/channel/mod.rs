@@ -1,9 +1,9 @@
 //! A funded channel: its state, and what can be read from it.
 
 mod apply;
-mod claim;
 mod closing;
 mod enforce;
+mod errand;
 mod exposure;
 mod feerate;
 mod funding;
@@ -35,9 +35,9 @@ use crate::{
     Route, ShortChannelId, Terms,
 };
 
-pub use claim::Claim;
 pub use closing::Awaited;
 pub(crate) use closing::is_close_script;
+pub use errand::{Answer, Errand, Question};
 pub use imported::{Parts, Unsound};
 pub use signatures::Signing;
 pub(crate) use signatures::{sign_commitment, verify_commitment};
@@ -129,8 +129,9 @@ struct Session {
     /// The per-commitment point that the peer last sent, parsed.
     peer_point: Option<PublicKey>,
     keyring: Option<Arc<Keyring>>,
-    /// A true claim, which the peer's next signature may make.
-    verified: Option<Box<Claim>>,
+    /// The errands for the peer's next signature, and for ours.
+    check: Option<Arc<Errand>>,
+    derivation: Option<Arc<Errand>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

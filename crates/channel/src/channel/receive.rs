@@ -237,12 +237,9 @@ impl Channel {
         {
             return Err(Violation::Warn(objection));
         }
-        if self
-            .session
-            .verified
-            .take()
-            .is_none_or(|claim| *claim != self.claim_of(contents.clone(), signed))
-        {
+        if let Some(checked) = self.take_checked(&contents, signed) {
+            self.session.next_point = Some((contents.number.next(), checked.next_point.0));
+        } else {
             let keyring = self.keyring(env);
             let commitment = self.commitment(&keyring, &contents);
             let msgs::CommitmentSigned { signature, htlc_signatures, .. } = signed;

@@ -27,7 +27,8 @@ impl Channel {
             next_point: _,
             peer_point: _,
             keyring: _,
-            verified: _,
+            check: _,
+            derivation: _,
         } = &self.session;
         let is_unsigned = !adds.is_empty() || !removals.is_empty() || feerate.is_some();
         let is_closing =

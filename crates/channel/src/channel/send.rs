@@ -273,7 +273,13 @@ impl Channel {
             messages.push(encode(&msgs::UpdateFee { channel_id: id.into(), feerate_per_kw }));
         }
         let (keyring, point) = (self.keyring(env), self.remote_point(contents.number));
-        Signing { terms: self.terms.clone(), keyring, contents, point }
+        Signing {
+            terms: self.terms.clone(),
+            keyring,
+            contents,
+            point,
+            keys: self.take_derived(point),
+        }
     }
 
     fn removal(&self, htlc: &IncomingHtlc) -> Vec<u8> {

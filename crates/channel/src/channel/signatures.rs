@@ -8,7 +8,9 @@ use bitcoin::secp256k1::ecdsa::Signature;
 use lightning::ln::msgs::CommitmentSigned;
 
 use super::Channel;
-use crate::commitment::{Commitment, Contents, Keyring, funding_digest, htlc_secret};
+use crate::commitment::{
+    Commitment, CommitmentKeys, Contents, Keyring, funding_digest, htlc_secret,
+};
 use crate::effects::require;
 use crate::{
     ChannelId, ChannelSecrets, CommitmentNumber, Env, Point, Terms, Violation, curve, encode,
@@ -26,13 +28,18 @@ pub struct Signing {
     pub(super) keyring: Arc<Keyring>,
     pub(super) contents: Contents,
     pub(super) point: PublicKey,
+    /// The keys for that point, if they were derived ahead.
+    pub(super) keys: Option<CommitmentKeys>,
 }
 
 impl Signing {
     /// The `commitment_signed`.
     pub fn finish(self) -> Vec<u8> {
-        let Signing { terms, keyring, contents, point } = self;
-        let commitment = Commitment::derive(&terms, &keyring, &contents, point);
+        let Signing { terms, keyring, contents, point, keys } = self;
+        let commitment = match keys {
+            Some(keys) => Commitment::build(&terms, &keyring, &contents, keys),
+            None => Commitment::derive(&terms, &keyring, &contents, point),
+        };
         let (signature, htlc_signatures) = sign_commitment(&terms, &keyring.secrets, &commitment);
         let channel_id = ChannelId::of_funding(terms.funding).into();
         let funding_txid = Some(terms.funding.txid);

@@ -53,10 +53,9 @@ impl Keyring {
         secrets: &ChannelSecrets,
         number: CommitmentNumber,
     ) -> Keyring {
-        let base = |bytes: Point| Base { bytes, key: bytes.key() };
         let [local, remote] = [&terms.local.keys, &terms.remote.keys].map(|keys| Bases {
-            delayed_payment: base(keys.delayed_payment),
-            htlc: base(keys.htlc),
+            delayed_payment: Base::from(keys.delayed_payment),
+            htlc: Base::from(keys.htlc),
             anchor: P2wsh::of(&anchor_script(&keys.funding)),
             to_remote: P2wsh::of(&to_remote_script(&keys.payment)),
         });
@@ -66,7 +65,7 @@ impl Keyring {
             local,
             remote,
             local_revocation: terms.local.keys.revocation,
-            remote_revocation: base(terms.remote.keys.revocation),
+            remote_revocation: Base::from(terms.remote.keys.revocation),
             remote_funding: terms.remote.keys.funding.key(),
             obscuring_factor: terms.obscuring_factor(),
             run: (run, build_commitment_secret(&secrets.commitment_seed, run)),
@@ -91,6 +90,12 @@ impl Keyring {
         } else {
             self.secrets.commitment_secret(number)
         }
+    }
+}
+
+impl From<Point> for Base {
+    fn from(bytes: Point) -> Base {
+        Base { bytes, key: bytes.key() }
     }
 }
 

@@ -5,6 +5,7 @@
 
 use bitcoin::hashes::{Hash, hash160};
 use bitcoin::secp256k1::{PublicKey, SecretKey};
+use serde::{Deserialize, Serialize};
 
 use super::keyring::{Base, Bases, Keyring};
 use crate::{ChannelSecrets, CommitmentNumber, Point, Terms, curve};
@@ -12,24 +13,29 @@ use crate::{ChannelSecrets, CommitmentNumber, Point, Terms, curve};
 const UNLIKELY: &str = "hashed tweaks cancel out with a chance of 2^-128";
 
 /// The keys in one commitment's scripts.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CommitmentKeys {
     /// The per-commitment point that they derive from.
+    #[serde(with = "curve::uncompressed")]
     pub point: PublicKey,
     /// Takes the owner's outputs once the commitment is revoked.
+    #[serde(with = "curve::uncompressed")]
     pub revocation: PublicKey,
     /// Takes the owner's outputs after the delay.
+    #[serde(with = "curve::uncompressed")]
     pub delayed: PublicKey,
     /// Derived only for a commitment with HTLC outputs.
     pub htlc: Option<HtlcKeys>,
 }
 
 /// The keys that only HTLC outputs use.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HtlcKeys {
     /// The commitment's owner's.
+    #[serde(with = "curve::uncompressed")]
     pub owner: PublicKey,
     /// The other side's.
+    #[serde(with = "curve::uncompressed")]
     pub other: PublicKey,
     /// The HASH160 of the revocation key.
     pub revocation_hash: [u8; 20],
@@ -45,32 +51,72 @@ impl CommitmentKeys {
     ) -> CommitmentKeys {
         let (point, secret) = (Base::from(point), keyring.commitment_secret(number));
         let revocation = revocation_key(&keyring.remote_revocation, (&secret, &point.bytes));
-        CommitmentKeys::new(&point, revocation, [&keyring.local, &keyring.remote], with_htlcs)
+        CommitmentKeys::new(
+            &point,
+            revocation,
+            tweaked(&keyring.local, &keyring.remote),
+            with_htlcs,
+        )
     }
 
     /// The keys of the peer's commitment with the per-commitment point `point`.
     pub fn remote(keyring: &Keyring, point: PublicKey, with_htlcs: bool) -> CommitmentKeys {
         let (point, secret) = (Base::from(point), &keyring.secrets.revocation_base);
         let revocation = revocation_key(&point, (secret, &keyring.local_revocation));
-        CommitmentKeys::new(&point, revocation, [&keyring.remote, &keyring.local], with_htlcs)
+        CommitmentKeys::new(
+            &point,
+            revocation,
+            tweaked(&keyring.remote, &keyring.local),
+            with_htlcs,
+        )
     }
 
     fn new(
         point: &Base,
         revocation: PublicKey,
-        [owner, other]: [&Bases; 2],
+        [delayed, owner, other]: [&Base; 3],
         with_htlcs: bool,
     ) -> CommitmentKeys {
         let derive = |base: &Base| {
             curve::tweak(Some(&base.key), &tweak(&point.bytes, &base.bytes)).expect(UNLIKELY)
         };
         let htlc = with_htlcs.then(|| HtlcKeys {
-            owner: derive(&owner.htlc),
-            other: derive(&other.htlc),
+            owner: derive(owner),
+            other: derive(other),
             revocation_hash: hash160::Hash::hash(&revocation.serialize()).to_byte_array(),
         });
-        let delayed = derive(&owner.delayed_payment);
+        let delayed = derive(delayed);
         CommitmentKeys { point: point.key, revocation, delayed, htlc }
+    }
+}
+
+/// The basepoints that a commitment tweaks.
+fn tweaked<'a>(owner: &'a Bases, other: &'a Bases) -> [&'a Base; 3] {
+    [&owner.delayed_payment, &owner.htlc, &other.htlc]
+}
+
+/// All that the keys of one commitment of the peer's follow from. It is public, so a host gives the
+/// right keys whatever secrets it has.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Derivation {
+    point: curve::Uncompressed,
+    revocation: Point,
+    tweaked: [Point; 3],
+}
+
+impl Derivation {
+    pub(crate) fn new(terms: &Terms, point: PublicKey) -> Self {
+        let (ours, theirs) = (&terms.local.keys, &terms.remote.keys);
+        let tweaked = [theirs.delayed_payment, theirs.htlc, ours.htlc];
+        Self { point: curve::Uncompressed(point), revocation: ours.revocation, tweaked }
+    }
+
+    /// The same as [`CommitmentKeys::remote`], with HTLC keys.
+    pub(crate) fn keys(&self) -> CommitmentKeys {
+        let (point, base) = (Base::from(self.point.0), Base::from(self.revocation));
+        let revocation = curve::add(&part(&point, &base.bytes), &part(&base, &point.bytes));
+        let bases = self.tweaked.map(Base::from);
+        CommitmentKeys::new(&point, revocation.expect(UNLIKELY), bases.each_ref(), true)
     }
 }
 
@@ -86,7 +132,11 @@ fn tweak(first: &Point, second: &Point) -> SecretKey {
 /// The formula is symmetric in the revocation basepoint and the per-commitment point. We hold the
 /// secret of one of them, and the peer that of the other.
 fn revocation_key(theirs: &Base, ours: (&SecretKey, &Point)) -> PublicKey {
-    let their_part = curve::multiply(&theirs.key, tweak(&theirs.bytes, ours.1).secret_bytes());
     let our_part = ours.0.mul_tweak(&tweak(ours.1, &theirs.bytes).into()).expect(UNLIKELY);
-    curve::add(&their_part.expect(UNLIKELY), &curve::public_key(&our_part)).expect(UNLIKELY)
+    curve::add(&part(theirs, ours.1), &curve::public_key(&our_part)).expect(UNLIKELY)
+}
+
+/// What one of the two points adds to the revocation key.
+fn part(one: &Base, other: &Point) -> PublicKey {
+    curve::multiply(&one.key, tweak(&one.bytes, other).secret_bytes()).expect(UNLIKELY)
 }

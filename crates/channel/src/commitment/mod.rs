@@ -23,6 +23,7 @@ use bitcoin::{
 use serde::{Deserialize, Serialize};
 
 pub use keyring::Keyring;
+pub(crate) use keys::Derivation;
 pub use keys::{CommitmentKeys, HtlcKeys, htlc_secret};
 pub use revoked::RevokedCommitment;
 pub use scripts::{anchor_script, funding_script, htlc_script, to_local_script, to_remote_script};
@@ -165,7 +166,7 @@ impl Commitment {
     }
 
     /// Builds the transaction. `keys` must have HTLC keys if any HTLC has an output.
-    fn build(
+    pub(crate) fn build(
         terms: &Terms,
         keyring: &Keyring,
         contents: &Contents,

@@ -28,6 +28,25 @@ impl From<Signature> for ecdsa::Signature {
     }
 }
 
+/// A point that passes between hosts in the form whose parsing takes no square root.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Uncompressed(#[serde(with = "uncompressed")] pub PublicKey);
+
+pub(crate) mod uncompressed {
+    use serde::{Deserializer, Serializer, de};
+
+    use super::PublicKey;
+
+    pub fn serialize<S: Serializer>(key: &PublicKey, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_bytes(&key.serialize_uncompressed())
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<PublicKey, D::Error> {
+        let bytes: [u8; 65] = serde_bytes::deserialize(from)?;
+        PublicKey::from_slice(&bytes).map_err(de::Error::custom)
+    }
+}
+
 /// Signs `digest` with an RFC 6979 nonce, so that signing again gives the same bytes.
 pub fn sign(digest: [u8; 32], secret: &SecretKey) -> ecdsa::Signature {
     Operation::Sign.note();

@@ -14,7 +14,7 @@ use tokio_util::io::ReaderStream;
 
 use super::{conditions, graph, link_trials, succession};
 use crate::instance::Instance;
-use crate::{health, verifiers};
+use crate::{errands, health};
 
 /// Starts answering the other hosts.
 pub fn serve(instance: &Arc<Instance>) -> Result<()> {
@@ -94,7 +94,7 @@ pub fn serve(instance: &Arc<Instance>) -> Result<()> {
         .merge(super::archiving::routes())
         .merge(super::folding::routes())
         .with_state(instance.clone())
-        .merge(verifiers::routes(instance.config.keys()?))
+        .merge(errands::routes(instance.config.keys()?))
         .merge(instance.api.mesh_routes());
     let config = &instance.config;
     let _context = instance.runtime.enter();

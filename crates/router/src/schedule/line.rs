@@ -4,7 +4,7 @@
 //! HTLC. A channel that waits here goes on gathering updates, and so does its peer, which cannot
 //! sign again until it has our revocation. [`order`](super::order) says who goes first.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use picket_channel::ChannelKey;
@@ -46,8 +46,8 @@ pub(super) struct Line {
     arrivals: Agenda<(ChannelKey, Job)>,
     /// The jobs that may be done now, by their turn.
     ready: Agenda<(ChannelKey, Job)>,
-    /// The others, in order of arrival: when each is ready, and its turn.
-    coming: VecDeque<(Duration, (ChannelKey, Job), Duration)>,
+    /// The others, which are checks: when each is ready at the latest, and its turn.
+    coming: BTreeMap<ChannelKey, (Duration, Duration)>,
     /// When each signature stops counting as unanswered.
     pub(super) unanswered: Agenda,
     now: Duration,
@@ -67,25 +67,27 @@ impl Line {
         self.ready.insert((key, job), now + gives_way);
     }
 
-    /// As [`join`](Self::join), but the job is not done in the next moment.
-    pub(super) fn join_shortly(
-        &mut self,
-        key: ChannelKey,
-        job: Job,
-        now: Duration,
-        gives_way: Duration,
-    ) {
-        self.arrivals.insert((key, job), now);
-        self.coming.push_back((now + SHORTLY, (key, job), now + gives_way));
+    /// As [`join`](Self::join), for a check that another host gets a moment to make.
+    pub(super) fn check_shortly(&mut self, key: ChannelKey, now: Duration, gives_way: Duration) {
+        self.arrivals.insert((key, Job::Check), now);
+        self.coming.insert(key, (now + SHORTLY, now + gives_way));
+    }
+
+    pub(super) fn is_coming(&self, key: ChannelKey) -> bool {
+        self.coming.contains_key(&key)
+    }
+
+    /// Ends that moment with the next turn, for the checks that have been made.
+    pub(super) fn hasten(&mut self, is_made: impl Fn(ChannelKey) -> bool) {
+        let made = self.coming.iter_mut().filter(|(key, _)| is_made(**key));
+        made.for_each(|(_, (ready_at, _))| *ready_at = Duration::ZERO);
     }
 
     pub(super) fn begin_turn(&mut self, now: Duration) {
         (self.now, self.spent_this_turn) = (now, 0);
         while self.unanswered.pop(now).is_some() {}
-        while let Some((_, job, turn)) = self.coming.pop_front_if(|(at, ..)| *at <= now) {
-            if self.arrivals.contains(job) {
-                self.ready.insert(job, turn);
-            }
+        for (key, (_, turn)) in self.coming.extract_if(.., |_, (ready_at, _)| *ready_at <= now) {
+            self.ready.insert((key, Job::Check), turn);
         }
         if self.store.is_slow || self.lag(now) > BEHIND {
             self.behind_at = now;
@@ -103,6 +105,9 @@ impl Line {
     pub(super) fn leave(&mut self, key: ChannelKey, job: Job) {
         self.arrivals.remove((key, job));
         self.ready.remove((key, job));
+        if job == Job::Check {
+            self.coming.remove(&key);
+        }
     }
 
     /// The channel has done `job`, in its turn or ahead of it, on a commitment of so many `htlcs`.
@@ -135,7 +140,7 @@ impl Line {
 
     /// When the line moves if the store stays as it is.
     pub(super) fn next_move(&self) -> Option<Duration> {
-        let coming = self.coming.front().map(|(at, ..)| *at);
+        let coming = self.coming.values().map(|(ready_at, _)| *ready_at).min();
         let ready = self.waits_for_peers().or(self.ready.first().and(self.arrivals.earliest()));
         ready.into_iter().chain(coming).min().filter(|_| !self.is_held())
     }
@@ -221,8 +226,11 @@ mod tests {
     #[test]
     fn a_signature_that_is_verified_elsewhere_is_left_alone_for_a_moment() {
         let mut line = Line::default();
-        line.join_shortly(ChannelKey(0), Job::Check, START, Duration::ZERO);
+        line.check_shortly(ChannelKey(0), START, Duration::ZERO);
         assert_eq!((turn(&mut line, 0, START), line.next_move()), (vec![], Some(SHORTLY)));
+        line.check_shortly(ChannelKey(1), START, Duration::ZERO);
+        line.hasten(|key| key == ChannelKey(1));
+        assert_eq!(turn(&mut line, 0, START), [1]);
         assert_eq!(turn(&mut line, 0, SHORTLY), [0]);
     }
 

@@ -30,6 +30,7 @@ pub(crate) struct Scheduler {
     /// When the takeover was, the store was last slow, or no forward could leave.
     outage_at: Duration,
     is_overloaded: bool,
+    pub(crate) has_prompt_help: bool,
 }
 
 /// What the shard tells it.
@@ -44,6 +45,7 @@ impl Scheduler {
             pacing: Pacing::default(),
             outage_at: Duration::ZERO,
             is_overloaded: false,
+            has_prompt_help: false,
         }
     }
 
@@ -68,7 +70,8 @@ impl Scheduler {
         self.pacing.tick(self.now);
     }
 
-    pub(crate) fn begin_turn(&mut self) {
+    pub(crate) fn begin_turn(&mut self, awaits_check: impl Fn(ChannelKey) -> bool) {
+        self.line.hasten(|key| !awaits_check(key));
         self.line.begin_turn(self.now);
     }
 
@@ -91,7 +94,7 @@ impl Scheduler {
     pub(crate) fn wait_to_check(&mut self, key: ChannelKey, work: Work) {
         let gives_way = self.gives_way(order::check(work, !self.checked.contains(&key)));
         if self.wants_help() {
-            self.line.join_shortly(key, Job::Check, self.now, gives_way);
+            self.line.check_shortly(key, self.now, gives_way);
         } else {
             self.line.join(key, Job::Check, self.now, gives_way);
         }
@@ -152,9 +155,9 @@ impl Scheduler {
         self.line.first()
     }
 
-    /// Whether the channel has rested enough.
+    /// Whether the channel has rested enough, and waits for no check elsewhere.
     pub(crate) fn may_sign(&self, key: ChannelKey, is_urgent: bool) -> bool {
-        self.pacing.may_sign(key, is_urgent)
+        self.pacing.may_sign(key, is_urgent) && !self.line.is_coming(key)
     }
 
     /// Takes `messages` if the channel is to stay silent for now.
@@ -194,9 +197,13 @@ impl Scheduler {
         self.line.has_backlog()
     }
 
-    /// Whether the shard is so short of time that a signature should be verified elsewhere.
+    /// Whether a signature is worth the wait for another host to verify it.
     pub(crate) fn wants_help(&self) -> bool {
-        self.line.is_behind() || self.has_backlog() && self.pacing.is_busy()
+        self.is_short_of_time() && (self.has_backlog() || self.has_prompt_help)
+    }
+
+    pub(crate) fn is_short_of_time(&self) -> bool {
+        self.line.is_behind() || self.pacing.is_busy()
     }
 
     /// Whether a few milliseconds matter less than the cost of each write to the store.

@@ -236,6 +236,11 @@ impl Shard {
         self.admission.storage.set_store(store);
     }
 
+    /// Says whether errands have lately been answered within a few milliseconds.
+    pub fn set_prompt_help(&mut self, has_prompt_help: bool) {
+        self.scheduler.has_prompt_help = has_prompt_help;
+    }
+
     /// Sets the time. Call it before each turn.
     pub fn advance(&mut self, now: Now) {
         if now.parked > self.now.parked {

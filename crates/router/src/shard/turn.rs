@@ -68,7 +68,8 @@ impl Shard {
     }
 
     fn serve_line(&mut self) {
-        self.scheduler.begin_turn();
+        let awaits_check = |key| self.state.link(key).is_some_and(|it| it.channel.awaits_check());
+        self.scheduler.begin_turn(awaits_check);
         loop {
             self.weigh_channels();
             while let Some(key) = self.scheduler.pop_touched() {

@@ -1,19 +1,18 @@
-//! Behind a backlog a peer's signature waits in line, as if it were still on its way.
+//! On a busy shard a peer's signature waits in line, as if it were still on its way.
 //!
 //! Checking it costs a signature for every pending HTLC. Any further message on the channel has it
 //! taken in first, so nothing else waits, and a revocation is logged as soon as it is read.
 
-use std::sync::Arc;
+use std::sync::Weak;
 
-use picket_channel::{ChannelKey, Message, NodeId};
+use picket_channel::{Channel, ChannelKey, Errand, Message, NodeId};
 
 use super::Shard;
-use crate::{Link, Verification};
+use crate::Link;
 
 pub(super) struct Unread {
     peer: NodeId,
     signature: Message,
-    verification: Option<Arc<Verification>>,
 }
 
 impl Shard {
@@ -22,26 +21,34 @@ impl Shard {
         if self.session(peer).is_none() {
             return;
         }
-        if matches!(message, Message::CommitmentSigned(_)) && self.scheduler.has_backlog() {
-            let channel = &self.state.links[&key].channel;
-            let claim = self.scheduler.wants_help().then(|| channel.claim(&message)).flatten();
-            let verification = claim.map(|claim| Arc::new(Verification::new(claim)));
-            self.turn.output.verifications.extend(verification.iter().map(Arc::downgrade));
-            self.scheduler.wait_to_check(key, channel.work());
-            self.unread.insert(key, Unread { peer, signature: message, verification });
-        } else {
-            self.deliver(peer, key, message);
+        let wants_help = self.scheduler.wants_help();
+        match message {
+            Message::CommitmentSigned(_) if wants_help || self.scheduler.has_backlog() => {
+                if wants_help {
+                    self.delegate(key, |channel| channel.delegate_check(&message));
+                }
+                self.scheduler.wait_to_check(key, self.state.links[&key].channel.work());
+                self.unread.insert(key, Unread { peer, signature: message });
+            }
+            Message::RevokeAndAck(_) if self.scheduler.is_short_of_time() => {
+                self.deliver(peer, key, message);
+                self.delegate(key, Channel::delegate_keys);
+            }
+            _ => self.deliver(peer, key, message),
         }
     }
 
+    fn delegate(
+        &mut self,
+        key: ChannelKey,
+        ask: impl FnOnce(&mut Channel) -> Option<Weak<Errand>>,
+    ) {
+        let errand = self.state.links.get_mut(&key).and_then(|link| ask(&mut link.channel));
+        self.turn.output.errands.extend(errand);
+    }
+
     pub(super) fn take_in_unread(&mut self, key: ChannelKey) {
-        let Some(Unread { peer, signature, verification }) = self.unread.remove(&key) else {
-            return;
-        };
-        let claim = verification.as_deref().and_then(Verification::confirmed);
-        if let Some((claim, link)) = claim.zip(self.state.links.get_mut(&key)) {
-            link.channel.take_as_true(claim.clone());
-        }
+        let Some(Unread { peer, signature }) = self.unread.remove(&key) else { return };
         // A signature that this turn has decided on must leave ahead of the revocation.
         self.finish_signings();
         self.admission.storage.ration = self.ration(key);

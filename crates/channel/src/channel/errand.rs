@@ -1,0 +1,158 @@
+//! Curve work that another host may do ahead of time.
+//!
+//! An answer is right or wrong whatever becomes of the channel, and is used only for exactly the
+//! question that was asked. The channel does for itself whatever has not been answered.
+
+use std::sync::{Arc, OnceLock, Weak};
+
+use bitcoin::secp256k1::PublicKey;
+use lightning::ln::msgs::CommitmentSigned;
+use serde::{Deserialize, Serialize};
+
+use super::{Channel, verify_commitment};
+use crate::commitment::{Commitment, CommitmentKeys, Contents, Derivation, Keyring};
+use crate::curve::{self, Signature, Uncompressed};
+use crate::{ChannelKey, Keys, Message, Terms};
+
+/// A question, and its answer once that has come. It lives for as long as its channel wants it.
+#[derive(Debug)]
+pub struct Errand {
+    /// What to work out.
+    pub question: Question,
+    answer: OnceLock<Answer>,
+}
+
+/// It holds no secret, and needs no state.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Question(Asked);
+
+#[derive(Debug, Serialize, Deserialize)]
+enum Asked {
+    Check(Box<Claim>),
+    Derive(Derivation),
+}
+
+/// What [`Question::work_out`] gives.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Answer(Found);
+
+#[derive(Debug, Serialize, Deserialize)]
+enum Found {
+    True(Checked),
+    False,
+    Keys(Box<CommitmentKeys>),
+}
+
+/// That these are the peer's signatures on this commitment of ours.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Claim {
+    key: ChannelKey,
+    terms: Terms,
+    contents: Contents,
+    signature: Signature,
+    htlc_signatures: Vec<Signature>,
+}
+
+/// What accepting a true claim takes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Checked {
+    /// Our per-commitment point for the commitment after it.
+    pub next_point: Uncompressed,
+}
+
+impl Errand {
+    /// Takes the caller's word for what [`Question::work_out`] gave. The node revokes on that word.
+    pub fn answer(&self, answer: Answer) {
+        _ = self.answer.set(answer);
+    }
+
+    fn found(&self) -> Option<(&Asked, &Found)> {
+        Some((&self.question.0, &self.answer.get()?.0))
+    }
+}
+
+impl Question {
+    /// About how many signatures could be verified in its time.
+    pub fn cost(&self) -> usize {
+        match &self.0 {
+            Asked::Check(claim) => 5 + claim.htlc_signatures.len(),
+            Asked::Derive(_) => 3,
+        }
+    }
+
+    /// Does the work.
+    pub fn work_out(&self, keys: &Keys) -> Answer {
+        Answer(match &self.0 {
+            Asked::Check(claim) => claim.check(keys).map_or(Found::False, Found::True),
+            Asked::Derive(derivation) => Found::Keys(derivation.keys().into()),
+        })
+    }
+}
+
+impl Claim {
+    fn check(&self, keys: &Keys) -> Option<Checked> {
+        let Self { key, terms, contents, signature, htlc_signatures } = self;
+        let keyring = Keyring::near(terms, &keys.channel(*key), contents.number);
+        let point = |number| curve::public_key(&keyring.commitment_secret(number));
+        let commitment = Commitment::derive(terms, &keyring, contents, point(contents.number));
+        let others = Vec::from_iter(htlc_signatures.iter().map(|&each| each.into()));
+        verify_commitment(terms, &keyring, &commitment, &(*signature).into(), &others).ok()?;
+        // The peer has signed for the point before it, so this host has the channel's true seed.
+        Some(Checked { next_point: Uncompressed(point(contents.number.next())) })
+    }
+}
+
+impl Channel {
+    /// Asks for what [`Channel::handle`] would have to verify for `message`, if anything.
+    pub fn delegate_check(&mut self, message: &Message) -> Option<Weak<Errand>> {
+        let Message::CommitmentSigned(signed) = message else { return None };
+        let contents = self.is_live().then(|| self.proposed_contents())?.ok()?;
+        self.check_relays(&contents).ok()?;
+        let asked = Asked::Check(self.claim(contents, signed).into());
+        Some(ask(&mut self.session.check, asked))
+    }
+
+    /// Whether that has yet to be answered.
+    pub fn awaits_check(&self) -> bool {
+        self.session.check.as_ref().is_some_and(|errand| errand.found().is_none())
+    }
+
+    /// Asks for the keys of the next commitment that we sign, if its point is known.
+    pub fn delegate_keys(&mut self) -> Option<Weak<Errand>> {
+        let point = self.session.peer_point.filter(|_| !self.awaits_revocation())?;
+        Some(ask(&mut self.session.derivation, Asked::Derive(Derivation::new(&self.terms, point))))
+    }
+
+    /// `None` unless exactly these signatures have been found good for exactly these contents.
+    pub(super) fn take_checked(
+        &mut self,
+        contents: &Contents,
+        signed: &CommitmentSigned,
+    ) -> Option<Checked> {
+        let errand = self.session.check.take()?;
+        let (Asked::Check(claim), Found::True(checked)) = errand.found()? else { return None };
+        (**claim == self.claim(contents.clone(), signed)).then(|| checked.clone())
+    }
+
+    /// The keys of the peer's commitment with this `point`, if they have come.
+    pub(super) fn take_derived(&mut self, point: PublicKey) -> Option<CommitmentKeys> {
+        let errand = self.session.derivation.take()?;
+        let (_, Found::Keys(keys)) = errand.found()? else { return None };
+        (keys.point == point).then(|| CommitmentKeys::clone(keys))
+    }
+
+    fn claim(&self, contents: Contents, signed: &CommitmentSigned) -> Claim {
+        Claim {
+            key: self.key,
+            terms: self.terms.clone(),
+            contents,
+            signature: signed.signature.into(),
+            htlc_signatures: signed.htlc_signatures.iter().map(|&each| each.into()).collect(),
+        }
+    }
+}
+
+fn ask(place: &mut Option<Arc<Errand>>, asked: Asked) -> Weak<Errand> {
+    let errand = Errand { question: Question(asked), answer: OnceLock::new() };
+    Arc::downgrade(place.insert(errand.into()))
+}
