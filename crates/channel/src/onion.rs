@@ -80,6 +80,21 @@ impl SharedSecret {
     }
 }
 
+/// The curve work for an onion that came with no path key, done ahead of time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Agreement {
+    key: curve::Uncompressed,
+    secret: SharedSecret,
+    next_key: curve::Uncompressed,
+}
+
+impl Agreement {
+    pub fn new(node_secret: &SecretKey, key: curve::Uncompressed) -> Option<Self> {
+        let secret = SharedSecret(curve::shared_secret(&key.0, node_secret));
+        Some(Self { key, secret, next_key: curve::Uncompressed(secret.next_key(&key.0)?) })
+    }
+}
+
 /// What an onion asks of this node.
 pub(crate) struct Peeled {
     pub route: Route,
@@ -89,7 +104,12 @@ pub(crate) struct Peeled {
     pub blinding: Option<Blinding>,
 }
 
-pub(crate) fn peel(node_secret: &SecretKey, add: &AddHtlc, env: &Env) -> Peeled {
+pub(crate) fn peel(
+    node_secret: &SecretKey,
+    add: &AddHtlc,
+    ahead: Option<Agreement>,
+    env: &Env,
+) -> Peeled {
     let may_blind = env.level >= Level::TWO;
     let unread = |fault| Peeled {
         route: Route::Reject(Failure::malformed(fault, &add.onion)),
@@ -98,7 +118,15 @@ pub(crate) fn peel(node_secret: &SecretKey, add: &AddHtlc, env: &Env) -> Peeled 
     };
     let path_key = add.path_key.map(|key| PathKey::new(key, node_secret));
     let own_key = path_key.as_ref().map_or(*node_secret, |key| key.blind(node_secret));
-    let (key, secret) = match (authenticate(&own_key, add), &path_key) {
+    // The onion's own check shows whether the host that agreed had the node's secret.
+    let ahead = ahead.filter(|it| {
+        add.plain_onion_key() == Some(it.key) && authenticate(add, |_| it.secret).is_ok()
+    });
+    let opened = match &ahead {
+        Some(it) => Ok((it.key.0, it.secret)),
+        None => authenticate(add, |key| SharedSecret(curve::shared_secret(key, &own_key))),
+    };
+    let (key, secret) = match (opened, &path_key) {
         (Ok(opened), _) if may_blind || path_key.is_none() => opened,
         (Err(fault), None) => return unread(fault),
         _ => return unread(BadOnion::Blinding),
@@ -128,7 +156,8 @@ pub(crate) fn peel(node_secret: &SecretKey, add: &AddHtlc, env: &Env) -> Peeled 
                 (scid, relay.amount, relay.expiry)
             }
         };
-        let onion = layer.next_onion(&secret.next_key(&key)?);
+        let next_key = ahead.map(|it| it.next_key.0).or_else(|| secret.next_key(&key))?;
+        let onion = layer.next_onion(&next_key);
         Some(Route::Forward { scid, amount, expiry, onion })
     });
     let invalid =
@@ -138,16 +167,23 @@ pub(crate) fn peel(node_secret: &SecretKey, add: &AddHtlc, env: &Env) -> Peeled 
     Peeled { route, secret: Some(secret), blinding }
 }
 
+impl AddHtlc {
+    /// Its onion's key, unless a path key changes the secret that opens it.
+    pub(crate) fn plain_onion_key(&self) -> Option<curve::Uncompressed> {
+        self.onion_key.filter(|_| self.path_key.is_none()).map(curve::Uncompressed)
+    }
+}
+
 fn authenticate(
-    node_secret: &SecretKey,
     add: &AddHtlc,
+    agree: impl FnOnce(&PublicKey) -> SharedSecret,
 ) -> Result<(PublicKey, SharedSecret), BadOnion> {
     let onion = &add.onion.0;
     if onion[0] != 0 {
         return Err(BadOnion::Version);
     }
     let key = add.onion_key.ok_or(BadOnion::Key)?;
-    let secret = SharedSecret(curve::shared_secret(&key, node_secret));
+    let secret = agree(&key);
     let covered = [&onion[PAYLOADS], &add.hash.0].concat();
     hmac::verify(&secret.mac_key(b"mu"), &covered, &onion[PAYLOADS.end..])
         .map_err(|_| BadOnion::Hmac)?;

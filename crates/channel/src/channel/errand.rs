@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 use super::{Channel, verify_commitment};
 use crate::commitment::{Commitment, CommitmentKeys, Contents, Derivation, Keyring};
 use crate::curve::{self, Signature, Uncompressed};
-use crate::{ChannelKey, Keys, Message, Terms};
+use crate::onion::Agreement;
+use crate::{AddHtlc, ChannelKey, Keys, Message, Terms};
 
 /// A question, and its answer once that has come. It lives for as long as its channel wants it.
 #[derive(Debug)]
@@ -28,7 +29,8 @@ pub struct Question(Asked);
 
 #[derive(Debug, Serialize, Deserialize)]
 enum Asked {
-    Check(Box<Claim>),
+    /// With the keys of the onions that the signature brings in.
+    Check(Box<Claim>, Vec<Option<Uncompressed>>),
     Derive(Derivation),
 }
 
@@ -58,6 +60,7 @@ struct Claim {
 pub(super) struct Checked {
     /// Our per-commitment point for the commitment after it.
     pub next_point: Uncompressed,
+    pub onions: Vec<Option<Agreement>>,
 }
 
 impl Errand {
@@ -75,7 +78,7 @@ impl Question {
     /// About how many signatures could be verified in its time.
     pub fn cost(&self) -> usize {
         match &self.0 {
-            Asked::Check(claim) => 5 + claim.htlc_signatures.len(),
+            Asked::Check(claim, onions) => 5 + claim.htlc_signatures.len() + 2 * onions.len(),
             Asked::Derive(_) => 3,
         }
     }
@@ -83,14 +86,16 @@ impl Question {
     /// Does the work.
     pub fn work_out(&self, keys: &Keys) -> Answer {
         Answer(match &self.0 {
-            Asked::Check(claim) => claim.check(keys).map_or(Found::False, Found::True),
+            Asked::Check(claim, onions) => {
+                claim.check(keys, onions).map_or(Found::False, Found::True)
+            }
             Asked::Derive(derivation) => Found::Keys(derivation.keys().into()),
         })
     }
 }
 
 impl Claim {
-    fn check(&self, keys: &Keys) -> Option<Checked> {
+    fn check(&self, keys: &Keys, onions: &[Option<Uncompressed>]) -> Option<Checked> {
         let Self { key, terms, contents, signature, htlc_signatures } = self;
         let keyring = Keyring::near(terms, &keys.channel(*key), contents.number);
         let point = |number| curve::public_key(&keyring.commitment_secret(number));
@@ -98,7 +103,9 @@ impl Claim {
         let others = Vec::from_iter(htlc_signatures.iter().map(|&each| each.into()));
         verify_commitment(terms, &keyring, &commitment, &(*signature).into(), &others).ok()?;
         // The peer has signed for the point before it, so this host has the channel's true seed.
-        Some(Checked { next_point: Uncompressed(point(contents.number.next())) })
+        let next_point = Uncompressed(point(contents.number.next()));
+        let onions = onions.iter().map(|key| Agreement::new(&keys.node_secret(), (*key)?));
+        Some(Checked { next_point, onions: onions.collect() })
     }
 }
 
@@ -108,7 +115,8 @@ impl Channel {
         let Message::CommitmentSigned(signed) = message else { return None };
         let contents = self.is_live().then(|| self.proposed_contents())?.ok()?;
         self.check_relays(&contents).ok()?;
-        let asked = Asked::Check(self.claim(contents, signed).into());
+        let onions = self.session.adds.iter().map(AddHtlc::plain_onion_key).collect();
+        let asked = Asked::Check(self.claim(contents, signed).into(), onions);
         Some(ask(&mut self.session.check, asked))
     }
 
@@ -130,7 +138,7 @@ impl Channel {
         signed: &CommitmentSigned,
     ) -> Option<Checked> {
         let errand = self.session.check.take()?;
-        let (Asked::Check(claim), Found::True(checked)) = errand.found()? else { return None };
+        let (Asked::Check(claim, _), Found::True(checked)) = errand.found()? else { return None };
         (**claim == self.claim(contents.clone(), signed)).then(|| checked.clone())
     }
 

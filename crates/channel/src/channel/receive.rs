@@ -237,8 +237,10 @@ impl Channel {
         {
             return Err(Violation::Warn(objection));
         }
+        let mut ahead = Vec::new().into_iter();
         if let Some(checked) = self.take_checked(&contents, signed) {
             self.session.next_point = Some((contents.number.next(), checked.next_point.0));
+            ahead = checked.onions.into_iter();
         } else {
             let keyring = self.keyring(env);
             let commitment = self.commitment(&keyring, &contents);
@@ -257,7 +259,7 @@ impl Channel {
             number: contents.number,
             feerate: contents.feerate,
             added: (adds.iter().zip(arrivals).zip(self.incoming.len()..))
-                .map(|(add, held)| self.admit(env, add, held, &mut notes))
+                .map(|(add, held)| self.admit(env, add, ahead.next().flatten(), held, &mut notes))
                 .collect(),
             removed: removals.into_iter().map(|(id, outcome, _)| (id, outcome)).collect(),
             signature: signed.signature.into(),
@@ -275,11 +277,12 @@ impl Channel {
         &self,
         env: &Env,
         (add, came_unix_ms): (&AddHtlc, u64),
+        ahead: Option<onion::Agreement>,
         held: usize,
         notes: &mut Vec<Event>,
     ) -> ReceivedHtlc {
         let onion::Peeled { mut route, secret, blinding } =
-            onion::peel(&env.keys.node_secret(), add, env);
+            onion::peel(&env.keys.node_secret(), add, ahead, env);
         let hold = match &blinding {
             // The true time would tell the payer how far off the payee is.
             Some(blinding) => blinding.is_introduction.then_some(Hold::For(0)),

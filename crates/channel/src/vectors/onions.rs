@@ -55,7 +55,7 @@ fn forward(secret: &Value, add: &mut AddHtlc) -> (Forwarded, Option<Blinding>) {
         channel_with: &|_| None,
     };
     add.onion_key = PublicKey::from_slice(&add.onion.0[1..34]).ok();
-    let Peeled { route, blinding, .. } = onion::peel(&secret_key(secret), add, &env);
+    let Peeled { route, blinding, .. } = onion::peel(&secret_key(secret), add, None, &env);
     add.path_key = blinding.as_ref().and_then(|it| it.next_key?.parse());
     let route = match route {
         Route::Forward { scid, amount, expiry, onion } => {

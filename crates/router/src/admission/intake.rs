@@ -118,6 +118,10 @@ impl Intake {
         }
     }
 
+    pub fn follows_outage(&self) -> bool {
+        !self.allowance.lock().is_burst
+    }
+
     pub fn is_overloaded(&self) -> bool {
         self.allowance.lock().is_spent
     }

@@ -83,15 +83,19 @@ impl Line {
         made.for_each(|(_, (ready_at, _))| *ready_at = Duration::ZERO);
     }
 
-    pub(super) fn begin_turn(&mut self, now: Duration) {
+    /// Gives the checks whose moment has ended.
+    pub(super) fn begin_turn(&mut self, now: Duration) -> Vec<ChannelKey> {
         (self.now, self.spent_this_turn) = (now, 0);
         while self.unanswered.pop(now).is_some() {}
-        for (key, (_, turn)) in self.coming.extract_if(.., |_, (ready_at, _)| *ready_at <= now) {
-            self.ready.insert((key, Job::Check), turn);
-        }
         if self.store.is_slow || self.lag(now) > BEHIND {
             self.behind_at = now;
         }
+        let ended = self.coming.extract_if(.., |_, (ready_at, _)| *ready_at <= now);
+        let make_ready = |(key, (_, turn))| {
+            self.ready.insert((key, Job::Check), turn);
+            key
+        };
+        ended.map(make_ready).collect()
     }
 
     /// The next job, unless this turn has done its share or the log has no room.

@@ -30,6 +30,8 @@ pub(crate) struct Scheduler {
     /// When the takeover was, the store was last slow, or no forward could leave.
     outage_at: Duration,
     is_overloaded: bool,
+    /// Whether an outage explains what has piled up, so that it will drain.
+    follows_outage: bool,
     pub(crate) has_prompt_help: bool,
 }
 
@@ -45,6 +47,7 @@ impl Scheduler {
             pacing: Pacing::default(),
             outage_at: Duration::ZERO,
             is_overloaded: false,
+            follows_outage: true,
             has_prompt_help: false,
         }
     }
@@ -70,9 +73,13 @@ impl Scheduler {
         self.pacing.tick(self.now);
     }
 
-    pub(crate) fn begin_turn(&mut self, awaits_check: impl Fn(ChannelKey) -> bool) {
+    /// Gives the channels that no longer wait for a check elsewhere.
+    pub(crate) fn begin_turn(
+        &mut self,
+        awaits_check: impl Fn(ChannelKey) -> bool,
+    ) -> Vec<ChannelKey> {
         self.line.hasten(|key| !awaits_check(key));
-        self.line.begin_turn(self.now);
+        self.line.begin_turn(self.now)
     }
 
     /// These channels may have something to sign.
@@ -105,10 +112,13 @@ impl Scheduler {
         self.line.join(key, Job::Sign, self.now, self.gives_way(order::sign(work, forwards)));
     }
 
-    /// In overload, taking offers in first would leave no time for the payments that are ending.
+    /// Under a lasting load, taking offers in first would leave no time for the payments that are ending.
     fn gives_way(&self, in_a_backlog: Duration) -> Duration {
-        let is_ordered = self.line.is_behind() && !self.is_overloaded;
-        if is_ordered { in_a_backlog } else { Duration::ZERO }
+        if self.is_draining() { in_a_backlog } else { Duration::ZERO }
+    }
+
+    fn is_draining(&self) -> bool {
+        self.line.is_behind() && self.follows_outage && !self.is_overloaded
     }
 
     pub(crate) fn leave(&mut self, key: ChannelKey, job: Job) {
@@ -123,7 +133,7 @@ impl Scheduler {
 
     pub(crate) fn signed(&mut self, key: ChannelKey, signed: Signed) {
         // A long line gathers updates by itself, and rests would only upset its order.
-        if !self.line.is_behind() {
+        if !self.is_draining() {
             self.pacing.signed(key, signed, self.now);
         }
         self.line.done(key, Job::Sign, signed.htlcs);
@@ -134,8 +144,8 @@ impl Scheduler {
         self.line.unanswered.remove(key);
     }
 
-    pub(crate) fn set_overloaded(&mut self, is_overloaded: bool) {
-        self.is_overloaded = is_overloaded;
+    pub(crate) fn set_load(&mut self, is_overloaded: bool, follows_outage: bool) {
+        (self.is_overloaded, self.follows_outage) = (is_overloaded, follows_outage);
     }
 
     pub(crate) fn disconnected(&mut self, key: ChannelKey) {
@@ -157,7 +167,12 @@ impl Scheduler {
 
     /// Whether the channel has rested enough, and waits for no check elsewhere.
     pub(crate) fn may_sign(&self, key: ChannelKey, is_urgent: bool) -> bool {
-        self.pacing.may_sign(key, is_urgent) && !self.line.is_coming(key)
+        self.pacing.may_sign(key, is_urgent) && !self.is_checked_elsewhere(key)
+    }
+
+    /// Whether a standby still has its moment to check the peer's signature.
+    pub(crate) fn is_checked_elsewhere(&self, key: ChannelKey) -> bool {
+        self.line.is_coming(key)
     }
 
     /// Takes `messages` if the channel is to stay silent for now.

@@ -250,7 +250,8 @@ impl Shard {
         self.scheduler.set_time(now.online);
         let outage_at = self.scheduler.outage_at().max(self.peers.parked_at.unwrap_or_default());
         self.admission.intake.follow_outages(now.online.saturating_sub(outage_at));
-        self.scheduler.set_overloaded(self.admission.intake.is_overloaded());
+        let intake = &self.admission.intake;
+        self.scheduler.set_load(intake.is_overloaded(), intake.follows_outage());
         while let Some((key, kept)) = self.scheduler.pop_rested() {
             self.decide(key, |_, _, effects| effects.messages = kept);
         }

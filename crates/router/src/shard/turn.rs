@@ -68,8 +68,7 @@ impl Shard {
     }
 
     fn serve_line(&mut self) {
-        let awaits_check = |key| self.state.link(key).is_some_and(|it| it.channel.awaits_check());
-        self.scheduler.begin_turn(awaits_check);
+        self.end_moments();
         loop {
             self.weigh_channels();
             while let Some(key) = self.scheduler.pop_touched() {

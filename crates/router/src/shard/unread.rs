@@ -1,7 +1,7 @@
 //! On a busy shard a peer's signature waits in line, as if it were still on its way.
 //!
-//! Checking it costs a signature for every pending HTLC. Any further message on the channel has it
-//! taken in first, so nothing else waits, and a revocation is logged as soon as it is read.
+//! Checking it costs a signature for every pending HTLC. Updates and a revocation wait behind it only
+//! for the moment that a standby gets to check it. Any later or other message has it taken in first.
 
 use std::sync::Weak;
 
@@ -10,13 +10,23 @@ use picket_channel::{Channel, ChannelKey, Errand, Message, NodeId};
 use super::Shard;
 use crate::Link;
 
+const MOST_BEHIND: usize = 32;
+
 pub(super) struct Unread {
     peer: NodeId,
     signature: Message,
+    behind: Vec<Message>,
 }
 
 impl Shard {
     pub(super) fn receive(&mut self, peer: NodeId, key: ChannelKey, message: Message) {
+        use Message::{AddHtlc, RemoveHtlc, RevokeAndAck};
+        if let Some(unread) = self.unread.get_mut(&key).filter(|it| it.behind.len() < MOST_BEHIND)
+            && self.scheduler.is_checked_elsewhere(key)
+            && matches!(message, AddHtlc(_) | RemoveHtlc { .. } | RevokeAndAck(_))
+        {
+            return unread.behind.push(message);
+        }
         self.take_in_unread(key);
         if self.session(peer).is_none() {
             return;
@@ -28,9 +38,9 @@ impl Shard {
                     self.delegate(key, |channel| channel.delegate_check(&message));
                 }
                 self.scheduler.wait_to_check(key, self.state.links[&key].channel.work());
-                self.unread.insert(key, Unread { peer, signature: message });
+                self.unread.insert(key, Unread { peer, signature: message, behind: Vec::new() });
             }
-            Message::RevokeAndAck(_) if self.scheduler.is_short_of_time() => {
+            RevokeAndAck(_) if self.scheduler.is_short_of_time() => {
                 self.deliver(peer, key, message);
                 self.delegate(key, Channel::delegate_keys);
             }
@@ -48,13 +58,24 @@ impl Shard {
     }
 
     pub(super) fn take_in_unread(&mut self, key: ChannelKey) {
-        let Some(Unread { peer, signature }) = self.unread.remove(&key) else { return };
+        let Some(Unread { peer, signature, behind }) = self.unread.remove(&key) else { return };
         // A signature that this turn has decided on must leave ahead of the revocation.
         self.finish_signings();
         self.admission.storage.ration = self.ration(key);
         self.deliver(peer, key, signature);
         self.admission.storage.ration = None;
         self.scheduler.checked(key, self.state.link(key).map_or(0, Link::htlcs));
+        behind.into_iter().for_each(|message| self.receive(peer, key, message));
+    }
+
+    /// Begins the line's turn, and takes in each signature that holds up other messages past its moment.
+    pub(super) fn end_moments(&mut self) {
+        let awaits_check = |key| self.state.link(key).is_some_and(|it| it.channel.awaits_check());
+        for key in self.scheduler.begin_turn(awaits_check) {
+            if self.unread.get(&key).is_some_and(|it| !it.behind.is_empty()) {
+                self.take_in_unread(key);
+            }
+        }
     }
 
     /// In overload, how many onions the channel may hold once its waiting signature is taken in.
