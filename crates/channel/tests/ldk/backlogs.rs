@@ -1,5 +1,7 @@
 //! Preimages that go ahead of their signature, and signatures that are verified ahead of their turn.
 
+use std::sync::Weak;
+
 use picket_channel::*;
 
 use crate::network::{ACCEPTED, Network, Setup, Status};
@@ -57,17 +59,44 @@ fn a_true_claim_stands_only_for_its_own_signatures_and_commitment() {
     let Message::CommitmentSigned(mut bad) = good.clone() else { unreachable!() };
     bad.htlc_signatures[0] = bad.signature;
     let bad = Message::CommitmentSigned(bad);
-    let [true_claim, false_claim] =
-        [&good, &bad].map(|it| network.channel(ACCEPTED).claim(it).unwrap());
-    let keys = &network.hub.settings.keys;
-    assert!(true_claim.is_true(keys) && !false_claim.is_true(keys));
-    assert!(!true_claim.is_true(&Keys::from_seed(&[1; 32])));
-
-    let mut receive_with = |claim: &Claim, message: &Message| {
-        network.hub.ends[ACCEPTED].channel.take_as_true(claim.clone());
+    let keys = network.hub.settings.keys.clone();
+    let mut receive_with = |asked: &Message, keys: &Keys, message: &Message| {
+        answer(network.hub.ends[ACCEPTED].channel.delegate_check(asked), keys);
         network.hub.receive(ACCEPTED, message.clone())
     };
-    assert!(matches!(receive_with(&true_claim, &bad), Err(Violation::Fail(_))));
-    assert!(receive_with(&true_claim, &good).is_ok());
-    assert!(matches!(receive_with(&true_claim, &good), Err(Violation::Fail(_))), "a replay");
+    for asked in [&good, &bad] {
+        assert!(matches!(receive_with(asked, &keys, &bad), Err(Violation::Fail(_))));
+    }
+    assert!(receive_with(&good, &keys, &good).is_ok());
+    assert!(matches!(network.hub.receive(ACCEPTED, good), Err(Violation::Fail(_))), "a replay");
+}
+
+fn answer(errand: Option<Weak<Errand>>, keys: &Keys) {
+    let errand = errand.unwrap().upgrade().unwrap();
+    let question = postcard::to_stdvec(&errand.question).unwrap();
+    let answer = postcard::from_bytes::<Question>(&question).unwrap().work_out(keys);
+    errand.answer(postcard::from_bytes(&postcard::to_stdvec(&answer).unwrap()).unwrap());
+}
+
+#[test]
+fn a_payment_ends_well_with_the_help_of_a_host_that_has_the_seed_or_another() {
+    for has_the_seed in [true, false] {
+        let mut network = Network::with(Setup::with_all_slots());
+        let keys = match has_the_seed {
+            true => network.hub.settings.keys.clone(),
+            false => Keys::from_seed(&[1; 32]),
+        };
+        for sat in [5_000, 100] {
+            network.pay(ACCEPTED, Msat(sat * 1_000));
+            let signed = decode(&network.intercept(ACCEPTED, SIGNED)).unwrap();
+            answer(network.hub.ends[ACCEPTED].channel.delegate_check(&signed), &keys);
+            network.hub.receive(ACCEPTED, signed).unwrap();
+            let route = network.channel(ACCEPTED).incoming().next().unwrap().route();
+            assert!(matches!(route, Some(Route::Forward { .. })));
+            network.hub.work(ACCEPTED);
+            network.finish();
+            network.assert_settled();
+            network.hub.ends.iter_mut().for_each(|end| answer(end.channel.delegate_keys(), &keys));
+        }
+    }
 }

@@ -218,7 +218,7 @@ impl Scheduler {
     }
 
     pub(crate) fn is_short_of_time(&self) -> bool {
-        self.line.is_behind() || self.pacing.is_busy()
+        self.line.is_behind() || self.pacing.is_busy() || self.has_backlog() && self.has_prompt_help
     }
 
     /// Whether a few milliseconds matter less than the cost of each write to the store.

@@ -165,6 +165,51 @@ fn a_signature_in_a_long_line_is_offered_to_standbys_and_waits_for_none() {
     }
 }
 
+/// The payer's second signature crosses ours, so its revocation comes behind one that a standby has.
+fn revocation_behind_a_check() -> Fixture {
+    let mut node = Fixture::with(IN_LINE);
+    node.pay(Payment::new(2));
+    step_until(&mut node, |node| node.channel(PAYER).awaits_revocation());
+    node.shards[PAYER].set_prompt_help(true);
+    node.pay(Payment::new(3));
+    hold_payers_line(&mut node);
+    node.settle();
+    assert!(node.channel(PAYER).awaits_revocation());
+    node
+}
+
+fn hold_payers_line(node: &mut Fixture) {
+    node.shards[PAYER].set_store(Store { is_congested: true, ..Store::default() });
+}
+
+#[test]
+fn a_revocation_waits_only_a_moment_for_a_silent_standby_although_the_line_stands_still() {
+    let mut node = revocation_behind_a_check();
+    node.wait_ms(40);
+    node.take_over();
+    assert!(!node.channel(PAYER).awaits_revocation());
+}
+
+#[test]
+fn messages_behind_a_check_are_never_at_rest_and_a_takeover_loses_none() {
+    let mut node = revocation_behind_a_check();
+    assert_eq!(node.shards[PAYER].memo_if_at_rest(node.channel(PAYER).peer()), None);
+    take_over_and_reconnect(&mut node);
+    node.wait(9);
+    assert_each_ended_once(&node);
+}
+
+#[test]
+fn payments_end_in_no_time_if_a_standby_answers_in_none() {
+    let mut node = Fixture::with(IN_LINE);
+    node.confirmed = Some(0);
+    node.shards.iter_mut().for_each(|shard| shard.set_prompt_help(true));
+    [2, 3].into_iter().for_each(|number| node.pay(Payment::new(number)));
+    (0..20).for_each(|_| node.wait_ms(0));
+    assert_each_ended_once(&node);
+    assert!(node.confirmed >= Some(8), "{:?}", node.confirmed);
+}
+
 also_with_lifted_limits!(
     payments_behind_a_waiting_signature_end_once_with_or_without_a_takeover,
     a_revocation_is_logged_as_it_is_read_although_the_line_stands_still,

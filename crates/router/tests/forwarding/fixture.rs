@@ -390,10 +390,9 @@ impl Fixture {
         input(&mut self.shards[shard]);
         let output = self.finish_turn(shard);
         assert_eq!(output.halt, None);
-        for verification in output.verifications.iter().filter_map(std::sync::Weak::upgrade) {
+        for errand in output.errands.iter().filter_map(std::sync::Weak::upgrade) {
             if let Some(confirmed) = &mut self.confirmed {
-                assert!(verification.claim().is_true(&self.settings.keys));
-                verification.confirm();
+                errand.answer(errand.question.work_out(&self.settings.keys));
                 *confirmed += 1;
             }
         }

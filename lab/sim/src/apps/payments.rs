@@ -69,6 +69,7 @@ struct Worker {
     logged: Stamp,
     wants_turn: bool,
     is_checkpointing: bool,
+    errand: Option<std::sync::Weak<picket_channel::Errand>>,
 }
 
 fn env<'a>(settings: &'a Settings, chain: &'a View) -> Env<'a> {
@@ -202,6 +203,14 @@ impl Payments {
 impl Worker {
     fn finish_turn(&mut self, io: &mut Io<Payments>) -> Result<Vec<(usize, Mail)>, String> {
         let output = self.shard.finish_turn(|record, _, _| self.logged = io.append(record));
+        // A standby answers the first errand of each turn, and only after the next turn.
+        let errand = std::mem::replace(&mut self.errand, output.errands.into_iter().next());
+        if let Some(errand) = errand.and_then(|errand| errand.upgrade()) {
+            io.schedule.coverage.note("errands answered");
+            errand.answer(errand.question.work_out(&self.shard.settings().keys));
+        }
+        let is_near = self.shard.settings().keys.node_id().0[0] == 2;
+        self.shard.set_prompt_help(is_near);
         for (connection, bytes) in output.messages {
             io.send(LinkId(connection.0 as usize), self.logged, bytes);
         }
@@ -300,6 +309,7 @@ impl App for Payments {
             logged: Stamp::default(),
             wants_turn: true,
             is_checkpointing: false,
+            errand: None,
         };
         let workers =
             self.shards(state, &directory, log.level(), schedule).into_iter().map(worker).collect();
