@@ -19,7 +19,7 @@ pub struct Revision(u64);
 pub struct Listing {
     announcement: Announcement,
     proof: AnnouncementProof,
-    peer: NodeId,
+    pub(crate) peer: NodeId,
     ours: Update,
     theirs: Option<PeerUpdate>,
     is_closed: bool,

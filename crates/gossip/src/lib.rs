@@ -1,8 +1,9 @@
-//! Announces a node and its own channels (BOLT 7), with no I/O and no clock.
+//! Announces a node and its channels, and answers requests for gossip (BOLT 7), with no I/O and no clock.
 //!
 //! The node keeps a [`Catalog`] of its own announced channels, and one [`Reader`] for each
 //! connection works through it at the caller's pace. Nothing is signed until somebody reads it, so
-//! a takeover pays for no gossip. Other nodes' gossip is not relayed: a [`Feed`] takes it to the graph.
+//! a takeover pays for no gossip. A [`Feed`] takes other nodes' gossip to the graph, and a reader
+//! gets it back by an [`Order`].
 
 mod announcement;
 mod catalog;
@@ -10,6 +11,7 @@ mod feed;
 mod message;
 mod node;
 mod reader;
+mod relay;
 mod signed;
 mod update;
 
@@ -19,6 +21,7 @@ pub use feed::{Feed, Heard, Tap};
 pub use message::{Message, Request, decode};
 pub use node::{COLOR, PeerProfile, Profile};
 pub use reader::Reader;
+pub use relay::{Cursor, Edition, IDS_PER_REPLY, MAX_RELAYED_BYTES, Order, Page};
 pub use signed::verify;
 pub use update::{PeerUpdate, Update, inbound_fee};
 

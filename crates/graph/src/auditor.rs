@@ -1,6 +1,5 @@
 //! Checks announced channels against the chain, and then keeps looking for their closes.
 
-use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 
 use anyhow::Result;
@@ -31,8 +30,6 @@ pub struct Auditor {
     swept: Option<ShortChannelId>,
     /// The block whose channels last could not be checked. Later ones go first.
     put_off: Option<Height>,
-    /// The tip at which each spend was first seen. A successor counts afresh.
-    spent: BTreeMap<ShortChannelId, Height>,
 }
 
 impl Auditor {
@@ -104,18 +101,19 @@ impl Auditor {
             funded.take(BATCH).unzip()
         });
         self.swept = ids.get(BATCH - 1).copied();
-        network.read(|graph| self.spent.retain(|scid, _| graph.channel(*scid).is_some()));
         if ids.is_empty() {
             return Ok(());
         }
         let (height, outputs) = (chain.height()?, chain.unspent(&outpoints)?);
-        for (scid, output) in ids.into_iter().zip(outputs) {
-            if output.is_some() || scid.block() > height {
-                self.spent.remove(&scid);
-            } else if self.spent.entry(scid).or_insert(height).plus(SPLICE_WITHIN) <= height {
-                network.write(|graph| graph.close(scid));
+        network.write(|graph| {
+            for (scid, output) in ids.into_iter().zip(outputs) {
+                if output.is_some() || scid.block() > height || graph.channel(scid).is_none() {
+                    graph.spent.remove(&scid);
+                } else if graph.spent.entry(scid).or_insert(height).plus(SPLICE_WITHIN) <= height {
+                    graph.close(scid);
+                }
             }
-        }
+        });
         Ok(())
     }
 }

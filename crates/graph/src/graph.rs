@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::RangeBounds;
 
 use bitcoin::{Amount, OutPoint, WScriptHash};
-use picket_channel::{NodeId, PeerAddress, ShortChannelId};
+use picket_channel::{Height, NodeId, PeerAddress, ShortChannelId};
 use serde::{Deserialize, Serialize};
 
 use crate::Policy;
@@ -34,6 +34,8 @@ pub struct Graph {
     unproven: usize,
     /// Peers go on offering channels that have closed.
     closed: BTreeSet<ShortChannelId>,
+    /// The tip at which each spend was first seen. A successor counts afresh.
+    pub(crate) spent: BTreeMap<ShortChannelId, Height>,
     revision: u64,
 }
 
@@ -172,6 +174,12 @@ impl Graph {
         self.len() - self.unproven
     }
 
+    /// Only such channels are passed on. LND bans a node that announces others.
+    pub(crate) fn is_unspent(&self, scid: ShortChannelId) -> bool {
+        self.channels.get(&scid).is_some_and(|channel| channel.capacity().is_some())
+            && !self.spent.contains_key(&scid)
+    }
+
     pub(crate) fn has_room(&self) -> bool {
         self.len() < MAX_CHANNELS && self.unproven < MAX_UNPROVEN
     }
@@ -267,6 +275,7 @@ impl Graph {
     pub(crate) fn remove(&mut self, scid: ShortChannelId) {
         let Some(channel) = self.channels.remove(&scid) else { return };
         self.end_claim(scid, 1);
+        self.spent.remove(&scid);
         self.unproven -= usize::from(channel.capacity().is_none());
         self.revision += 1;
         for id in channel.ends {

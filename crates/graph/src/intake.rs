@@ -1,4 +1,7 @@
-//! Takes gossip into the graph. Signatures are checked last, and with no lock held.
+//! Takes gossip into the graph, and keeps each message's `body` to pass it on. Signatures are checked
+//! last, and with no lock held.
+
+use std::collections::HashSet;
 
 use bitcoin::secp256k1::PublicKey;
 use lightning::ln::chan_utils::make_funding_redeemscript;
@@ -12,6 +15,7 @@ use crate::{Channel, Funding, Network, Policy, Profile};
 
 /// An update from further in the future would block its successors for that long.
 const MAX_CLOCK_LEAD_S: u32 = 24 * 3600;
+const DONT_FORWARD: u8 = 2;
 const MAX_ADDRESSES: usize = 5;
 const MAX_FEATURES: usize = 64;
 
@@ -21,7 +25,7 @@ pub(crate) struct Forged;
 impl Network {
     pub(crate) fn learn_channel(
         &self,
-        announcement: &ChannelAnnouncement,
+        (announcement, body): (&ChannelAnnouncement, &[u8]),
         source: NodeId,
         unix_s: u32,
     ) -> Result<(), Forged> {
@@ -32,9 +36,12 @@ impl Network {
         let is_wanted = contents.chain_hash == self.chain_hash
             && ends[0] < ends[1]
             && !ends.contains(&self.node_id)
-            && !contents.features.requires_unknown_bits()
-            && self.read(|graph| graph.has_room() && graph.lacks(scid));
-        if !is_wanted {
+            && !contents.features.requires_unknown_bits();
+        let is_new = self.read(|graph| graph.has_room() && graph.lacks(scid));
+        // A predecessor's graph comes without its messages.
+        let is_missing = self.relay.lock().channel_times(scid).is_none()
+            && self.read(|graph| graph.channel(scid).is_some_and(|known| known.ends == ends));
+        if !(is_wanted && (is_new || is_missing)) {
             return Ok(());
         }
         let signatures = [
@@ -49,42 +56,73 @@ impl Network {
         let [first, second]: [PublicKey; 2] = keys.map(|key| key.key());
         let funding = Funding::Claimed(make_funding_redeemscript(&first, &second).wscript_hash());
         let channel = Channel { ends, policies: [None; 2], funding, heard_at: unix_s };
-        self.write(|graph| graph.claim(scid, channel, source));
+        if is_new {
+            self.write(|graph| graph.claim(scid, channel, source));
+        }
+        self.relay.lock().keep_channel(scid, body);
         Ok(())
     }
 
-    pub(crate) fn learn_update(&self, update: &ChannelUpdate, unix_s: u32) -> Result<(), Forged> {
+    pub(crate) fn learn_update(
+        &self,
+        update: &ChannelUpdate,
+        body: Option<&[u8]>,
+        unix_s: u32,
+    ) -> Result<(), Forged> {
         let contents = &update.contents;
         let (scid, end) =
             (ShortChannelId(contents.short_channel_id), usize::from(contents.channel_flags & 1));
         let recent = unix_s.saturating_sub(STALE_AFTER_S)..unix_s.saturating_add(MAX_CLOCK_LEAD_S);
-        let signer = self.read(|graph| {
-            let channel = graph.all_channels().get(&scid)?;
-            let is_new = channel.policies[end].is_none_or(|old| old.timestamp < contents.timestamp);
-            (is_new && recent.contains(&contents.timestamp)).then_some(channel.ends[end])
+        let known = self.read(|graph| {
+            graph
+                .all_channels()
+                .get(&scid)
+                .map(|channel| (channel.ends[end], channel.policies[end]))
         });
-        let Some(signer) = signer.filter(|_| contents.chain_hash == self.chain_hash) else {
-            return Ok(());
-        };
-        if !verify(contents, &update.signature, &signer) {
+        let is_wanted =
+            contents.chain_hash == self.chain_hash && recent.contains(&contents.timestamp);
+        let Some((signer, old)) = known.filter(|_| is_wanted) else { return Ok(()) };
+        let is_new = old.is_none_or(|old| old.timestamp < contents.timestamp);
+        let missing = body.filter(|_| {
+            contents.message_flags & DONT_FORWARD == 0
+                && self
+                    .relay
+                    .lock()
+                    .channel_times(scid)
+                    .is_some_and(|it| it[end] < contents.timestamp)
+        });
+        if (is_new || missing.is_some()) && !verify(contents, &update.signature, &signer) {
             return Err(Forged);
         }
-        self.write(|graph| graph.set_policy(scid, end, Policy::of(contents)));
+        if is_new {
+            self.write(|graph| graph.set_policy(scid, end, Policy::of(contents)));
+        }
+        if let Some(body) = missing {
+            self.relay.lock().keep_update((scid, end), contents.timestamp, body);
+        }
         Ok(())
     }
 
-    pub(crate) fn learn_node(&self, announcement: &NodeAnnouncement) -> Result<(), Forged> {
+    pub(crate) fn learn_node(
+        &self,
+        (announcement, body): (&NodeAnnouncement, &[u8]),
+        neighbours: &HashSet<NodeId>,
+    ) -> Result<(), Forged> {
         let (contents, id) = (&announcement.contents, point(announcement.contents.node_id));
-        let is_new = self.read(|graph| {
-            graph.all_nodes().get(&id).is_some_and(|node| {
-                node.profile.as_ref().is_none_or(|old| old.timestamp < contents.timestamp)
-            })
+        let known = self.read(|graph| {
+            graph.all_nodes().get(&id).map(|node| node.profile.as_ref().map(|old| old.timestamp))
         });
+        let is_new = known.is_some_and(|old| old < Some(contents.timestamp));
+        let is_missing = (known.is_some() || neighbours.contains(&id))
+            && self.relay.lock().node_time(&id) < Some(contents.timestamp);
+        if (is_new || is_missing) && !verify(contents, &announcement.signature, &id) {
+            return Err(Forged);
+        }
+        if is_missing {
+            self.relay.lock().keep_node(id, contents.timestamp, body);
+        }
         if !is_new {
             return Ok(());
-        }
-        if !verify(contents, &announcement.signature, &id) {
-            return Err(Forged);
         }
         // BOLT 7 allows one name, and names are the only long addresses.
         let mut has_name = false;

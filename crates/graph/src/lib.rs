@@ -1,4 +1,4 @@
-//! The network's channel graph: syncing it from peers, keeping it, and finding routes.
+//! The network's channel graph: syncing it from peers, keeping it, passing it on, and finding routes.
 //!
 //! All of it can be recomputed, so none of it is in the log, and no forward waits for it. A
 //! [`Syncer`] fetches and verifies gossip, an [`Auditor`] checks it against the chain, and a
@@ -11,9 +11,11 @@ mod graph;
 mod intake;
 mod network;
 mod policy;
+mod relay;
 mod scores;
 mod search;
 mod source;
+mod spool;
 mod syncer;
 
 pub use auditor::{Auditor, Chain};
@@ -21,7 +23,7 @@ pub use file::File;
 pub use graph::{Channel, Funding, Graph, Node, Profile};
 pub use intake::feature_bits;
 pub use network::Network;
-pub use picket_gossip::Tap;
+pub use picket_gossip::{Edition, Order, Tap};
 pub use policy::Policy;
 pub use scores::{Mark, PairHistory};
 pub use search::{Edge, Query, Route};

@@ -10,6 +10,7 @@ use picket_channel::{Fault, Hop};
 use picket_channel::{NodeId, Preimage};
 
 use crate::policy::with_fees;
+use crate::relay::Relay;
 use crate::scores::{OUTDATED_POLICY, Scores};
 use crate::search::Search;
 use crate::{File, Graph, PairHistory, Policy, Query, Route};
@@ -19,6 +20,8 @@ pub struct Network {
     pub(crate) node_id: NodeId,
     pub(crate) chain_hash: ChainHash,
     pub(crate) file: File,
+    /// It may wait for the disk. Lock it before the graph.
+    pub(crate) relay: Mutex<Relay>,
     /// Read at first use, so that a takeover does not wait for it.
     loaded: OnceLock<Loaded>,
     is_synced: AtomicBool,
@@ -34,7 +37,8 @@ struct Loaded {
 impl Network {
     /// The network as `file` has it, for the node with this id.
     pub fn new(node_id: NodeId, chain_hash: ChainHash, file: File) -> Self {
-        Self { node_id, chain_hash, file, loaded: OnceLock::new(), is_synced: false.into() }
+        let relay = Relay::new(file.0.with_file_name("")).into();
+        Self { node_id, chain_hash, file, relay, loaded: OnceLock::new(), is_synced: false.into() }
     }
 
     fn loaded(&self) -> &Loaded {
@@ -97,7 +101,8 @@ impl Network {
     pub fn learn(&self, hops: &[Hop], result: &Result<Preimage, Fault>, now: Duration) {
         let is_news = result.as_ref().err().and_then(Fault::update).is_some_and(|update| {
             let before = self.read(Graph::revision);
-            self.learn_update(&update, now.as_secs() as u32).is_ok()
+            // Passing it on would show who paid.
+            self.learn_update(&update, None, now.as_secs() as u32).is_ok()
                 && self.read(Graph::revision) != before
         });
         let mut scores = self.loaded().scores.lock();

@@ -4,6 +4,8 @@
 //! we verify. LDK answers no such query. It sends its whole graph instead, if the first
 //! `gossip_timestamp_filter` of a connection asks for old gossip, so the filter is sent last.
 
+use std::collections::BTreeSet;
+use std::iter::from_fn;
 use std::mem;
 use std::time::Duration;
 
@@ -40,6 +42,8 @@ pub(crate) struct Source {
     listed: usize,
     /// Of those, the ones that we lack or have older updates of, with its timestamps.
     wanted: Vec<(ShortChannelId, [u32; 2])>,
+    /// Channels of ours that it has listed, for the sake of their peers' announcements.
+    wanted_own: BTreeSet<ShortChannelId>,
     has_filter: bool,
     answers_queries: Option<bool>,
     was_reconnected: bool,
@@ -73,6 +77,7 @@ impl Source {
             deadline: now + PATIENCE,
             listed: 0,
             wanted: Vec::new(),
+            wanted_own: BTreeSet::new(),
             has_filter: false,
             answers_queries: None,
             was_reconnected: false,
@@ -102,13 +107,19 @@ impl Source {
         let oldest = context.unix_s.saturating_sub(STALE_AFTER_S);
         for scid in reply.short_channel_ids.into_iter().map(ShortChannelId) {
             let theirs = timestamps.next();
-            if own.contains(&scid) || theirs.is_some_and(|[a, b]| a.max(b) < oldest) {
+            if let Some(peer) = own.get(&scid) {
+                let lacks_peer =
+                    peer.is_some_and(|it| context.network.relay.lock().node_time(&it).is_none());
+                self.wanted_own.extend(lacks_peer.then_some(scid));
+                continue;
+            }
+            if theirs.is_some_and(|[a, b]| a.max(b) < oldest) {
                 continue;
             }
             self.listed += 1;
             let entry =
                 (scid, theirs.unwrap_or_default().map(|it| if it < oldest { 0 } else { it }));
-            if self.wanted.len() < MAX_WANTED && context.network.read(|it| is_behind(it, entry)) {
+            if self.wanted.len() < MAX_WANTED && is_behind(context.network, entry) {
                 self.wanted.push(entry);
             }
         }
@@ -151,7 +162,9 @@ impl Source {
         }
         match &self.step {
             Step::Fetching(ids) if self.answers_queries.is_none() => {
-                self.wanted.extend(ids.iter().map(|id| (ShortChannelId(*id), [0; 2])));
+                let (own, ids) =
+                    (context.peers.own_channels(), ids.iter().copied().map(ShortChannelId));
+                self.wanted.extend(ids.filter(|id| !own.contains_key(id)).map(|id| (id, [0; 2])));
                 self.answers_queries = Some(false);
                 self.fetch(context);
             }
@@ -192,11 +205,9 @@ impl Source {
             self.step = Step::AwaitingDump;
             return;
         }
-        let mut ids: Vec<u64> = context.network.read(|graph| {
-            let wanted = std::iter::from_fn(|| self.wanted.pop());
-            let wanted = wanted.filter(|entry| is_behind(graph, *entry));
-            wanted.take(IDS_PER_QUERY).map(|(scid, _)| scid.0).collect()
-        });
+        let wanted = from_fn(|| self.wanted.pop()).filter(|it| is_behind(context.network, *it));
+        let wanted = wanted.map(|(scid, _)| scid).chain(from_fn(|| self.wanted_own.pop_first()));
+        let mut ids = Vec::from_iter(wanted.take(IDS_PER_QUERY).map(|scid| scid.0));
         if ids.is_empty() {
             return self.rest(context);
         }
@@ -209,8 +220,8 @@ impl Source {
     }
 
     fn lacks_much(&self, context: &Context) -> bool {
-        let lacking = |graph: &Graph| self.wanted.iter().filter(|it| graph.lacks(it.0)).count();
-        10 * context.network.read(lacking) > self.listed
+        let lacking = self.wanted.iter().filter(|it| is_behind(context.network, (it.0, [0; 2])));
+        10 * lacking.count() > self.listed
     }
 
     fn rest(&mut self, context: &Context) {
@@ -232,12 +243,12 @@ impl Source {
     }
 }
 
-fn is_behind(graph: &Graph, (scid, theirs): (ShortChannelId, [u32; 2])) -> bool {
-    let Some(channel) = graph.all_channels().get(&scid) else {
-        return graph.has_room() && graph.lacks(scid);
-    };
-    let ours = channel.policies.map(|policy| policy.map_or(0, |policy| policy.timestamp));
-    ours == [0; 2] || ours[0] < theirs[0] || ours[1] < theirs[1]
+fn is_behind(network: &Network, (scid, theirs): (ShortChannelId, [u32; 2])) -> bool {
+    let ours = network.relay.lock().channel_times(scid).unwrap_or_default();
+    network.read(|graph| match graph.all_channels().get(&scid) {
+        Some(_) => ours == [0; 2] || ours[0] < theirs[0] || ours[1] < theirs[1],
+        None => graph.has_room() && graph.lacks(scid),
+    })
 }
 
 /// The record `timestamps_tlv`, which is the first after a list if it is there at all.

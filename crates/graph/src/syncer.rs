@@ -1,4 +1,5 @@
-//! Chooses the few peers that the graph is synced from, takes in what they send, and saves it.
+//! Chooses the few peers that the graph is synced from, takes in what they send, saves it, and
+//! releases it to be passed on.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -8,11 +9,11 @@ use std::time::Duration;
 use bitcoin::Amount;
 use lightning::ln::msgs::ChannelAnnouncement;
 use picket_channel::{NodeId, ShortChannelId, read};
-use picket_gossip::{Feed, Heard, Tap};
+use picket_gossip::{Edition, Feed, Heard, Tap};
 
-use crate::Network;
 use crate::intake::Forged;
 use crate::source::{Context, Source};
+use crate::{Graph, Network};
 
 const SOURCES: usize = 3;
 /// LDK cannot re-encode every valid message, so a few bad signatures prove nothing.
@@ -25,6 +26,13 @@ const PRUNE_EVERY: Duration = Duration::from_secs(3600);
 /// 50,000, and sooner while the graph is still growing.
 const SAVE_PER_CHANNEL: Duration = Duration::from_millis(6);
 const SAVE_AT_MOST_EVERY: Duration = Duration::from_secs(2);
+/// An edition follows the last after this long for each channel: BOLT 7's minute for 50,000.
+const PUBLISH_PER_CHANNEL: Duration = Duration::from_micros(1_200);
+const PUBLISH_EVERY: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(60)];
+const NEIGHBOURS_EVERY: Duration = Duration::from_secs(60);
+/// Peers that have the graph only from us list all of it, and never bring news. So after this many
+/// editions with none, a source gives way.
+const DULL_EDITIONS: u32 = 10;
 
 /// The node's connections. All that is sent passes the gate.
 pub trait Peers {
@@ -36,8 +44,12 @@ pub trait Peers {
     fn send(&self, peer: NodeId, message: Vec<u8>);
     /// Hangs up and dials again, unless that could delay a payment. Returns whether it has.
     fn reconnect(&self, peer: NodeId) -> bool;
-    /// The node's own channels.
-    fn own_channels(&self) -> HashSet<ShortChannelId>;
+    /// The node's own channels, each with its peer if it is announced.
+    fn own_channels(&self) -> HashMap<ShortChannelId, Option<NodeId>>;
+    /// The body of each `node_announcement` that such a peer has sent of itself since the last call.
+    fn introductions(&self) -> Vec<(NodeId, Vec<u8>)>;
+    /// Lets the connections order from this edition.
+    fn publish(&self, edition: Edition);
 }
 
 /// Keeps a [`Network`]'s graph up to date. It has no clock and no thread of its own.
@@ -50,6 +62,12 @@ pub struct Syncer {
     next_choice: Duration,
     next_pruning: Duration,
     saved: Saved,
+    /// The peers of the node's announced channels.
+    neighbours: HashSet<NodeId>,
+    next_neighbours: Duration,
+    next_edition: Duration,
+    /// The graph's revision at the last edition, and for how many it has been the same.
+    unchanged: (u64, u32),
 }
 
 #[derive(Default)]
@@ -71,6 +89,10 @@ impl Syncer {
             next_choice: Duration::ZERO,
             next_pruning: Duration::ZERO,
             saved: Saved { at: Duration::ZERO, revision, channels },
+            neighbours: HashSet::new(),
+            next_neighbours: Duration::ZERO,
+            next_edition: Duration::ZERO,
+            unchanged: (revision, 0),
         }
     }
 
@@ -95,10 +117,12 @@ impl Syncer {
         let verdict = match kind {
             256 => read(&body).ok().map(|announcement: ChannelAnnouncement| {
                 source.handle_announcement(announcement.contents.short_channel_id, context);
-                network.learn_channel(&announcement, peer, unix_s)
+                network.learn_channel((&announcement, &body), peer, unix_s)
             }),
-            257 => read(&body).ok().map(|announcement| network.learn_node(&announcement)),
-            258 => read(&body).ok().map(|update| network.learn_update(&update, unix_s)),
+            257 => read(&body).ok().map(|it| network.learn_node((&it, &body), &self.neighbours)),
+            258 => {
+                read(&body).ok().map(|update| network.learn_update(&update, Some(&body), unix_s))
+            }
             262 => return source.handle_end_of_answer(context),
             264 => return source.handle_list(&body, context),
             _ => None,
@@ -111,11 +135,8 @@ impl Syncer {
         let is_bad = |peer: &_, it: &mut Source| {
             it.is_useless() || it.forgeries > MAX_FORGERIES || has_lied(peer)
         };
-        for (peer, source) in self.sources.extract_if(.., is_bad) {
-            tracing::debug!(%peer, source.forgeries, "no longer syncing the graph from a peer");
-            self.dismissed.insert(peer, context.now);
-            context.network.write(|graph| graph.forget_source(peer));
-            source.dismiss(context);
+        for (peer, source) in Vec::from_iter(self.sources.extract_if(.., is_bad)) {
+            self.dismiss(peer, source, context);
         }
         if context.now >= self.next_choice && self.sources.len() < SOURCES {
             self.next_choice = context.now + CHOOSE_EVERY;
@@ -129,6 +150,56 @@ impl Syncer {
         let is_caught_up = self.network.read(|it| it.unchecked() == 0 && it.len() > 0) && is_synced;
         self.network.set_synced(is_caught_up);
         self.save(context);
+        if context.now >= self.next_edition {
+            self.meet_neighbours(context);
+            self.publish(context);
+            self.replace_dull_source(context);
+        }
+    }
+
+    fn dismiss(&mut self, peer: NodeId, source: Source, context: &Context) {
+        tracing::debug!(%peer, source.forgeries, "no longer syncing the graph from a peer");
+        self.dismissed.insert(peer, context.now);
+        context.network.write(|graph| graph.forget_source(peer));
+        source.dismiss(context);
+    }
+
+    fn meet_neighbours(&mut self, context: &Context) {
+        if context.now >= self.next_neighbours {
+            self.next_neighbours = context.now + NEIGHBOURS_EVERY;
+            self.neighbours = context.peers.own_channels().into_values().flatten().collect();
+        }
+        for (peer, body) in context.peers.introductions() {
+            self.neighbours.insert(peer);
+            _ = read(&body).map(|it| context.network.learn_node((&it, &body), &self.neighbours));
+        }
+    }
+
+    fn publish(&mut self, Context { network, peers, now, .. }: &Context) {
+        let mut relay = network.relay.lock();
+        let (edition, channels) = network.read(|graph| {
+            (relay.publish(graph, &self.neighbours, network.is_synced()), relay.channels())
+        });
+        drop(relay);
+        let [least, most] = PUBLISH_EVERY;
+        self.next_edition = *now + (PUBLISH_PER_CHANNEL * channels as u32).clamp(least, most);
+        edition.into_iter().for_each(|edition| peers.publish(edition));
+    }
+
+    fn replace_dull_source(&mut self, context: &Context) {
+        let (revision, (last, editions)) = (context.network.read(Graph::revision), self.unchanged);
+        let is_dull = revision == last && context.network.is_synced();
+        self.unchanged = (revision, if is_dull { editions + 1 } else { 0 });
+        if self.unchanged.1 < DULL_EDITIONS || self.sources.len() < SOURCES {
+            return;
+        }
+        self.unchanged.1 = 0;
+        if self.sources.values().all(Source::is_exhausted)
+            && context.peers.candidates().iter().any(|(peer, _)| !self.sources.contains_key(peer))
+            && let Some((peer, source)) = self.sources.pop_first()
+        {
+            self.dismiss(peer, source, context);
+        }
     }
 
     /// A predecessor's sources come first, because a resumed session still carries their gossip.

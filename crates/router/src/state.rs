@@ -39,6 +39,11 @@ pub struct Link {
 }
 
 impl Link {
+    /// Whether the network has been told of the channel, and it is open.
+    pub fn is_announced(&self) -> bool {
+        self.update.is_some_and(|ours| ours.public) && !self.channel.is_closed()
+    }
+
     pub(crate) fn new(channel: Channel) -> Self {
         Self {
             channel,

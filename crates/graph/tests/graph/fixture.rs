@@ -1,7 +1,7 @@
 //! Signed gossip, peers that serve it as each program does, and a chain that has its funding.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -15,11 +15,11 @@ use lightning::ln::chan_utils::make_funding_redeemscript;
 use lightning::ln::msgs::*;
 use lightning::ln::wire::Type;
 use lightning::routing::gossip;
-use lightning::types::features::ChannelFeatures;
+use lightning::types::features::{ChannelFeatures, NodeFeatures};
 use lightning::util::ser::{BigSize, Writeable};
 use picket_channel::{Height, NodeId, ShortChannelId, curve, read};
 use picket_gossip::Heard;
-use picket_graph::{Auditor, Chain, File, Network, Peers, Syncer, Tap};
+use picket_graph::{Auditor, Chain, Edition, File, Network, Peers, Syncer, Tap};
 use tempfile::TempDir;
 
 pub const CHAIN: ChainHash = ChainHash::REGTEST;
@@ -45,6 +45,20 @@ pub fn scid(channel: u32) -> ShortChannelId {
 
 fn sign(contents: &impl Writeable, node: u32) -> Signature {
     curve::sign(sha256d::Hash::hash(&contents.encode()).to_byte_array(), &secret(node))
+}
+
+fn profile(node: u32) -> NodeAnnouncement {
+    let contents = UnsignedNodeAnnouncement {
+        features: NodeFeatures::empty(),
+        timestamp: 1,
+        node_id: gossip::NodeId::from_slice(&id(node).0).unwrap(),
+        rgb: [0; 3],
+        alias: gossip::NodeAlias([0; 32]),
+        addresses: Vec::new(),
+        excess_address_data: Vec::new(),
+        excess_data: Vec::new(),
+    };
+    NodeAnnouncement { signature: sign(&contents, node), contents }
 }
 
 /// All the gossip about a channel.
@@ -135,6 +149,9 @@ pub struct World {
     pub taps: RefCell<HashMap<NodeId, Tap>>,
     pub channels_sent: Cell<usize>,
     pub reconnections: Cell<usize>,
+    /// Peers of ours that have announced themselves to us.
+    pub introductions: RefCell<Vec<u32>>,
+    pub edition: Cell<Option<Edition>>,
 }
 
 pub fn peer(index: usize) -> NodeId {
@@ -167,6 +184,7 @@ impl World {
         self.channels_sent.set(self.channels_sent.get() + 1);
         self.say(peer, &listing.announcement);
         listing.updates.iter().for_each(|update| self.say(peer, update));
+        listing.ends.iter().for_each(|node| self.say(peer, &profile(*node)));
     }
 
     fn list(&self, peer: NodeId, has_timestamps: bool) {
@@ -230,8 +248,17 @@ impl Peers for World {
         true
     }
 
-    fn own_channels(&self) -> HashSet<ShortChannelId> {
-        HashSet::new()
+    fn own_channels(&self) -> HashMap<ShortChannelId, Option<NodeId>> {
+        let own = self.listings.iter().filter(|(_, it)| it.ends.contains(&US));
+        own.map(|(scid, it)| (ShortChannelId(*scid), it.ends.into_iter().max().map(id))).collect()
+    }
+
+    fn introductions(&self) -> Vec<(NodeId, Vec<u8>)> {
+        self.introductions.take().into_iter().map(|it| (id(it), profile(it).encode())).collect()
+    }
+
+    fn publish(&self, edition: Edition) {
+        self.edition.set(Some(edition));
     }
 }
 

@@ -2,5 +2,6 @@
 
 mod fixture;
 mod given_edges;
+mod relaying;
 mod routes;
 mod syncing;

@@ -114,7 +114,7 @@ fn a_pruned_chain_source_leaves_the_funding_unknown() {
 }
 
 #[test]
-fn a_successor_starts_from_the_file_and_fetches_only_the_changes() {
+fn a_successor_starts_from_the_file_and_fetches_each_message_once_with_no_block() {
     let (mut world, mut first) = (World::new(9, &[Lnd]), Instance::new());
     first.run(&world, 10);
     let (bytes, folder) =
@@ -128,8 +128,10 @@ fn a_successor_starts_from_the_file_and_fetches_only_the_changes() {
         // LND's record of an inbound fee: -1 msat and -2 ppm.
         update.excess_data = [&[0xfd, 0xd9, 0x03, 8][..], &[0xff; 7], &[0xfe]].concat();
     });
-    second.run(&world, 5);
-    assert_eq!((second.rate_ppm(3, 1), world.channels_sent.get()), (Some(7), 9 + 1));
+    world.pruned_below = Height(u32::MAX);
+    second.run(&world, 60);
+    assert!(second.network.read(|graph| graph.channels(..).all(|(_, it)| it.capacity().is_some())));
+    assert_eq!((second.rate_ppm(3, 1), world.channels_sent.get()), (Some(7), 9 + 9));
     let policy = second.network.read(|graph| graph.channel(scid(3)).unwrap().policies[1]);
     assert_eq!(policy.unwrap().inbound, (-1, -2));
 }

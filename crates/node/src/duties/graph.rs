@@ -1,7 +1,8 @@
-//! Keeps the network's graph: the active syncs and checks it, and a standby copies its file.
+//! Keeps the network's graph: the active syncs it, checks it and passes it on, and a standby copies its file.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -10,8 +11,8 @@ use bitcoin::{Amount, OutPoint, TxOut, Txid};
 use picket_chain::Rpc;
 use picket_channel::{Height, NodeId, ShortChannelId};
 use picket_config::Config;
-use picket_graph::{Auditor, Chain, File, Peers, Syncer, Tap};
-use picket_router::{PeerProfile, Shard};
+use picket_graph::{Auditor, Chain, Edition, File, Order, Peers, Syncer, Tap};
+use picket_router::{Link, PeerProfile, Shard};
 
 use crate::active::Active;
 use crate::background::give_way;
@@ -25,6 +26,8 @@ const SWEEP_EVERY: Duration = Duration::from_secs(8);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 const COPY_EVERY: Duration = Duration::from_secs(2);
 const TRACE_EVERY: Duration = Duration::from_secs(5);
+/// The most of other nodes' gossip that all peers together are sent.
+const RELAYED_BYTES_PER_S: f64 = 4e6;
 
 pub fn file(config: &Config) -> File {
     File(config.node_dir().join("graph"))
@@ -57,13 +60,27 @@ pub fn sync(instance: &Arc<Instance>) {
     give_way();
     instance.spawn("funding", audit);
     instance.spawn("addresses", trace_peers);
+    let (orders, ordered) = channel();
+    instance.spawn("gossip-pages", move |instance| fill_orders(instance, ordered));
+    let connections = Connections(instance, orders);
     let (mut syncer, began) = (Syncer::new(instance.active.wait().network.clone()), Instant::now());
     loop {
         let unix_s = (picket_history::clock::unix_ms() / 1000) as u32;
-        if !syncer.step(&Connections(instance), began.elapsed(), unix_s) {
+        if !syncer.step(&connections, began.elapsed(), unix_s) {
             sleep(IDLE);
         }
         std::thread::yield_now();
+    }
+}
+
+fn fill_orders(instance: &Instance, orders: Receiver<(NodeId, Order)>) {
+    let Active { workers, network, .. } = instance.active.wait();
+    for (peer, order) in orders {
+        let page = network.page(&order);
+        let bytes = size_of_val(&page.ids[..]) + page.messages.iter().map(Vec::len).sum::<usize>();
+        let owner = workers.directory.shard_of_peer(&peer);
+        workers.tell(owner, move |shard| shard.handle_page(peer, &order, page));
+        sleep(Duration::from_secs_f64(bytes as f64 / RELAYED_BYTES_PER_S));
     }
 }
 
@@ -116,7 +133,7 @@ fn audit(instance: &Arc<Instance>) {
     }
 }
 
-struct Connections<'a>(&'a Instance);
+struct Connections<'a>(&'a Instance, Sender<(NodeId, Order)>);
 
 impl Connections<'_> {
     fn on_owner<T: Send + 'static>(
@@ -147,12 +164,27 @@ impl Peers for Connections<'_> {
         self.on_owner(peer, move |shard| shard.reconnect_if_idle(peer))
     }
 
-    fn own_channels(&self) -> HashSet<ShortChannelId> {
+    fn own_channels(&self) -> HashMap<ShortChannelId, Option<NodeId>> {
         let ids = |shard: &mut Shard| {
-            Vec::from_iter(shard.state().links().filter_map(|link| link.channel.scid()))
+            let entry = |it: &Link| {
+                Some((it.channel.scid()?, it.is_announced().then(|| it.channel.peer())))
+            };
+            Vec::from_iter(shard.state().links().filter_map(entry))
         };
         let asked = self.0.active.wait().workers.ask_each(ids);
         self.0.runtime.block_on(asked).into_iter().flatten().collect()
+    }
+
+    fn introductions(&self) -> Vec<(NodeId, Vec<u8>)> {
+        let asked = self.0.active.wait().workers.ask_each(Shard::collect_introductions);
+        self.0.runtime.block_on(asked).concat()
+    }
+
+    fn publish(&self, edition: Edition) {
+        let workers = &self.0.active.wait().workers;
+        for (shard, orders) in workers.shards().zip(std::iter::repeat(self.1.clone())) {
+            workers.tell(shard, move |shard| shard.handle_edition(edition, orders));
+        }
     }
 }
 

@@ -112,6 +112,7 @@ impl Shard {
         let Some(contact) = self.peers.contacts.get_mut(&peer) else { return };
         let Some(session) = contact.session.take() else { return };
         contact.strays.answered.clear();
+        self.relaying.introductions.remove(&peer);
         self.peers.renewals.outdated.remove(&peer);
         contact.presence.set_connected(false, self.now.online);
         self.openings.abandon(peer);

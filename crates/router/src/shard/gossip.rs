@@ -32,7 +32,7 @@ const RELAYS: usize = 4;
 /// The connections that are owed gossip, and those whose gossip is wanted.
 #[derive(Default)]
 pub(super) struct Audience {
-    waiting: BTreeSet<NodeId>,
+    pub(super) waiting: BTreeSet<NodeId>,
     /// They take turns in order of id.
     last_served: Option<NodeId>,
     next_slice: Duration,
@@ -74,11 +74,17 @@ impl Shard {
         match message {
             Message::Signatures(signatures) => self.learn_signatures(peer, &signatures),
             Message::Channel(whole) => self.learn_announcement(peer, &whole),
-            Message::Node(announcement) => self.learn_profile(peer, &announcement),
+            Message::Node(announcement) => {
+                if *announcement.contents.node_id.as_array() == peer.0 {
+                    self.relaying.note_introduction(peer, body);
+                }
+                self.learn_profile(peer, &announcement);
+            }
             Message::Update(update) => self.learn_update(peer, &update),
             Message::Request(request) => {
-                let chain_hash = self.settings.chain_hash;
+                let (chain_hash, edition) = (self.settings.chain_hash, self.relaying.edition());
                 let session = self.session_mut(peer).expect("the peer is connected");
+                session.reader.set_edition(edition);
                 session.reader.request(request, chain_hash);
                 self.audience.waiting.insert(peer);
             }
@@ -176,13 +182,16 @@ impl Shard {
         self.audience.relays = relays;
     }
 
-    /// Finds the connections that the catalog's changes have left behind.
+    /// Finds the connections that the catalog's changes, or a new edition, have left behind.
     pub(super) fn find_readers(&mut self) {
         let revision = self.directory.catalog.read().revision();
-        let behind = self.peers.contacts.iter().filter(|(_, contact)| {
-            contact.session.as_ref().is_some_and(|session| session.reader.is_behind(revision))
-        });
-        self.audience.waiting.extend(behind.map(|(peer, _)| *peer));
+        for (peer, contact) in &mut self.peers.contacts {
+            let Some(reader) = contact.session.as_mut().map(|it| &mut it.reader) else { continue };
+            reader.set_edition(self.relaying.edition());
+            if reader.is_behind(revision) || reader.order().is_some() {
+                self.audience.waiting.insert(*peer);
+            }
+        }
     }
 
     fn may_retell(&self) -> bool {
@@ -221,7 +230,7 @@ impl Shard {
         let session = self.session_mut(peer).filter(|_| is_reading);
         let Some(session) = session.filter(|session| session.reader.is_behind(revision)) else {
             self.audience.waiting.remove(&peer);
-            return;
+            return self.line_up_for_page(peer);
         };
         let messages = session.reader.step(&catalog, settings.announcer());
         // Another shard's change is in the log by now, but our output waits only for our records.

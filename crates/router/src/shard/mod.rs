@@ -24,6 +24,7 @@ mod probation;
 mod proposing;
 mod quarrels;
 mod receiving;
+mod relaying;
 mod renewing;
 mod resting;
 mod screening;
@@ -60,6 +61,7 @@ use self::paying::Callers;
 pub use self::proposing::OpenRequest;
 use self::proposing::Proposals;
 use self::receiving::Receiving;
+use self::relaying::Relaying;
 pub use self::screening::{Applicant, SCREENING_WITHIN};
 pub use self::trial::Testimony;
 use self::trial::Trial;
@@ -102,6 +104,7 @@ pub struct Shard {
     receiving: Receiving,
     announcing: Announcing,
     audience: Audience,
+    relaying: Relaying,
     onion_messages: OnionMessages,
     checkpoint: Checkpoint,
     /// Forwards that have been collected upstream, and are not decided here.
@@ -166,6 +169,7 @@ impl Shard {
             receiving: Receiving::default(),
             announcing: Announcing::default(),
             audience: Audience::default(),
+            relaying: Relaying::default(),
             onion_messages: OnionMessages::default(),
             checkpoint: Checkpoint::default(),
             collected: HashSet::new(),
@@ -206,6 +210,7 @@ impl Shard {
         let others = [
             self.scheduler.next_move(),
             self.gossip_due(),
+            self.relaying.order_due(),
             self.onion_messages_due(),
             self.delayed.due(),
         ];

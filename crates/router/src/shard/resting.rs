@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use lightning::types::features::InitFeatures;
 use picket_channel::{ChannelKey, NodeId};
+use picket_format::Level;
 use picket_sabotage::sabotaged;
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +24,33 @@ struct Memo {
     gossip_filter: Option<Range<u64>>,
 }
 
+/// From level 2, any number of these follow a [`Memo`]. Add new variants only at the end.
+#[derive(PartialEq, Serialize, Deserialize)]
+enum Postscript {
+    /// The peer is still owed other nodes' gossip from the start of its filter.
+    CatchingUp,
+}
+
+impl Memo {
+    fn encode(
+        &self,
+        postscripts: impl IntoIterator<Item = Postscript>,
+    ) -> postcard::Result<Vec<u8>> {
+        let append = |bytes, postscript| postcard::to_extend(&postscript, bytes);
+        postscripts.into_iter().try_fold(postcard::to_stdvec(self)?, append)
+    }
+
+    fn decode(bytes: &[u8]) -> postcard::Result<(Self, Vec<Postscript>)> {
+        let ((memo, mut rest), mut postscripts) = (postcard::take_from_bytes(bytes)?, Vec::new());
+        while !rest.is_empty() {
+            let postscript;
+            (postscript, rest) = postcard::take_from_bytes(rest)?;
+            postscripts.push(postscript);
+        }
+        Ok((memo, postscripts))
+    }
+}
+
 impl Shard {
     /// If a successor could carry on with `peer` from the records so far, what it must be told.
     /// Ask between turns, and only once all of the peer's messages have been sent.
@@ -34,8 +62,10 @@ impl Shard {
             && !self.openings.has_any(peer)
             && contact.channels.values().all(|key| self.is_at_rest(*key));
         let memo = Memo { gossip_filter: reader.filter() };
+        let is_catching_up = reader.is_catching_up() && self.settings.level.allows(Level::TWO);
+        let postscripts = is_catching_up.then_some(Postscript::CatchingUp);
         (is_at_rest || sabotaged("always_at_rest"))
-            .then(|| postcard::to_stdvec(&memo).expect("writing to memory succeeds"))
+            .then(|| memo.encode(postscripts).expect("writing to memory succeeds"))
     }
 
     fn is_at_rest(&self, key: ChannelKey) -> bool {
@@ -57,13 +87,17 @@ impl Shard {
         memo: &[u8],
     ) {
         self.begin_session(peer, connection, address, inbound, features);
-        let Ok(Memo { gossip_filter }) = postcard::from_bytes(memo) else {
+        let Ok((Memo { gossip_filter }, postscripts)) = Memo::decode(memo) else {
             return self.reconnect(peer);
         };
         let recent = u64::from(self.now.unix_s().saturating_sub(GOSSIP_OVERLAP_S));
         let session = self.session_mut(peer).expect("it has just begun");
         session.is_resumed = true;
-        session.reader.subscribe(gossip_filter.map_or(0..0, |all| all.start.max(recent)..all.end));
+        let wanted = gossip_filter.unwrap_or_default();
+        session.reader.subscribe(wanted.start.max(recent)..wanted.end);
+        if postscripts.contains(&Postscript::CatchingUp) {
+            session.reader.subscribe_to_others(wanted);
+        }
         // The predecessor may have asked for its gossip.
         self.await_profile(peer);
         for key in self.channels_with(peer) {
@@ -91,5 +125,6 @@ mod tests {
     #[test]
     fn memos_have_their_golden_bytes() {
         picket_golden::check::<super::Memo>(include_str!("../../golden/memos.txt"));
+        picket_golden::check::<super::Postscript>(include_str!("../../golden/postscripts.txt"));
     }
 }

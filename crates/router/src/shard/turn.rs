@@ -41,6 +41,7 @@ impl Shard {
     ) -> Output {
         self.serve_line();
         self.serve_gossip();
+        self.order_page();
         stir(&mut self.stirred());
         self.turn.changed.clear();
         let record = self.turn.record.take();

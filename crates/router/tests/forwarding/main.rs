@@ -22,6 +22,7 @@ mod peer_limits;
 mod proposals;
 mod quarrels;
 mod queries;
+mod relaying;
 mod reorganised;
 mod resuming;
 mod siblings;
