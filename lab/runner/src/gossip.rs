@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::UNIX_EPOCH;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bitcoin::constants::ChainHash;
 use bitcoin::hashes::{Hash, sha256d};
 use bitcoin::secp256k1::ecdsa::Signature;
@@ -20,6 +21,7 @@ use lightning::util::ser::Writeable;
 use picket_channel::{Height, ShortChannelId, curve};
 use picket_peers::{Message, PeerIndex, Swarm};
 use picket_simchain::{Client, faucet};
+use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -53,7 +55,7 @@ pub enum Query {
 }
 
 /// Passes a peer's queries on. It goes in [`picket_peers::PeerSpec::routing`].
-pub struct Listener(Sender<Query>);
+pub struct Listener(Sender<Query>, AtomicUsize);
 
 impl MadeUpNetwork {
     /// Makes it and mines its funding. The first of its nodes are the swarm's `peers`. As in the
@@ -109,9 +111,6 @@ impl MadeUpNetwork {
 
     /// Has `peer` answer as LND would, with each node's announcement once for each query.
     pub fn answer(&self, swarm: &Swarm, peer: PeerIndex, query: Query) {
-        fn raw(message: impl Type) -> Message {
-            Message::Raw(message.type_id(), message.encode())
-        }
         let Query::Channels(ids) = query else {
             let ids = Vec::from_iter(self.channels.keys().copied());
             return ids.chunks(IDS_PER_REPLY).for_each(|part| {
@@ -128,12 +127,19 @@ impl MadeUpNetwork {
         let mut nodes = std::collections::BTreeSet::new();
         for (&id, channel) in ids.iter().filter_map(|id| self.channels.get_key_value(id)) {
             swarm.send(peer, raw(self.announcement(id, channel)));
-            [0, 1].into_iter().for_each(|end| swarm.send(peer, raw(self.update(id, channel, end))));
+            [0, 1].into_iter().for_each(|end| swarm.send(peer, raw(self.update(id, end, 0))));
             nodes.extend(channel.ends);
         }
         nodes.into_iter().for_each(|node| swarm.send(peer, raw(self.profile(node))));
         swarm
             .send(peer, raw(ReplyShortChannelIdsEnd { chain_hash: CHAIN, full_information: true }));
+    }
+
+    /// A new update of some channel.
+    pub fn news(&self, rng: &mut impl Rng) -> Result<Message> {
+        let id = self.channels.keys().choose(rng).context("there is no channel")?;
+        let later_s = UNIX_EPOCH.elapsed()?.as_secs() as u32 - self.timestamp + 1;
+        Ok(raw(self.update(*id, rng.random_range(0..2), later_s)))
     }
 
     fn announcement(&self, id: u64, channel: &MadeUpChannel) -> ChannelAnnouncement {
@@ -158,11 +164,12 @@ impl MadeUpNetwork {
         }
     }
 
-    fn update(&self, id: u64, channel: &MadeUpChannel, end: usize) -> ChannelUpdate {
+    fn update(&self, id: u64, end: usize, later_s: u32) -> ChannelUpdate {
+        let channel = &self.channels[&id];
         let contents = UnsignedChannelUpdate {
             chain_hash: CHAIN,
             short_channel_id: id,
-            timestamp: self.timestamp,
+            timestamp: self.timestamp + later_s,
             message_flags: 1,
             channel_flags: end as u8,
             cltv_expiry_delta: 80,
@@ -196,11 +203,26 @@ impl MadeUpNetwork {
     }
 }
 
+/// `message`, for a peer to send as it is.
+pub fn raw(message: impl Type) -> Message {
+    Message::Raw(message.type_id(), message.encode())
+}
+
+/// Asks for all gossip from this Unix time on.
+pub fn filter(first_timestamp: u32) -> Message {
+    raw(GossipTimestampFilter { chain_hash: CHAIN, first_timestamp, timestamp_range: u32::MAX })
+}
+
 impl Listener {
     /// One for a peer, and the queries that the peer has.
     pub fn new() -> (Arc<Self>, Receiver<Query>) {
         let (sender, receiver) = channel();
-        (Arc::new(Self(sender)), receiver)
+        (Arc::new(Self(sender, 0.into())), receiver)
+    }
+
+    /// How many `channel_update`s the peer has been sent.
+    pub fn updates(&self) -> usize {
+        self.1.load(Relaxed)
     }
 
     fn pass_on(&self, query: Query) -> Handled<()> {
@@ -223,7 +245,7 @@ impl RoutingMessageHandler for Listener {
 
     fn handle_node_announcement(&self, _: Option<PublicKey>, _: &NodeAnnouncement) -> Handled<bool> { Ok(false) }
     fn handle_channel_announcement(&self, _: Option<PublicKey>, _: &ChannelAnnouncement) -> Handled<bool> { Ok(false) }
-    fn handle_channel_update(&self, _: Option<PublicKey>, _: &ChannelUpdate) -> Handled<bool> { Ok(false) }
+    fn handle_channel_update(&self, _: Option<PublicKey>, _: &ChannelUpdate) -> Handled<bool> { self.1.fetch_add(1, Relaxed); Ok(false) }
     fn handle_reply_channel_range(&self, _: PublicKey, _: ReplyChannelRange) -> Handled<()> { Ok(()) }
     fn handle_reply_short_channel_ids_end(&self, _: PublicKey, _: ReplyShortChannelIdsEnd) -> Handled<()> { Ok(()) }
     fn get_next_channel_announcement(&self, _: u64) -> Option<(ChannelAnnouncement, Option<ChannelUpdate>, Option<ChannelUpdate>)> { None }

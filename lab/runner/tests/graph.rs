@@ -6,7 +6,7 @@ use bitcoin::constants::ChainHash;
 use picket_channel::{Point, ShortChannelId};
 use picket_config::Config;
 use picket_graph::{File, Network};
-use picket_lab::gossip::{Listener, MadeUpNetwork};
+use picket_lab::gossip::{Listener, MadeUpNetwork, filter};
 use picket_lab::{Scenario, Setup};
 use picket_peers::{Event, PeerIndex};
 use picket_testbed::{Action, Fault, Target, isolated};
@@ -17,12 +17,14 @@ fn picket(scenario: &Scenario, line: &str) -> Result<Vec<Value>, String> {
 }
 
 #[test]
-fn a_successor_has_the_graph_at_once_and_keeps_its_sources_connection() {
+fn a_successor_has_the_graph_at_once_and_passes_it_on_and_keeps_its_sources_connection() {
     isolated(|| {
         let fault = Fault::new(Target::Active, Action::Kill, 600.0);
         let ((listener, queries), mut setup) = (Listener::new(), Setup::with_peers(2));
         (setup.floating_address, setup.faults) = (true, vec![fault]);
         setup.peers[0].routing = Some(listener);
+        let (subscriber, _) = Listener::new();
+        setup.peers[1].routing = Some(subscriber.clone());
         let scenario = Scenario::start(setup);
         let (swarm, source) = (scenario.swarm.clone(), PeerIndex(0));
         let network = MadeUpNetwork::new(&[swarm.node_secret(source)], 100, 300, &scenario.chain);
@@ -50,6 +52,8 @@ fn a_successor_has_the_graph_at_once_and_keeps_its_sources_connection() {
         assert_eq!(graph().0, whole);
         scenario.pay(0, 1, 10_000);
         scenario.eventually("the successor's sync", || graph().1.then_some(()));
+        scenario.swarm.send(PeerIndex(1), filter(0));
+        scenario.eventually("the relayed gossip", || (subscriber.updates() >= 600).then_some(()));
         let history = scenario.history();
         assert!(!history.iter().any(|seen| matches!(seen.event, Event::Disconnected { .. })));
         scenario.assert_safe();

@@ -79,7 +79,9 @@ impl Peer {
     fn session(&self, dialed: bool) -> Session {
         let gossip = self.ldk.gossip.clone().map(|gossip| gossip as Arc<dyn RoutingMessageHandler>);
         let gossip = self.spec.routing.clone().map(|routing| routing as _).or(gossip);
-        let features = self.ldk.manager.init_features();
+        let mut features = self.ldk.manager.init_features();
+        // It takes them, and ignores them.
+        features.set_onion_messages_optional();
         Session::new(self.ldk.keys.clone(), features, gossip, dialed.then(|| self.node_id()))
     }
 

@@ -35,6 +35,10 @@ pub enum Act {
     Blocks,
     /// New peers tell of 15,000 nodes and 50,000 channels, and rebalances run meanwhile
     Graph,
+    /// The node syncs such a graph, with ten updates a second, and a tenth of the peers subscribe
+    GossipRelay,
+    /// 100 new peers, 8 with a channel, send 10,000 onion messages a second to the first 60 peers
+    OnionFlood,
 }
 
 impl Act {
@@ -48,6 +52,8 @@ impl Act {
                 Self::GossipFlood => flood_gossip(cluster, end),
                 Self::Openings => open_channels(cluster),
                 Self::Blocks => mine_blocks(cluster),
+                Self::GossipRelay => super::relaying::relay_gossip(cluster, end),
+                Self::OnionFlood => super::relaying::flood_onion_messages(cluster, end),
                 Self::Graph => super::graph::sync_and_rebalance(cluster, end),
             });
         });

@@ -13,10 +13,10 @@ use super::guests::Guests;
 use crate::Cluster;
 use crate::gossip::{Listener, MadeUpNetwork};
 
-const NODES: usize = 15_000;
-const CHANNELS: usize = 50_000;
+pub(super) const NODES: usize = 15_000;
+pub(super) const CHANNELS: usize = 50_000;
 /// As large as any of a workload's, so that the node chooses these peers to sync from.
-const CAPACITY_SAT: u64 = 1_000_000_000;
+pub(super) const CAPACITY_SAT: u64 = 1_000_000_000;
 const PAUSE: Duration = Duration::from_millis(250);
 
 pub fn sync_and_rebalance(cluster: &Cluster, end: Instant) -> Result<String> {

@@ -7,6 +7,7 @@ mod graph;
 mod guests;
 mod paths;
 mod rate;
+mod relaying;
 mod soak;
 mod takeovers;
 mod trial;
