@@ -18,7 +18,7 @@ mod update;
 pub use announcement::{Announcement, is_announceable};
 pub use catalog::{Catalog, Listing, Revision};
 pub use feed::{Feed, Heard, Tap};
-pub use message::{Message, Request, decode};
+pub use message::{Message, Request, decode, listed_timestamps};
 pub use node::{COLOR, PeerProfile, Profile};
 pub use reader::Reader;
 pub use relay::{Cursor, Edition, IDS_PER_REPLY, MAX_RELAYED_BYTES, Order, Page};

@@ -1,7 +1,7 @@
 //! The gossip messages that the node acts on.
 
 use lightning::ln::msgs;
-use lightning::util::ser::LengthReadable;
+use lightning::util::ser::{BigSize, LengthReadable, Readable};
 use picket_channel::{DecodeError, read};
 
 /// A BOLT 7 message.
@@ -60,4 +60,13 @@ fn read_if_usable<T: LengthReadable>(
         Err(error @ msgs::DecodeError::ShortRead) => Err(DecodeError::Malformed(error.to_string())),
         Err(_) => Ok(Message::Unused),
     }
+}
+
+/// The record `timestamps_tlv`, which is the first after a `reply_channel_range` if it is there at all.
+pub fn listed_timestamps(records: &[u8]) -> Option<impl Iterator<Item = [u32; 2]>> {
+    let mut rest = records.strip_prefix(&[1])?;
+    let length = BigSize::read(&mut rest).ok()?.0;
+    let uncompressed = rest.get(..length.try_into().ok()?)?.strip_prefix(&[0])?;
+    let pairs = uncompressed.as_chunks::<4>().0.as_chunks::<2>().0;
+    Some(pairs.iter().map(|pair| pair.map(u32::from_be_bytes)))
 }

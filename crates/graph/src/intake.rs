@@ -1,5 +1,5 @@
-//! Takes gossip into the graph, and keeps each message's `body` to pass it on. Signatures are checked
-//! last, and with no lock held.
+//! Takes gossip into the graph, and keeps it to pass it on. Signatures are checked last, and with no
+//! lock held. They are checked against LDK's encoding, so that is what is kept.
 
 use std::collections::HashSet;
 
@@ -7,7 +7,7 @@ use bitcoin::secp256k1::PublicKey;
 use lightning::ln::chan_utils::make_funding_redeemscript;
 use lightning::ln::msgs::{ChannelAnnouncement, ChannelUpdate, NodeAnnouncement};
 use lightning::routing::gossip;
-use picket_channel::{NodeId, PeerAddress, Point, ShortChannelId};
+use picket_channel::{NodeId, PeerAddress, Point, ShortChannelId, encode, text};
 use picket_gossip::verify;
 
 use crate::graph::STALE_AFTER_S;
@@ -25,7 +25,7 @@ pub(crate) struct Forged;
 impl Network {
     pub(crate) fn learn_channel(
         &self,
-        (announcement, body): (&ChannelAnnouncement, &[u8]),
+        announcement: &ChannelAnnouncement,
         source: NodeId,
         unix_s: u32,
     ) -> Result<(), Forged> {
@@ -59,14 +59,14 @@ impl Network {
         if is_new {
             self.write(|graph| graph.claim(scid, channel, source));
         }
-        self.relay.lock().keep_channel(scid, body);
+        self.relay.lock().keep_channel(scid, &encode(announcement));
         Ok(())
     }
 
     pub(crate) fn learn_update(
         &self,
         update: &ChannelUpdate,
-        body: Option<&[u8]>,
+        may_pass_on: bool,
         unix_s: u32,
     ) -> Result<(), Forged> {
         let contents = &update.contents;
@@ -83,29 +83,24 @@ impl Network {
             contents.chain_hash == self.chain_hash && recent.contains(&contents.timestamp);
         let Some((signer, old)) = known.filter(|_| is_wanted) else { return Ok(()) };
         let is_new = old.is_none_or(|old| old.timestamp < contents.timestamp);
-        let missing = body.filter(|_| {
-            contents.message_flags & DONT_FORWARD == 0
-                && self
-                    .relay
-                    .lock()
-                    .channel_times(scid)
-                    .is_some_and(|it| it[end] < contents.timestamp)
-        });
-        if (is_new || missing.is_some()) && !verify(contents, &update.signature, &signer) {
+        let is_missing = may_pass_on
+            && contents.message_flags & DONT_FORWARD == 0
+            && self.relay.lock().channel_times(scid).is_some_and(|it| it[end] < contents.timestamp);
+        if (is_new || is_missing) && !verify(contents, &update.signature, &signer) {
             return Err(Forged);
         }
         if is_new {
             self.write(|graph| graph.set_policy(scid, end, Policy::of(contents)));
         }
-        if let Some(body) = missing {
-            self.relay.lock().keep_update((scid, end), contents.timestamp, body);
+        if is_missing {
+            self.relay.lock().keep_update((scid, end), contents.timestamp, &encode(update));
         }
         Ok(())
     }
 
     pub(crate) fn learn_node(
         &self,
-        (announcement, body): (&NodeAnnouncement, &[u8]),
+        announcement: &NodeAnnouncement,
         neighbours: &HashSet<NodeId>,
     ) -> Result<(), Forged> {
         let (contents, id) = (&announcement.contents, point(announcement.contents.node_id));
@@ -114,12 +109,13 @@ impl Network {
         });
         let is_new = known.is_some_and(|old| old < Some(contents.timestamp));
         let is_missing = (known.is_some() || neighbours.contains(&id))
+            && is_printable(&contents.alias)
             && self.relay.lock().node_time(&id) < Some(contents.timestamp);
         if (is_new || is_missing) && !verify(contents, &announcement.signature, &id) {
             return Err(Forged);
         }
         if is_missing {
-            self.relay.lock().keep_node(id, contents.timestamp, body);
+            self.relay.lock().keep_node(id, contents.timestamp, &encode(announcement));
         }
         if !is_new {
             return Ok(());
@@ -145,6 +141,12 @@ impl Network {
 pub fn feature_bits(flags: &[u8]) -> impl Iterator<Item = u16> {
     let bits = (0..=u16::MAX).take(8 * flags.len());
     bits.filter(|bit| flags[usize::from(bit / 8)] >> (bit % 8) & 1 == 1)
+}
+
+/// BOLT 7 has readers drop an announcement with any other alias.
+fn is_printable(alias: &gossip::NodeAlias) -> bool {
+    str::from_utf8(&alias.0)
+        .is_ok_and(|it| it.trim_end_matches('\0').chars().all(text::is_readable))
 }
 
 fn point(id: gossip::NodeId) -> NodeId {

@@ -102,7 +102,7 @@ impl Network {
         let is_news = result.as_ref().err().and_then(Fault::update).is_some_and(|update| {
             let before = self.read(Graph::revision);
             // Passing it on would show who paid.
-            self.learn_update(&update, None, now.as_secs() as u32).is_ok()
+            self.learn_update(&update, false, now.as_secs() as u32).is_ok()
                 && self.read(Graph::revision) != before
         });
         let mut scores = self.loaded().scores.lock();

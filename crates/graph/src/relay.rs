@@ -69,10 +69,10 @@ impl Relay {
     }
 
     /// Takes the place of all that is here under this id, which was of a false channel.
-    pub fn keep_channel(&mut self, scid: ShortChannelId, body: &[u8]) {
+    pub fn keep_channel(&mut self, scid: ShortChannelId, message: &[u8]) {
         let old = self.channels.remove(&scid);
         old.iter().flat_map(Signed::slots).for_each(|slot| self.spool.release(slot));
-        if let Some(slot) = self.spool.put(256, body) {
+        if let Some(slot) = self.spool.put(message) {
             let announcement = Entry { slot, timestamp: 0, edition: 0 };
             self.channels.insert(scid, Signed { announcement, updates: [None; 2] });
         }
@@ -82,18 +82,18 @@ impl Relay {
         &mut self,
         (scid, end): (ShortChannelId, usize),
         timestamp: u32,
-        body: &[u8],
+        message: &[u8],
     ) {
         if let Some(channel) = self.channels.get_mut(&scid)
-            && let Some(slot) = self.spool.put(258, body)
+            && let Some(slot) = self.spool.put(message)
             && let Some(old) = channel.updates[end].replace(Entry { slot, timestamp, edition: 0 })
         {
             self.spool.release(old.slot);
         }
     }
 
-    pub fn keep_node(&mut self, id: NodeId, timestamp: u32, body: &[u8]) {
-        if let Some(slot) = self.spool.put(257, body)
+    pub fn keep_node(&mut self, id: NodeId, timestamp: u32, message: &[u8]) {
+        if let Some(slot) = self.spool.put(message)
             && let Some(old) = self.nodes.insert(id, Entry { slot, timestamp, edition: 0 })
         {
             self.spool.release(old.slot);

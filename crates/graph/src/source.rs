@@ -12,8 +12,9 @@ use std::time::Duration;
 use lightning::ln::msgs::{
     GossipTimestampFilter, QueryChannelRange, QueryShortChannelIds, ReplyChannelRange,
 };
-use lightning::util::ser::{LengthReadable, Readable};
+use lightning::util::ser::LengthReadable;
 use picket_channel::{NodeId, ShortChannelId, encode};
+use picket_gossip::listed_timestamps;
 
 use crate::graph::STALE_AFTER_S;
 use crate::{Graph, Network, Peers};
@@ -102,7 +103,7 @@ impl Source {
     pub fn handle_list(&mut self, mut body: &[u8], context: &Context) {
         let Step::Listing { since } = self.step else { return };
         let Ok(reply) = ReplyChannelRange::read_from_fixed_length_buffer(&mut body) else { return };
-        let mut timestamps = timestamps(body).into_iter().flatten();
+        let mut timestamps = listed_timestamps(body).into_iter().flatten();
         let own = context.peers.own_channels();
         let oldest = context.unix_s.saturating_sub(STALE_AFTER_S);
         for scid in reply.short_channel_ids.into_iter().map(ShortChannelId) {
@@ -249,13 +250,4 @@ fn is_behind(network: &Network, (scid, theirs): (ShortChannelId, [u32; 2])) -> b
         Some(_) => ours == [0; 2] || ours[0] < theirs[0] || ours[1] < theirs[1],
         None => graph.has_room() && graph.lacks(scid),
     })
-}
-
-/// The record `timestamps_tlv`, which is the first after a list if it is there at all.
-fn timestamps(records: &[u8]) -> Option<impl Iterator<Item = [u32; 2]>> {
-    let mut rest = records.strip_prefix(&[1])?;
-    let length = lightning::util::ser::BigSize::read(&mut rest).ok()?.0;
-    let uncompressed = rest.get(..length.try_into().ok()?)?.strip_prefix(&[0])?;
-    let pairs = uncompressed.as_chunks::<4>().0.as_chunks::<2>().0;
-    Some(pairs.iter().map(|pair| pair.map(u32::from_be_bytes)))
 }

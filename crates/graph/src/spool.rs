@@ -35,11 +35,11 @@ impl Spool {
     }
 
     /// `None` if the message is too long, or there is no room.
-    pub fn put(&mut self, kind: u16, body: &[u8]) -> Option<Slot> {
-        if body.len() > MAX_RELAYED_BYTES {
+    pub fn put(&mut self, message: &[u8]) -> Option<Slot> {
+        if message.len() > MAX_RELAYED_BYTES {
             return None;
         }
-        let written = self.write(&[&kind.to_be_bytes(), body].concat());
+        let written = self.write(message);
         if let (Err(error), false) = (&written, self.is_failing) {
             tracing::warn!(%error, "cannot keep more of the network's gossip, to pass it on");
         }
@@ -66,7 +66,6 @@ impl Spool {
         Ok(Slot { offset, length })
     }
 
-    /// The message, with its type.
     pub fn get(&self, slot: Slot) -> Option<Vec<u8>> {
         let mut message = vec![0; slot.length.into()];
         self.file.as_ref()?.read_exact_at(&mut message, slot.offset.into()).ok()?;
@@ -85,14 +84,14 @@ mod tests {
     #[test]
     fn a_message_that_is_replaced_for_ever_takes_two_slots() {
         let mut spool = Spool::new(std::env::temp_dir());
-        let (other, mut last) = (spool.put(256, &[7; 30]).unwrap(), None);
-        for length in (127..=158).cycle().take(500) {
+        let (other, mut last) = (spool.put(&[7; 30]).unwrap(), None);
+        for length in (129..=160).cycle().take(500) {
             let body = vec![length as u8; length];
-            let slot = spool.put(258, &body).unwrap();
+            let slot = spool.put(&body).unwrap();
             last.replace(slot).into_iter().for_each(|old| spool.release(old));
-            assert_eq!(spool.get(slot).unwrap()[2..], body);
+            assert_eq!(spool.get(slot).unwrap(), body);
         }
-        assert_eq!((spool.end, &spool.get(other).unwrap()[2..]), (32 + 2 * 160, &[7; 30][..]));
-        assert!(spool.put(257, &[0; MAX_RELAYED_BYTES + 1]).is_none());
+        assert_eq!((spool.end, spool.get(other).unwrap()), (32 + 2 * 160, vec![7; 30]));
+        assert!(spool.put(&[0; MAX_RELAYED_BYTES + 1]).is_none());
     }
 }

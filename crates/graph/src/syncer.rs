@@ -117,12 +117,10 @@ impl Syncer {
         let verdict = match kind {
             256 => read(&body).ok().map(|announcement: ChannelAnnouncement| {
                 source.handle_announcement(announcement.contents.short_channel_id, context);
-                network.learn_channel((&announcement, &body), peer, unix_s)
+                network.learn_channel(&announcement, peer, unix_s)
             }),
-            257 => read(&body).ok().map(|it| network.learn_node((&it, &body), &self.neighbours)),
-            258 => {
-                read(&body).ok().map(|update| network.learn_update(&update, Some(&body), unix_s))
-            }
+            257 => read(&body).ok().map(|it| network.learn_node(&it, &self.neighbours)),
+            258 => read(&body).ok().map(|update| network.learn_update(&update, true, unix_s)),
             262 => return source.handle_end_of_answer(context),
             264 => return source.handle_list(&body, context),
             _ => None,
@@ -171,7 +169,7 @@ impl Syncer {
         }
         for (peer, body) in context.peers.introductions() {
             self.neighbours.insert(peer);
-            _ = read(&body).map(|it| context.network.learn_node((&it, &body), &self.neighbours));
+            _ = read(&body).map(|it| context.network.learn_node(&it, &self.neighbours));
         }
     }
 
