@@ -1,6 +1,6 @@
 """The suite's tests that Picket does not pass, and why. One that starts to pass fails the run."""
 
-NO_RELAY = "not applicable: Picket passes on no gossip but that of its own channels"
+NO_RELAY = "not applicable: Picket takes gossip only from peers with a public channel"
 
 NOT_PASSING = {
     "test_open_channel": "not applicable: it asks for a channel without anchors",
