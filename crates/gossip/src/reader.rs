@@ -15,6 +15,8 @@ use crate::{Catalog, Edition, IDS_PER_REPLY, Order, Page, Request, Revision};
 
 /// With their nodes, they come to about 32 KiB.
 const CHANNELS_PER_ORDER: usize = 32;
+/// A step passes over so many channels that a subscriber does not want.
+const SKIPS_PER_STEP: usize = 32;
 const NODE_ANNOUNCEMENT: [u8; 2] = 257_u16.to_be_bytes();
 /// The first height that a short channel id cannot hold.
 const BEYOND_ANY_BLOCK: u32 = 1 << 24;
@@ -219,18 +221,25 @@ impl ChannelsQuery {
 impl Subscription {
     fn step(&mut self, catalog: &Catalog, node: (&Keys, ChainHash)) -> Vec<Vec<u8>> {
         let news_after = *self.news_after.get_or_insert(catalog.revision());
-        if let Some((revision, listing)) = catalog.changed_after(self.seen) {
+        for _ in 0..SKIPS_PER_STEP {
+            let Some((revision, listing)) = catalog.changed_after(self.seen) else {
+                self.seen = catalog.revision();
+                // Only a renewal: the first one followed the first channel.
+                return self
+                    .node
+                    .and_then(|_| self.node_announcement(catalog))
+                    .into_iter()
+                    .collect();
+            };
             self.seen = revision;
             let mut messages =
                 listing.messages(node, |time| self.timestamps.contains(&time.into()), news_after);
             if !messages.is_empty() {
                 messages.extend(self.node_announcement(catalog));
+                return messages;
             }
-            return messages;
         }
-        self.seen = catalog.revision();
-        // Only a renewal: the first one followed the first channel.
-        self.node.and_then(|_| self.node_announcement(catalog)).into_iter().collect()
+        Vec::new()
     }
 
     fn node_announcement(&mut self, catalog: &Catalog) -> Option<Vec<u8>> {

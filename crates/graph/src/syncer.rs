@@ -66,6 +66,7 @@ pub struct Syncer {
     neighbours: HashSet<NodeId>,
     next_neighbours: Duration,
     next_edition: Duration,
+    was_synced: bool,
     /// The graph's revision at the last edition, and for how many it has been the same.
     unchanged: (u64, u32),
 }
@@ -92,6 +93,7 @@ impl Syncer {
             neighbours: HashSet::new(),
             next_neighbours: Duration::ZERO,
             next_edition: Duration::ZERO,
+            was_synced: false,
             unchanged: (revision, 0),
         }
     }
@@ -148,7 +150,8 @@ impl Syncer {
         let is_caught_up = self.network.read(|it| it.unchecked() == 0 && it.len() > 0) && is_synced;
         self.network.set_synced(is_caught_up);
         self.save(context);
-        if context.now >= self.next_edition {
+        let has_become_whole = is_caught_up && !std::mem::replace(&mut self.was_synced, true);
+        if context.now >= self.next_edition || has_become_whole {
             self.meet_neighbours(context);
             self.publish(context);
             self.replace_dull_source(context);

@@ -209,9 +209,13 @@ impl Shard {
             return;
         }
         self.audience.next_slice = self.now.online + INTERVAL;
+        // A subscriber keeps the rest of the slice, since each peer that is sent anything leaves rest.
+        let mut subscriber = None;
         for _ in 0..STEPS_PER_SLICE {
-            if let Some(peer) = self.audience.next() {
+            if let Some(peer) = subscriber.or_else(|| self.audience.next()) {
+                let has_query = self.session(peer).is_some_and(|it| it.reader.has_query());
                 self.serve_reader(peer);
+                subscriber = (!has_query && self.audience.waiting.contains(&peer)).then_some(peer);
             } else if let Some(&key) = self.announcing.untold.first().filter(|_| self.may_retell())
             {
                 self.announce(key);
