@@ -129,6 +129,8 @@ simulate: tools
 	cargo run --locked --release -p picket-sim -- lifted --count 20000
 	cargo run --locked --release -p picket-sim -- siblings --count 20000
 	cargo run --locked --release -p picket-sim -- blinded --count 20000
+	cargo run --locked --release -p picket-sim -- partial --count 100000
+	cargo run --locked --release -p picket-sim -- partial-payments --count 10000
 	MODEL_WRITES=5 cargo test --locked --release -p picket-sim --test model
 	MODEL_THREADS=$$(nproc) cargo test --locked --release -p picket-quorum --test members -- \
 		::large:: --ignored --nocapture --test-threads 1

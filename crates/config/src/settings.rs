@@ -345,7 +345,7 @@ impl Default for Store {
     fn default() -> Self {
         Store {
             failover_ms: 100,
-            quota_mb: 2048,
+            quota_mb: 4096,
             _etcd: IgnoredAny,
             _heartbeat_ms: IgnoredAny,
             _election_ms: IgnoredAny,

@@ -117,7 +117,7 @@ fn an_error_names_the_key_and_the_cause_and_quotes_no_password() {
         ("[[chain]]", "[chain]", ["`[chain]`", "`[[chain]]`"]),
         ("http://", "", ["`chain[0].url`", "http://IP:PORT"]),
         ("#workers = 0", "archive_forwards_after_days = 7", ["after_days`", "from 31"]),
-        ("#quota_mb = 2048", "quota_mb = 1", ["`store.quota_mb`", "from 16"]),
+        ("#quota_mb = 4096", "quota_mb = 1", ["`store.quota_mb`", "from 16"]),
         ("#expiry_delta = 80", "expiry_delta = 6", ["`fees.expiry_delta`", "from 40"]),
         ("#min_htlc_msat = 1", "max_htlcs = 500", ["`channels`", "max_htlcs must be"]),
         ("#api = 10009", "api = 9735", ["`ports.api`", "`ports.peers`"]),

@@ -9,7 +9,9 @@ use picket_format::{ClusterLevel, Level};
 use crate::format::head::is_host_name;
 use crate::priority::Mutex;
 use crate::protocol::queue::{Leave, Queue};
-use crate::{Callback, Cause, Ended, Epoch, Gate, Position, Release, Stop, StopId, Takeover};
+use crate::{
+    Callback, Cause, Ended, Epoch, Extent, Gate, Position, Release, Stop, StopId, Takeover,
+};
 
 /// Keeps a halt's record within any store's limit on a request.
 const LONGEST_REASON_BYTES: usize = 2_000;
@@ -219,15 +221,40 @@ impl Log {
     /// Marks a point from which a later load may start. Append an image of everything after it,
     /// at any pace, and then finish the checkpoint.
     pub fn begin_checkpoint(&self) -> Checkpoint {
+        self.with_queue(|queue| self.mark(queue, Extent::Whole))
+    }
+
+    /// Whether this holder's latest checkpoint is finished, and the format level lets the next keep it.
+    pub fn may_checkpoint_partly(&self) -> bool {
+        self.0.queue.lock().may_be_partial()
+    }
+
+    /// The checkpoint that is due sooner than [`wants_checkpoint`](Self::wants_checkpoint) says,
+    /// given the bytes of images that a partial one could leave out.
+    pub fn next_checkpoint(&self, unchanged_bytes: u64) -> Option<Extent> {
+        self.0.queue.lock().next_in_series(unchanged_bytes)
+    }
+
+    /// Begins a checkpoint that keeps the one before, if it [may](Self::may_checkpoint_partly). The
+    /// record `outdated` must name all that has changed since that one's mark, and only that needs an image.
+    pub fn begin_partial_checkpoint(&self, outdated: &[u8]) -> Checkpoint {
+        let record = outdated.into();
         self.with_queue(|queue| {
-            let mark = Arc::new(queue.mark());
-            queue.checkpoint = Arc::downgrade(&mark);
-            Checkpoint(mark)
+            let checkpoint = self.mark(queue, Extent::Partial);
+            queue.push(record);
+            checkpoint
         })
     }
 
-    /// Says that the records since the mark rebuild the whole state. Once they are committed all
-    /// earlier records are deleted, so whatever has no image by now is lost.
+    fn mark(&self, queue: &mut Queue, extent: Extent) -> Checkpoint {
+        let mark = Arc::new(queue.mark(extent, self.level().allows(Level::TWO)));
+        queue.checkpoint = Arc::downgrade(&mark);
+        Checkpoint(mark)
+    }
+
+    /// Says that the records since the mark rebuild the whole state, with those that it keeps. Once they
+    /// are committed all others are deleted, so whatever has no image by now is lost. A whole checkpoint
+    /// would take `image_bytes`.
     pub fn finish_checkpoint(&self, checkpoint: Checkpoint, image_bytes: u64) {
         self.with_queue(|queue| queue.finish(*checkpoint.0, image_bytes));
     }

@@ -76,6 +76,14 @@ impl picket_log::Replica for Replica {
         self.router.lacks(evidence)
     }
 
+    fn apply_kept(&mut self, record: &[u8]) -> Result<(), BoxError> {
+        for item in Record::decode(record)? {
+            self.channel_list.note(&item, || None);
+            self.router.apply_kept(item);
+        }
+        Ok(())
+    }
+
     fn apply(&mut self, record: &[u8]) -> Result<(), BoxError> {
         for item in Record::decode(record)? {
             match item {

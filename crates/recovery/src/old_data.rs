@@ -10,7 +10,7 @@ use picket_channel::{Channel, ChannelKey, Height};
 use picket_config::Config;
 use picket_history::{Archive, History, OtherHosts};
 use picket_log::protocol::WholeLog;
-use picket_log::{Epoch, Sequence};
+use picket_log::{Epoch, Observed, Sequence};
 use picket_router::{Item, Record};
 use picket_store::Salvage;
 
@@ -127,7 +127,7 @@ impl Copy {
         ensure!(folder.is_dir(), "it is no folder; name the unpacked copy of a host's `data_dir`");
         let Salvage { mut pairs, damage } = picket_store::salvage(config, &folder.join("store"))?;
         let (mut state, key) = (State::default(), config.seed()?.log_key());
-        let apply = |record: &[u8]| state.apply(record).map_err(|why| format!("{why:#}"));
+        let apply = |observed| state.take(observed).map_err(|why| format!("{why:#}"));
         let log = WholeLog::read(&config.cluster.id, &key, &mut pairs, apply).map_err(|why| {
             anyhow!("its log is another seed's, a later release's or damaged: {why}")
         })?;
@@ -139,6 +139,17 @@ impl Copy {
 }
 
 impl State {
+    fn take(&mut self, observed: Observed) -> Result<()> {
+        match observed {
+            Observed::Record { bytes, .. } => self.apply(&bytes)?,
+            Observed::Kept(bytes) => {
+                Record::decode(&bytes)?.into_iter().for_each(|item| self.router.apply_kept(item));
+            }
+            Observed::Reset | Observed::Head(_) => {}
+        }
+        Ok(())
+    }
+
     fn apply(&mut self, record: &[u8]) -> Result<()> {
         for item in Record::decode(record)? {
             match item {

@@ -9,6 +9,7 @@ use picket_channel::{Channel, ChannelKey, NodeId, PaymentHash, Preimage, ShortCh
 use picket_gossip::Catalog;
 
 use crate::admission::{Allowance, Burdens};
+use crate::changes::Changes;
 use crate::{Replays, own};
 
 const HUB_CHANNELS: usize = 4;
@@ -33,6 +34,7 @@ pub struct Directory {
     pub(crate) burdens: Mutex<Burdens>,
     /// Our funding keys in the channels that we are proposing. Any peer may send one back.
     pub(crate) proposed: Mutex<HashMap<ChannelKey, PublicKey>>,
+    pub(crate) changes: Vec<Mutex<Changes>>,
     /// The size of each shard's state.
     bytes: Mutex<Vec<usize>>,
     /// Each shard's channels whose peers are away, and waited for.
@@ -127,6 +129,7 @@ impl Directory {
             allowance,
             burdens,
             proposed,
+            changes: (0..shards).map(|_| Mutex::default()).collect(),
             bytes: Mutex::new(vec![0; shards]),
             awaited: RwLock::new(vec![HashSet::new(); shards]),
         }
@@ -245,6 +248,10 @@ impl Directory {
     /// Whether forwards to `scid` waited for its peer to connect, at its shard's last tick.
     pub(crate) fn is_awaited(&self, scid: ShortChannelId) -> bool {
         self.find(scid).is_some_and(|(shard, key)| self.awaited.read()[shard].contains(&key))
+    }
+
+    pub(crate) fn channels(&self) -> usize {
+        self.entries.read().peers.len()
     }
 
     /// About the size of all channels' images.

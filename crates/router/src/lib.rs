@@ -8,6 +8,7 @@
 //! that output, so every prefix of the log is a consistent state and no transaction spans shards.
 
 mod admission;
+mod changes;
 mod directory;
 mod features;
 mod lanes;

@@ -57,6 +57,41 @@ pub enum Item {
     InboundFee(ChannelKey, InboundFee, u32),
     /// For a move from LND. From level 2.
     Move(crate::moving::Step),
+    /// Begins a partial checkpoint: the images of these channels in those before it no longer hold. From level 2.
+    Outdated(Vec<ChannelKey>),
+}
+
+impl Item {
+    /// The one channel that it changes, if any.
+    pub(crate) fn channel(&self) -> Option<ChannelKey> {
+        match self {
+            Self::Link(link) => Some(link.channel.key()),
+            Self::Channel(key, _)
+            | Self::Acknowledged(key, _)
+            | Self::Policy(key, ..)
+            | Self::Swept(key)
+            | Self::Removed(key)
+            | Self::Vouched(key)
+            | Self::Update(key, _)
+            | Self::PeerUpdate(key, _)
+            | Self::Burn(key, _)
+            | Self::Bounds(key, _)
+            | Self::InboundFee(key, ..) => Some(*key),
+            // It changes all, but only ahead of its epoch's first checkpoint, which is whole.
+            Self::Doubt => None,
+            // A partial checkpoint loses the change of an item that is wrongly listed here.
+            Self::Peer(..)
+            | Self::History(_)
+            | Self::Chain(_)
+            | Self::Endpoints(_)
+            | Self::Barrier
+            | Self::Shared(_)
+            | Self::Replays(_)
+            | Self::Own(_)
+            | Self::Move(_)
+            | Self::Outdated(_) => None,
+        }
+    }
 }
 
 /// Why a committed record cannot be read.
@@ -75,12 +110,13 @@ pub enum RecordError {
 pub struct Record {
     bytes: Vec<u8>,
     level: Option<ClusterLevel>,
+    changed: Vec<ChannelKey>,
 }
 
 impl Record {
     /// An empty record, whose items take the form of the cluster's `level` as they are added.
     pub fn at(level: ClusterLevel) -> Self {
-        Self { bytes: Vec::new(), level: Some(level) }
+        Self { level: Some(level), ..Self::default() }
     }
 
     /// A record of one item.
@@ -105,10 +141,11 @@ impl Record {
     /// Adds `item`.
     pub fn push(&mut self, item: &Item) {
         self.begin();
+        self.changed.extend(item.channel().filter(|key| self.changed.last() != Some(key)));
         stored::write(item, self.level(), &mut self.bytes);
     }
 
-    /// Adds an [`Item::Link`], without the old policies that are no longer honoured at `unix_s`.
+    /// Adds a checkpoint's [`Item::Link`], without the old policies that are no longer honoured at `unix_s`.
     pub fn push_link(&mut self, link: &Link, unix_s: u32) {
         self.begin();
         stored::write_link(link, unix_s, self.level(), &mut self.bytes);
@@ -119,9 +156,18 @@ impl Record {
         &self.bytes
     }
 
+    /// The channels that its items change, some more than once.
+    pub(crate) fn changed(&self) -> &[ChannelKey] {
+        &self.changed
+    }
+
     /// Returns the record so far, and begins the next.
     pub(crate) fn take(&mut self) -> Self {
-        Self { bytes: std::mem::take(&mut self.bytes), level: None }
+        Self {
+            bytes: std::mem::take(&mut self.bytes),
+            level: None,
+            changed: std::mem::take(&mut self.changed),
+        }
     }
 
     /// The items of a record from the log.

@@ -194,7 +194,17 @@ impl State {
             Item::Peer(id, None) => drop(self.peers.remove(&id)),
             Item::Peer(id, Some(peer)) => drop(self.peers.insert(id, peer)),
             Item::Barrier | Item::History(_) | Item::Chain(_) | Item::Endpoints(_) => {}
-            Item::Shared(_) | Item::Move(_) => {}
+            Item::Outdated(_) | Item::Shared(_) | Item::Move(_) => {}
+        }
+    }
+
+    /// Applies an item of a checkpoint that a later one keeps. A channel that changed after its image
+    /// is outdated by the next checkpoint, and all else is imaged in the last.
+    pub fn apply_kept(&mut self, item: Item) {
+        match item {
+            Item::Link(_) => self.apply(item),
+            Item::Outdated(keys) => keys.into_iter().for_each(|key| self.apply(Item::Removed(key))),
+            _ => {}
         }
     }
 

@@ -45,6 +45,12 @@ impl<A: App> Audit<A> {
         tenure.committed_count + tenure.uncommitted.len() as u64
     }
 
+    /// Has `log` begin a partial checkpoint, which is an append too.
+    pub fn begin_partial(&mut self, log: &Log, outdated: &[u8]) -> picket_log::Checkpoint {
+        self.appended(log.epoch(), outdated);
+        log.begin_partial_checkpoint(outdated)
+    }
+
     /// The log must be each holder's appends, in order, up to some point.
     pub fn committed(&mut self, txn: &Txn, schedule: &mut Schedule) -> Result<(), Violation> {
         for (key, value) in &txn.puts {

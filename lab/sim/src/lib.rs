@@ -46,6 +46,10 @@ pub enum Workload {
     Siblings,
     /// The same, with half of the forwards along blinded paths.
     Blinded,
+    /// The counters, with frequent checkpoints that are mostly partial.
+    Partial,
+    /// The same for the payments, with a second channel to each peer.
+    PartialPayments,
     /// The counters, over the store's production members in place of a fake store.
     Together,
     /// The same, and then a planned stop of all three hosts.
@@ -140,6 +144,16 @@ pub fn run(workload: Workload, seeds: Range<u64>) -> Result<Coverage, Failure> {
         Workload::Payments => World::<Payments>::new(seed).run(),
         Workload::Lifted => World::<Payments>::in_weather(seed, |schedule| {
             schedule.lifts_limits = true;
+            Weather::draw(schedule)
+        })
+        .run(),
+        Workload::Partial => World::<Counters>::in_weather(seed, |schedule| {
+            schedule.keeps_checkpoints = true;
+            Weather::draw(schedule)
+        })
+        .run(),
+        Workload::PartialPayments => World::<Payments>::in_weather(seed, |schedule| {
+            (schedule.keeps_checkpoints, schedule.has_siblings) = (true, true);
             Weather::draw(schedule)
         })
         .run(),

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use picket_log::protocol::{Call, Config, Holder, Remembered, Standby};
 use picket_log::{
-    Checkpoint, GateState, Gatekeeper, Held, HolderId, Kernel, Log, Observed, Position, Report,
+    Checkpoint, Extent, GateState, Gatekeeper, Held, HolderId, Kernel, Log, Observed, Position,
+    Report,
 };
 
 use crate::Violation;
@@ -145,6 +146,7 @@ impl<A: App> Process<A> {
                     match observed {
                         Observed::Reset => *state = A::State::default(),
                         Observed::Record { bytes, .. } => A::apply(state, &bytes),
+                        Observed::Kept(bytes) => A::apply_kept(state, &bytes),
                         Observed::Head(_) => {}
                     }
                 }
@@ -210,9 +212,17 @@ impl<A: App> Active<A> {
         schedule: &mut Schedule,
     ) -> Result<bool, Violation> {
         audit.check_level(&self.log)?;
-        if self.checkpoint.is_none() && schedule.one_in(400) {
-            self.checkpoint = Some(self.log.begin_checkpoint());
-            A::begin_checkpoint(&mut self.node);
+        if self.checkpoint.is_none()
+            && schedule.one_in(if schedule.keeps_checkpoints { 8 } else { 400 })
+        {
+            let is_partial = schedule.keeps_checkpoints
+                && self.log.may_checkpoint_partly()
+                && !schedule.one_in(6);
+            if is_partial {
+                schedule.coverage.note("partial checkpoints");
+            }
+            let extent = if is_partial { Extent::Partial } else { Extent::Whole };
+            self.checkpoint = Some(A::begin_checkpoint(&mut self.node, extent, &self.log, audit));
         }
         let mut io = Io { schedule, log: &self.log, audit, connections: &mut self.connections };
         let wants_more = A::node_turn(&mut self.node, &mut io).map_err(Violation::Peer)?;

@@ -62,6 +62,8 @@ pub struct Schedule {
     pub has_siblings: bool,
     /// Whether some forwards go along blinded paths.
     pub has_blinded: bool,
+    /// Whether checkpoints are frequent, and mostly partial.
+    pub keeps_checkpoints: bool,
     events: BTreeMap<(Duration, u64), Event>,
     added: u64,
 }
@@ -80,6 +82,7 @@ impl Schedule {
             lifts_limits: false,
             has_siblings: false,
             has_blinded: false,
+            keeps_checkpoints: false,
             events: BTreeMap::new(),
             added: 0,
         }

@@ -103,3 +103,13 @@ fn a_takeover_of_a_stopped_cluster_is_seen() {
 fn a_ticket_that_takes_a_notice_away_is_seen() {
     assert_caught("ticket_vouches", "stops", "Undoubted");
 }
+
+#[test]
+fn a_partial_checkpoint_that_misses_a_change_is_seen() {
+    assert_caught("change_missed", "partial-payments", "StaleResume");
+}
+
+#[test]
+fn trimming_a_checkpoint_that_is_kept_is_seen() {
+    assert!(first_violation("kept_trimmed", "partial", 0).is_some());
+}

@@ -106,6 +106,13 @@ fn every_blinded_payment_ends_once_and_no_failure_gives_its_path_away() {
 }
 
 #[test]
+fn a_load_from_partial_checkpoints_gives_the_latest_state() {
+    for (workload, seeds) in [(Workload::Partial, 1_000), (Workload::PartialPayments, 100)] {
+        assert!(pass(workload, seeds).counts["partial checkpoints"] > 3 * seeds);
+    }
+}
+
+#[test]
 fn a_planned_stop_leaves_doubt_only_where_no_receipt_covers_the_power_loss() {
     let coverage = pass(Workload::Stops, 200);
     for branch in [

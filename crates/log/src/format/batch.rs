@@ -15,14 +15,55 @@ use crate::{Epoch, HolderId, Sequence};
 /// A link of the hash chain. The link before the first batch is all zeros.
 pub type Link = [u8; 16];
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Header {
     pub epoch: Epoch,
     pub holder: HolderId,
-    /// The previous link, if a checkpoint begins here: the batches before may be deleted.
-    pub anchor: Option<Link>,
+    pub anchor: Anchor,
     /// Set if this batch completes a checkpoint.
     pub finishes: Option<Finished>,
+}
+
+/// Whether a checkpoint begins with a batch. It then has the previous link, since the batch before may be deleted.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Anchor {
+    None,
+    Whole(Link),
+    /// A load reads these earlier checkpoints first, of which the first is whole. From level 2.
+    Partial(Link, Vec<Span>),
+}
+
+impl Anchor {
+    fn link(&self) -> Option<Link> {
+        match self {
+            Self::None => None,
+            Self::Whole(link) | Self::Partial(link, _) => Some(*link),
+        }
+    }
+
+    pub fn kept(&self) -> Option<&[Span]> {
+        match self {
+            Self::None => None,
+            Self::Whole(_) => Some(&[]),
+            Self::Partial(_, kept) => Some(kept),
+        }
+    }
+}
+
+/// The batches of one checkpoint, from its mark to its finish.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Span {
+    pub first: Sequence,
+    pub last: Sequence,
+    /// That of the last.
+    pub link: Link,
+    pub bytes: u64,
+}
+
+impl Span {
+    pub fn batches(&self) -> std::ops::Range<Sequence> {
+        self.first..Sequence(self.last.0 + 1)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -56,7 +97,7 @@ impl Cipher {
         header: Header,
         payload: &[u8],
     ) -> (Vec<u8>, Link) {
-        let mut value = postcard::to_stdvec(&(VERSION, header)).expect("headers serialize");
+        let mut value = postcard::to_stdvec(&(VERSION, &header)).expect("headers serialize");
         let (header_bytes, context) = (value.len(), context(&value, previous));
         value.reserve_exact(payload.len() + size_of::<Link>());
         value.extend_from_slice(payload);
@@ -79,7 +120,8 @@ impl Cipher {
         else {
             return None;
         };
-        let context = context(&value[..value.len() - sealed.len()], previous.or(header.anchor)?);
+        let context =
+            context(&value[..value.len() - sealed.len()], previous.or(header.anchor.link())?);
         let link = *sealed.last_chunk()?;
         let mut payload = sealed.to_vec();
         let key = self.key_of(header.holder);
@@ -114,7 +156,7 @@ mod tests {
     use super::*;
 
     const HEADER: Header =
-        Header { epoch: Epoch(3), holder: HolderId([7; 8]), anchor: None, finishes: None };
+        Header { epoch: Epoch(3), holder: HolderId([7; 8]), anchor: Anchor::None, finishes: None };
 
     #[test]
     fn a_batch_opens_only_with_its_key_in_its_place() {
@@ -144,7 +186,7 @@ mod tests {
     fn every_flipped_bit_and_every_cut_is_noticed() {
         let mut cipher = Cipher::new(&[1; 32]);
         let finishes = Some(Finished { start: Sequence(9), image_bytes: 300 });
-        let header = Header { anchor: Some([2; 16]), finishes, ..HEADER };
+        let header = Header { anchor: Anchor::Whole([2; 16]), finishes, ..HEADER };
         let (value, _) = cipher.seal(Sequence(9), [2; 16], header, b"secret");
         assert!(cipher.open(Sequence(9), None, &value).is_some());
         for bit in 0..value.len() * 8 {

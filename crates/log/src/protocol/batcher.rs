@@ -6,11 +6,10 @@ use std::sync::Arc;
 
 use super::Pair;
 use super::queue::{LogSize, Piece};
-use crate::format::batch::{Cipher, Finished, Header, Link};
-use crate::{Head, Position, Sequence, keys};
-
-/// Each write deletes a few old batches, so that no single write stalls the store.
-const TRIM_STEP: u64 = 64;
+use super::reader::Found;
+use super::trim::Trim;
+use crate::format::batch::{Anchor, Cipher, Finished, Header, Link, Span};
+use crate::{Extent, Head, Position, Sequence, keys};
 
 /// A batch, and what a head that covers it must say.
 #[derive(Clone)]
@@ -35,26 +34,28 @@ impl Sealed {
 
 pub(super) struct Batcher {
     cipher: Cipher,
-    /// For each unfinished checkpoint's mark, its batch and `stored_bytes` before that batch.
-    anchors: BTreeMap<Position, (Sequence, u64)>,
-    /// The bytes of all batches since the start that this holder found.
+    /// For each unfinished checkpoint's mark: its batch, `stored_bytes` before that, and what it keeps.
+    anchors: BTreeMap<Position, (Sequence, u64, Vec<Span>)>,
+    /// What a partial checkpoint would keep.
+    series: Vec<Span>,
+    /// The bytes of the batches that this holder found, and of its own.
     stored_bytes: u64,
-    /// `stored_bytes` before the current start.
+    /// Those of them that no load reads.
     trimmed_bytes: u64,
     image_bytes: u64,
-    /// No batch before this is left. Zero until the first write has swept up after earlier holders.
-    trimmed_to: Sequence,
+    trim: Trim,
 }
 
 impl Batcher {
-    pub fn new(key: &[u8; 32], size: LogSize) -> Self {
+    pub fn new(key: &[u8; 32], Found { size, start, kept }: Found) -> Self {
         Self {
             cipher: Cipher::new(key),
             anchors: BTreeMap::new(),
+            series: Vec::new(),
             stored_bytes: size.since_start_bytes,
             trimmed_bytes: 0,
             image_bytes: size.image_bytes,
-            trimmed_to: Sequence(0),
+            trim: Trim::new(start, kept),
         }
     }
 
@@ -66,33 +67,45 @@ impl Batcher {
     /// Seals `piece` as the batch after `head`.
     pub fn seal(&mut self, piece: &Piece, mut head: Head) -> Sealed {
         head.sequence.0 += 1;
-        if piece.begins_checkpoint {
-            self.anchors.insert(piece.from, (head.sequence, self.stored_bytes));
+        let anchor = match piece.begins {
+            None => Anchor::None,
+            Some(Extent::Whole) => Anchor::Whole(head.hash),
+            Some(Extent::Partial) => Anchor::Partial(head.hash, self.series.clone()),
+        };
+        if let Some(kept) = anchor.kept() {
+            self.anchors.insert(piece.from, (head.sequence, self.stored_bytes, kept.to_vec()));
         }
-        let finishes = piece.finishes.and_then(|finish| {
+        let finished = piece.finishes.and_then(|finish| {
             self.anchors = self.anchors.split_off(&finish.mark);
-            (head.start, self.trimmed_bytes) = self.anchors.remove(&finish.mark)?;
-            self.image_bytes = finish.image_bytes;
-            Some(Finished { start: head.start, image_bytes: finish.image_bytes })
+            let (start, bytes_before, kept) = self.anchors.remove(&finish.mark)?;
+            (head.start, self.image_bytes) = (start, finish.image_bytes);
+            Some((bytes_before, kept))
         });
-        let anchor = piece.begins_checkpoint.then_some(head.hash);
+        let finishes = finished
+            .is_some()
+            .then_some(Finished { start: head.start, image_bytes: self.image_bytes });
         let header = Header { epoch: head.epoch, holder: head.holder, anchor, finishes };
         let (value, hash) = self.cipher.seal(head.sequence, head.hash, header, &piece.bytes);
         self.stored_bytes += value.len() as u64;
         let Head { sequence, start, .. } = head;
+        if let Some((bytes_before, kept)) = finished {
+            self.trimmed_bytes = bytes_before - kept.iter().map(|span| span.bytes).sum::<u64>();
+            self.trim.expect(start, kept.clone());
+            let bytes = self.stored_bytes - bytes_before;
+            self.series = kept;
+            self.series.push(Span { first: start, last: sequence, link: hash, bytes });
+        }
         Sealed { sequence, start, hash, position: piece.to, value: Arc::new(value) }
     }
 
     /// Has the next write delete all that is needless, since an earlier one may not commit.
     pub fn trim_afresh(&mut self) {
-        self.trimmed_to = Sequence(0);
+        self.trim.start_afresh();
     }
 
     /// The next keys to delete, given the start in the committed head.
     pub fn trim(&mut self, start: Sequence) -> Option<Range<String>> {
-        let from = self.trimmed_to;
-        self.trimmed_to = if from.0 == 0 { start } else { start.min(Sequence(from.0 + TRIM_STEP)) };
-        (from < self.trimmed_to).then(|| keys::batch(from)..keys::batch(self.trimmed_to))
+        self.trim.next(start)
     }
 }
 
@@ -104,7 +117,7 @@ mod tests {
     use super::super::stream::Packed;
     use super::super::{Reader, Room};
     use super::*;
-    use crate::{Epoch, HolderId};
+    use crate::{Epoch, HolderId, Observed};
 
     const KEY: [u8; 32] = [1; 32];
     const QUOTA_BYTES: u64 = 16 << 20;
@@ -155,9 +168,9 @@ mod tests {
             self.head.epoch.0 += 1;
             self.head.holder = HolderId(self.head.epoch.0.to_be_bytes());
             let mut queue = Queue::default();
-            (queue.size, queue.room) = (reader.size(), Some(self.room()));
+            (queue.size, queue.room) = (reader.found().size, Some(self.room()));
             queue.state_bytes = Some((IMAGES * RECORD_BYTES) as u64);
-            (queue, Batcher::new(&KEY, reader.size()))
+            (queue, Batcher::new(&KEY, reader.found()))
         }
 
         fn append(&mut self, queue: &mut Queue, batcher: &mut Batcher) {
@@ -180,13 +193,50 @@ mod tests {
         fn serve(&mut self, images: usize) {
             let (mut queue, mut batcher) = self.take_over();
             if queue.needs_checkpoint() {
-                let mark = queue.mark();
+                let mark = queue.mark(Extent::Whole, true);
                 (0..images).for_each(|_| self.append(&mut queue, &mut batcher));
                 if images == IMAGES {
                     queue.finish(mark, (IMAGES * RECORD_BYTES) as u64);
                     self.commit(&mut queue, &mut batcher);
                 }
             }
+        }
+    }
+
+    /// A load reads one batch for each two checkpoints, until there are no more of those.
+    #[test]
+    fn a_load_that_checkpoints_outrun_reads_no_kept_batch_twice_unless_one_is_whole() {
+        use Extent::{Partial, Whole};
+        for (last, expected) in [(Partial, &[0, 1, 2, 3, 4, 5][..]), (Whole, &[5])] {
+            let mut store = Store::new();
+            let (mut queue, mut batcher) = store.take_over();
+            let (mut reader, mut seen) = (Reader::new(&KEY, Sequence(2)), VecDeque::new());
+            let mut read = |reader: &mut Reader, store: &Store| {
+                assert!(reader.can_go_on(store.head.start));
+                reader.read(&store.batches[&keys::batch(reader.next)], &mut seen).unwrap();
+            };
+            for (number, extent) in (0..).zip([Whole, Partial, Partial, Partial, Partial, last]) {
+                store.append(&mut queue, &mut batcher);
+                let mark = queue.mark(extent, true);
+                queue.push(Packed::Short(&[number]));
+                queue.finish(mark, 1);
+                store.commit(&mut queue, &mut batcher);
+                if number % 2 == 1 && number < 5 {
+                    (0..2).for_each(|_| read(&mut reader, &store));
+                }
+            }
+            while !reader.ends_at(&store.head) {
+                read(&mut reader, &store);
+            }
+            let mut records = Vec::new();
+            for observed in seen {
+                match observed {
+                    Observed::Kept(bytes) | Observed::Record { bytes, .. } => records.extend(bytes),
+                    _ => records.clear(),
+                }
+            }
+            assert_eq!((&records[..], store.batches.len()), (expected, expected.len()));
+            assert_eq!(reader.found().size.since_start_bytes, batcher.size().since_start_bytes);
         }
     }
 

@@ -9,7 +9,8 @@ use super::batcher::{Batcher, Sealed};
 use super::hedge::{HedgedWrite, Outcome};
 use super::lease::{Lease, Term};
 use super::others::Others;
-use super::queue::{Leave, LogSize};
+use super::queue::Leave;
+use super::reader::Found;
 use super::{
     Answer, Call, CallId, Config, Description, Outbox, Proof, Remembered, Room, TICK, Txn,
 };
@@ -29,7 +30,7 @@ const FULL_RETRY: Duration = Duration::from_millis(500);
 /// What a standby brings along from its swap.
 pub(super) struct Won {
     pub log: Description,
-    pub size: LogSize,
+    pub found: Found,
     pub began: Time,
     pub term: Term,
     pub follows_stall: bool,
@@ -113,11 +114,11 @@ impl Holder {
             8 * config.batch_bytes,
             wake,
         );
-        log.with_queue(|queue| queue.size = won.size);
+        log.with_queue(|queue| queue.size = won.found.size);
         let mut lease = Lease::new(now, config.timings, keeper);
         lease.renew(now, won.began, won.term);
         let holder = Self {
-            batcher: Batcher::new(&config.key, won.size),
+            batcher: Batcher::new(&config.key, won.found),
             batch_size: BatchSize::new(config.batch_bytes, config.timings.quick_commit()),
             config,
             outbox,

@@ -10,14 +10,15 @@ use bytes::BytesMut;
 use picket_format::Level;
 
 use super::Room;
+use super::series::{Extent, Series};
 use super::stream::{Packed, Stream};
 use crate::{Position, Release};
 
 /// Below this a log loads so fast that no checkpoint is worth its writes.
-const SMALLEST_LOG_BYTES: u64 = 16 << 20;
+pub(super) const SMALLEST_LOG_BYTES: u64 = 16 << 20;
 /// Up to this a log loads in about a second. Under heavy load 4,000 channels need that much,
 /// because their images then hold thousands of onions.
-const QUICK_LOG_BYTES: u64 = 96 << 20;
+pub(super) const QUICK_LOG_BYTES: u64 = 96 << 20;
 
 /// What the application has handed over and the holder has not yet taken.
 #[derive(Default)]
@@ -44,7 +45,10 @@ pub(crate) struct Queue {
     stream: Stream,
     taken: Position,
     last_taken_bytes: usize,
-    marks: VecDeque<Position>,
+    marks: VecDeque<(Position, Extent)>,
+    /// Of the latest checkpoint, until the batch that finishes it is taken.
+    unfinished: Option<Position>,
+    series: Option<Series>,
     /// Other places at which a batch must end.
     ends: VecDeque<Position>,
     finish: Option<Finish>,
@@ -70,6 +74,7 @@ impl Leave {
 /// How much a load has to read.
 #[derive(Clone, Copy, Default)]
 pub(super) struct LogSize {
+    /// With the checkpoints that the start keeps.
     pub since_start_bytes: u64,
     pub image_bytes: u64,
 }
@@ -86,7 +91,7 @@ pub(super) struct Piece {
     pub from: Position,
     pub to: Position,
     pub bytes: BytesMut,
-    pub begins_checkpoint: bool,
+    pub begins: Option<Extent>,
     pub finishes: Option<Finish>,
 }
 
@@ -190,11 +195,31 @@ impl Queue {
         self.finish.is_none() && self.room.map_or(since_start_bytes > limit_bytes, is_due)
     }
 
-    pub fn mark(&mut self) -> Position {
-        if self.marks.back() != Some(&self.tail()) {
-            self.marks.push_back(self.tail());
+    pub fn may_be_partial(&self) -> bool {
+        self.series.is_some() && self.unfinished.is_none()
+    }
+
+    /// The checkpoint that the series calls for, while the store has ample room.
+    pub fn next_in_series(&self, unchanged_bytes: u64) -> Option<Extent> {
+        let whole_bytes = self.next_image_bytes();
+        let partial_bytes = whole_bytes.saturating_sub(unchanged_bytes);
+        let is_tight =
+            self.room.is_some_and(|it| it.is_needed_for_images(partial_bytes, whole_bytes));
+        let series =
+            self.series.filter(|_| self.may_be_partial() && !self.is_store_slow && !is_tight);
+        series?.due(self.tail(), partial_bytes, whole_bytes)
+    }
+
+    /// A later checkpoint may keep this one only if it `is_keepable`.
+    pub fn mark(&mut self, extent: Extent, is_keepable: bool) -> Position {
+        let mark = self.tail();
+        match extent {
+            Extent::Whole => self.series = is_keepable.then(|| Series::new(mark)),
+            Extent::Partial => assert!(self.may_be_partial(), "there is no checkpoint to keep"),
         }
-        self.tail()
+        self.marks.pop_back_if(|(last, _)| *last == mark);
+        self.marks.push_back((mark, extent));
+        *self.unfinished.insert(mark)
     }
 
     pub fn end_batch(&mut self) {
@@ -209,15 +234,20 @@ impl Queue {
 
     pub(super) fn take(&mut self, limit_bytes: usize) -> Piece {
         let from = self.taken;
-        let begins_checkpoint = self.marks.pop_front_if(|mark| *mark == from).is_some();
-        let next_mark = self.marks.front().copied().unwrap_or(self.tail());
+        let begins = self.marks.pop_front_if(|(mark, _)| *mark == from).map(|(_, extent)| extent);
+        let next_mark = self.marks.front().map_or(self.tail(), |(mark, _)| *mark);
         let to = next_mark.min(Position(from.0 + limit_bytes as u64));
         let to = self.ends.pop_front_if(|end| *end <= to).unwrap_or(to);
         let bytes = self.stream.split_to((to.0 - from.0) as usize);
         (self.taken, self.last_taken_bytes) = (to, bytes.len());
         self.hurried &= !self.stream.is_empty();
         let finishes = self.finish.take_if(|finish| finish.mark <= from && finish.end <= to);
-        Piece { from, to, bytes, begins_checkpoint, finishes }
+        if let Some(finish) = finishes
+            && self.unfinished.take_if(|mark| *mark == finish.mark).is_some()
+        {
+            self.series.iter_mut().for_each(|series| series.add(finish.mark, to));
+        }
+        Piece { from, to, bytes, begins, finishes }
     }
 }
 

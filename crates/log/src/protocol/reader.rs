@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use super::Observed;
 use super::queue::{LogSize, split_record};
-use crate::format::batch::{Cipher, Link};
+use crate::format::batch::{Cipher, Link, Span};
 use crate::{Epoch, Head, Sequence};
 
 const FIRST: Sequence = Sequence(1);
@@ -23,8 +23,31 @@ pub struct Reader {
     start: Sequence,
     image_bytes: u64,
     read_bytes: u64,
-    /// `read_bytes` before each batch that begins a checkpoint.
-    anchors: BTreeMap<Sequence, u64>,
+    /// For each batch that begins a checkpoint, `read_bytes` before it and the checkpoints that it keeps.
+    anchors: BTreeMap<Sequence, (u64, Vec<Span>)>,
+    stage: Stage,
+}
+
+enum Stage {
+    /// The start will say which checkpoints it keeps. Those of an earlier start were read up to `reached`.
+    Opening {
+        reached: Option<(Sequence, Option<Link>)>,
+    },
+    /// What is left of them comes before `start`.
+    Kept {
+        left: VecDeque<Span>,
+        start: Sequence,
+    },
+    /// The start's first record is yet to come, and says what is out of date in them.
+    Joining,
+    Following,
+}
+
+/// The log as a new holder finds it.
+pub(super) struct Found {
+    pub size: LogSize,
+    pub start: Sequence,
+    pub kept: Vec<Span>,
 }
 
 impl Reader {
@@ -40,6 +63,7 @@ impl Reader {
             image_bytes: 0,
             read_bytes: 0,
             anchors: BTreeMap::new(),
+            stage: Stage::Opening { reached: None },
         }
     }
 
@@ -48,8 +72,14 @@ impl Reader {
         let sequence = self.next;
         let opened = self.cipher.open(sequence, self.link, value);
         let batch = opened.ok_or_else(|| format!("batch {sequence} fails verification"))?;
-        if batch.header.anchor.is_some() {
-            self.anchors.insert(sequence, self.read_bytes);
+        let kept = batch.header.anchor.kept();
+        if let Stage::Opening { reached } = self.stage
+            && self.turn_to(kept.unwrap_or_default(), reached, out)
+        {
+            return Ok(());
+        }
+        if let Some(kept) = kept {
+            self.anchors.insert(sequence, (self.read_bytes, kept.to_vec()));
         }
         if let Some(finished) = batch.header.finishes {
             (self.start, self.image_bytes) = (finished.start, finished.image_bytes);
@@ -66,11 +96,68 @@ impl Reader {
         self.partial.extend_from_slice(&batch.payload);
         let mut rest = &self.partial[..];
         while let Some((record, after)) = split_record(rest) {
-            out.push_back(Observed::Record { epoch: self.epoch, sequence, bytes: record.to_vec() });
+            let bytes = record.to_vec();
+            out.push_back(match self.stage {
+                Stage::Following => Observed::Record { epoch: self.epoch, sequence, bytes },
+                _ => Observed::Kept(bytes),
+            });
+            if let Stage::Joining = self.stage {
+                self.stage = Stage::Following;
+            }
             rest = after;
         }
         self.partial.drain(..self.partial.len() - rest.len());
+        self.skip_gap_after(sequence)
+    }
+
+    /// Goes to the first batch of those `kept` that is unread, and says whether there is one.
+    fn turn_to(
+        &mut self,
+        kept: &[Span],
+        reached: Option<(Sequence, Option<Link>)>,
+        out: &mut VecDeque<Observed>,
+    ) -> bool {
+        let resumed = reached.filter(|(at, _)| kept.iter().any(|it| it.batches().contains(at)));
+        if resumed != reached {
+            out.push_back(Observed::Reset);
+            self.partial.clear();
+        }
+        let Some((next, link)) = resumed.or(kept.first().map(|span| (span.first, None))) else {
+            self.stage = Stage::Following;
+            return false;
+        };
+        let left = kept.iter().filter(|span| span.last >= next).copied().collect();
+        self.stage = Stage::Kept { left, start: self.next };
+        (self.next, self.link) = (next, link);
+        true
+    }
+
+    fn skip_gap_after(&mut self, sequence: Sequence) -> Result<(), String> {
+        let Stage::Kept { left, start } = &mut self.stage else { return Ok(()) };
+        let Some(ended) = left.pop_front_if(|span| span.last == sequence) else { return Ok(()) };
+        if self.link.take() != Some(ended.link) {
+            return Err(format!("batch {sequence} is not the one that was kept"));
+        }
+        self.partial.clear();
+        self.next = left.front().map_or(*start, |span| span.first);
+        if left.is_empty() {
+            self.stage = Stage::Joining;
+        }
         Ok(())
+    }
+
+    /// Whether it can go on, now that the log starts at `start`. What it has read of kept checkpoints
+    /// still counts if that one keeps them too, so a slow load need not outrun the checkpoints.
+    pub(super) fn can_go_on(&mut self, start: Sequence) -> bool {
+        let reached = match self.stage {
+            Stage::Kept { start: known, .. } if known >= start => return true,
+            _ if self.next >= start => return true,
+            Stage::Following => return false,
+            Stage::Opening { reached } => reached,
+            Stage::Kept { .. } | Stage::Joining => Some((self.next, self.link)),
+        };
+        (self.stage, self.next, self.link) = (Stage::Opening { reached }, start, None);
+        true
     }
 
     /// Whether what was read is exactly the log that `head` commits to.
@@ -78,8 +165,11 @@ impl Reader {
         (self.next.0 - 1, self.link, self.start) == (head.sequence.0, Some(head.hash), head.start)
     }
 
-    pub(super) fn size(&self) -> LogSize {
-        let before_start = self.anchors.get(&self.start).copied().unwrap_or(0);
-        LogSize { since_start_bytes: self.read_bytes - before_start, image_bytes: self.image_bytes }
+    pub(super) fn found(&self) -> Found {
+        let (before_start, kept) = self.anchors.get(&self.start).cloned().unwrap_or_default();
+        let kept_bytes: u64 = kept.iter().map(|span| span.bytes).sum();
+        let since_start_bytes = kept_bytes + self.read_bytes - before_start;
+        let size = LogSize { since_start_bytes, image_bytes: self.image_bytes };
+        Found { size, start: self.start, kept }
     }
 }

@@ -6,8 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use super::queue::LogSize;
-use super::reader::Reader;
+use super::reader::{Found, Reader};
 use super::{Answer, CallId, Description, Outbox, Pair, Request};
 use crate::format::identity::Identity;
 use crate::{Epoch, Error, Head, Sequence, Time, keys};
@@ -33,6 +32,10 @@ const RELOAD_DELAY: Duration = Duration::from_millis(500);
 pub enum Observed {
     /// Forget all records: those that follow begin at a checkpoint's mark.
     Reset,
+    /// A record from the earlier checkpoints that a partial one keeps. All come straight after a reset.
+    /// Only their images count, and the record with which each partial checkpoint
+    /// [began](crate::Log::begin_partial_checkpoint), which is also the last of these.
+    Kept(Vec<u8>),
     /// A committed record.
     Record {
         /// The epoch that wrote it.
@@ -126,8 +129,8 @@ impl Tail {
         Sequence(self.reader.as_ref().map_or(0, |reader| reader.next.0.saturating_sub(1)))
     }
 
-    pub(super) fn size(&self) -> LogSize {
-        self.reader.as_ref().map(Reader::size).unwrap_or_default()
+    pub(super) fn found(&self) -> Found {
+        self.reader.as_ref().unwrap_or(&Reader::new(&self.key, Sequence(1))).found()
     }
 
     /// Turns to `member`, which is known to have a newer head.
@@ -231,7 +234,7 @@ impl Tail {
             self.description.learn(&self.identity, &key, &value)?;
         }
         let start = self.description.head.as_ref().map_or(Sequence(1), |head| head.start);
-        if self.reader.as_ref().is_none_or(|reader| reader.next < start) {
+        if !self.reader.as_mut().is_some_and(|reader| reader.can_go_on(start)) {
             (self.reader, self.verified) = (Some(Reader::new(&self.key, start)), None);
             self.misses = 0;
             self.observed.push_back(Observed::Reset);

@@ -24,7 +24,7 @@ impl WholeLog {
         cluster: &str,
         key: &[u8; 32],
         pairs: &mut BTreeMap<String, impl AsRef<[u8]>>,
-        mut take: impl FnMut(&[u8]) -> Result<(), String>,
+        mut take: impl FnMut(Observed) -> Result<(), String>,
     ) -> Result<Self, String> {
         let (identity, mut log) = (Identity::new(cluster, key), Description::default());
         for (key, value) in pairs.range(keys::description()) {
@@ -38,17 +38,22 @@ impl WholeLog {
         if !(took_over && log.is_whole() && pairs.contains_key(keys::CLUSTER)) {
             return Err("the head does not match the takeovers".into());
         }
-        pairs.retain(|key, _| keys::sequence_of(key).is_none_or(|batch| batch >= head.start));
         let mut reader = Reader::new(key, head.start);
-        for (key, value) in pairs.range(keys::batch(Sequence(0))..) {
-            if keys::sequence_of(key) != Some(reader.next) {
-                return Err(format!("batch {} is missing", reader.next));
-            }
+        let last = pairs.keys().rev().find_map(|key| keys::sequence_of(key));
+        while Some(reader.next) <= last {
+            let value = pairs.get(&keys::batch(reader.next));
+            let value = value.ok_or_else(|| format!("batch {} is missing", reader.next))?;
             let mut records = VecDeque::new();
             reader.read(value.as_ref(), &mut records)?;
-            while let Some(Observed::Record { bytes, .. }) = records.pop_front() {
-                take(&bytes)?;
-            }
+            records.into_iter().try_for_each(&mut take)?;
+        }
+        let kept = reader.found().kept;
+        let is_read =
+            |batch| batch >= head.start || kept.iter().any(|it| it.batches().contains(&batch));
+        pairs.retain(|key, _| keys::sequence_of(key).is_none_or(is_read));
+        if pairs.range(keys::batch(Sequence(0))..).any(|(key, _)| keys::sequence_of(key).is_none())
+        {
+            return Err("a key among the batches is none of them".into());
         }
         reader
             .ends_at(head)

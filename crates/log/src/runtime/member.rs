@@ -36,6 +36,11 @@ pub trait Replica {
     /// Applies the next committed record. An error ends [`Member::follow`].
     fn apply(&mut self, record: &[u8]) -> Result<(), BoxError>;
 
+    /// Applies an [`Observed::Kept`].
+    fn apply_kept(&mut self, _record: &[u8]) -> Result<(), BoxError> {
+        Err("this application writes no partial checkpoints".into())
+    }
+
     /// The records that follow were completed by a later batch than those before.
     fn begin_batch(&mut self) {}
 
@@ -207,6 +212,7 @@ async fn stand_by(
         while let Some(observed) = standby.poll_observed() {
             match observed {
                 Observed::Reset => replica.reset(),
+                Observed::Kept(bytes) => replica.apply_kept(&bytes).map_err(Error::Replica)?,
                 Observed::Record { sequence, bytes, .. } => {
                     if batch.replace(sequence) != Some(sequence) {
                         replica.begin_batch();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use picket_log::{GateState, Position};
+use picket_log::{Extent, GateState, Position};
 use picket_router::Shard;
 
 use super::saving;
@@ -28,30 +28,47 @@ const LONGEST_DELAY: Duration = Duration::from_millis(30);
 
 pub fn keep(instance: &Arc<Instance>) {
     let active = instance.active.wait();
-    let log = &active.journal.log;
+    let (log, directory) = (&active.journal.log, &active.workers.directory);
+    // What the last whole checkpoint took, and what any takes beside its channels and the history.
+    let (mut whole_bytes, mut fixed_bytes) = (0, 0);
     // The wallet's, the routes' and the replay table's count at their size in the last checkpoint.
     let mut unmeasured_bytes = 0;
     loop {
         active.journal.measure_others(unmeasured_bytes);
         sleep(CHECK_EVERY);
-        if log.needs_checkpoint() || log.wants_checkpoint() && is_quiet(instance, active) {
-            saving::await_short_image(instance, log);
-            if !log.wants_checkpoint() {
-                continue;
-            }
-            active.journal.measure_others(unmeasured_bytes);
-            let mark = log.begin_checkpoint();
-            let channel_bytes = active.workers.directory.state_bytes();
-            let history_bytes = active.journal.checkpoint_history();
-            let bytes = instance.shared.checkpoint(active)
-                + instance.moving.checkpoint(&active.journal)
-                + active.chain.checkpoint() as usize
-                + active.floating.as_ref().map_or(0, |floating| floating.append_image() as usize)
-                + checkpoint_shards(instance, active);
-            log.finish_checkpoint(mark, (history_bytes + bytes) as u64);
-            let channel_bytes = channel_bytes.max(active.workers.directory.state_bytes());
-            unmeasured_bytes = bytes.saturating_sub(channel_bytes);
+        let uncounted_bytes = usize::saturating_sub(fixed_bytes, unmeasured_bytes);
+        let due =
+            || match log.wants_checkpoint() {
+                true => Some(Extent::Whole),
+                false => log.next_checkpoint(
+                    directory.unchanged_bytes().saturating_sub(uncounted_bytes) as u64,
+                ),
+            };
+        if !(log.needs_checkpoint() || due().is_some() && is_quiet(instance, active)) {
+            continue;
         }
+        saving::await_short_image(instance, log);
+        let Some(extent) = due() else { continue };
+        active.journal.measure_others(unmeasured_bytes);
+        let began = Instant::now();
+        let mark = match extent {
+            Extent::Whole => directory.mark_whole(|| log.begin_checkpoint()),
+            Extent::Partial => directory.mark_partial(|it| log.begin_partial_checkpoint(it)),
+        };
+        let channel_bytes = directory.state_bytes();
+        let history_bytes = active.journal.checkpoint_history();
+        fixed_bytes = instance.shared.checkpoint(active)
+            + instance.moving.checkpoint(&active.journal)
+            + active.chain.checkpoint() as usize
+            + active.floating.as_ref().map_or(0, |floating| floating.append_image() as usize);
+        let bytes = fixed_bytes + checkpoint_shards(instance, active);
+        if extent == Extent::Whole {
+            whole_bytes = history_bytes + bytes;
+            unmeasured_bytes = bytes.saturating_sub(channel_bytes.max(directory.state_bytes()));
+        }
+        log.finish_checkpoint(mark, whole_bytes as u64);
+        let (bytes, took_ms) = (history_bytes + bytes, began.elapsed().as_millis() as u64);
+        tracing::info!(?extent, bytes, took_ms, "wrote a checkpoint");
     }
 }
 

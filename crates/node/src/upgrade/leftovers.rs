@@ -27,6 +27,11 @@ impl Leftovers {
         Ok(())
     }
 
+    pub fn apply_kept(&mut self, record: &[u8]) -> Result<()> {
+        Record::decode(record)?.into_iter().for_each(|item| self.router.apply_kept(item));
+        Ok(())
+    }
+
     /// Force closes in doubt that no block has. Nothing would send one again that left the mempools.
     pub fn held_back_closes(&self) -> Vec<OutPoint> {
         self.fundings(|link| {

@@ -133,6 +133,7 @@ fn read_log(config: &Config) -> Result<(Head, Leftovers)> {
             Ok(Observed::Head(head)) if !latest.is_after(&head) => return Ok((head, leftovers)),
             Ok(Observed::Head(_)) => {}
             Ok(Observed::Reset) => leftovers = Leftovers::default(),
+            Ok(Observed::Kept(bytes)) => leftovers.apply_kept(&bytes)?,
             Ok(Observed::Record { sequence, bytes, .. }) => leftovers.apply(sequence, &bytes)?,
             Err(RecvTimeoutError::Timeout) => bail!("the store stopped answering"),
             Err(RecvTimeoutError::Disconnected) => bail!("the log cannot be read, as said above"),

@@ -45,6 +45,7 @@ pub(crate) use self::outward::Refused;
 use self::outward::Waiting;
 pub use self::peers::{PeerLimits, PeerRules};
 pub(crate) use self::siblings::Fit;
+pub(crate) use self::storage::CHANNEL_BYTES;
 use self::storage::Storage;
 pub(crate) use self::verdict::{Cause, Grounds};
 use self::wait::{Pace, Wait, longest_wait};

@@ -11,7 +11,7 @@ use super::{Cause, Limit};
 use crate::{Directory, ShardId, Store};
 
 /// About the images of a channel and of its peer.
-const CHANNEL_BYTES: usize = 1_300;
+pub(crate) const CHANNEL_BYTES: usize = 1_300;
 /// About an onion and both of its HTLCs.
 const FORWARD_BYTES: usize = 1_700;
 const ONIONS_WHEN_CROWDED: usize = 8;

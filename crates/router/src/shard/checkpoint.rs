@@ -1,4 +1,5 @@
 //! A checkpoint is an image of each peer and channel, logged a few at a time between payments.
+//! A partial one leaves out the channels that have not [changed](crate::changes).
 
 use picket_channel::{ChannelKey, NodeId, PaymentHash};
 
@@ -20,12 +21,14 @@ pub(super) struct Checkpoint {
 impl Shard {
     /// Starts a checkpoint. The log's mark must have been set before this.
     pub fn begin_checkpoint(&mut self) {
-        let own = &self.state.own;
+        let (own, outdated) =
+            (&self.state.own, self.directory.changes[self.id].lock().outdated.take());
         self.checkpoint = Checkpoint {
             own: own.invoices.keys().chain(own.payments.keys()).copied().collect(),
             counters: own.counters != Counters::default(),
             peers: self.state.peers.keys().copied().collect(),
-            links: self.state.links.keys().copied().collect(),
+            links: outdated
+                .map_or_else(|| self.state.links.keys().copied().collect(), Vec::from_iter),
             // They come last, because a channel's events before its image leave no mark.
             replays: (self.id + 1 == self.directory.shards()).then_some(0),
         };

@@ -46,11 +46,10 @@ impl Shard {
         self.turn.changed.clear();
         let record = self.turn.record.take();
         if !record.bytes().is_empty() {
-            append(
-                record.bytes(),
-                mem::take(&mut self.turn.history),
-                !self.turn.signings.is_empty(),
-            );
+            let (history, will_sign) =
+                (mem::take(&mut self.turn.history), !self.turn.signings.is_empty());
+            self.directory
+                .log_changes(self.id, &record, || append(record.bytes(), history, will_sign));
         }
         self.finish_signings();
         self.serve_onion_messages();

@@ -51,6 +51,7 @@ enum Item<'a> {
     PeerImage(NodeId, Peer, Vec<PeerField>),
     InboundFee(ChannelKey, (i32, i32), u32),
     Move(Cow<'a, crate::moving::Step>),
+    Outdated(Cow<'a, [ChannelKey]>),
 }
 
 impl Item<'_> {
@@ -83,6 +84,7 @@ pub(crate) fn write(item: &Live, level: Level, record: &mut Vec<u8>) {
         Live::Replays(image) => Item::Replays(Borrowed(image)),
         Live::Bounds(key, bounds) => Item::Bounds(*key, *bounds),
         Live::InboundFee(key, fee, unix_s) => Item::InboundFee(*key, *fee, *unix_s),
+        Live::Outdated(keys) => Item::Outdated(Borrowed(keys)),
         Live::Own(change) => Item::Own(Borrowed(change)),
         Live::Move(step) => Item::Move(Borrowed(step)),
     };
@@ -123,6 +125,7 @@ pub(crate) fn read(mut bytes: &[u8]) -> postcard::Result<Vec<Live>> {
             Item::Replays(image) => Live::Replays(image.into_owned()),
             Item::Bounds(key, bounds) => Live::Bounds(key, bounds),
             Item::InboundFee(key, fee, unix_s) => Live::InboundFee(key, fee, unix_s),
+            Item::Outdated(keys) => Live::Outdated(keys.into_owned()),
             Item::Own(change) => Live::Own(change.into_owned()),
             Item::Move(step) => Live::Move(step.into_owned()),
         };

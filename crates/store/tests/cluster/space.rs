@@ -14,7 +14,7 @@ use crate::fixture::{ALL, Cluster, ask, eventually, picket, put};
 async fn a_full_store_resumes_under_a_larger_quota() {
     let mut cluster = Cluster::running().await;
     let value = vec![0; 1 << 20];
-    for (from, to) in [("#quota_mb = 2048", "quota_mb = 16"), ("quota_mb = 16", "quota_mb = 32")] {
+    for (from, to) in [("#quota_mb = 4096", "quota_mb = 16"), ("quota_mb = 16", "quota_mb = 32")] {
         cluster.edit_settings(|text| text.replace(from, to));
         for host in ALL {
             cluster.stop(host).await;
@@ -109,7 +109,7 @@ async fn a_host_that_still_has_an_earlier_quota_works_with_the_largest() {
     cluster.kill_host(replaced).await;
     let path = &cluster.config(replaced).path;
     let text = fs::read_to_string(path).unwrap();
-    fs::write(path, text.replace("#quota_mb = 2048", "quota_mb = 16")).unwrap();
+    fs::write(path, text.replace("#quota_mb = 4096", "quota_mb = 16")).unwrap();
     cluster.start(replaced);
     cluster.healthy().await;
     for key in 0..17 {

@@ -11,8 +11,8 @@ pub fn shrink(scenario: &Scenario) {
     for host in Host::ALL {
         let path = scenario.testbed.config_path(host);
         let config = fs::read_to_string(&path).unwrap();
-        assert!(config.contains("#quota_mb = 2048"));
-        fs::write(path, config.replace("#quota_mb = 2048", "quota_mb = 16")).unwrap();
+        assert!(config.contains("#quota_mb = 4096"));
+        fs::write(path, config.replace("#quota_mb = 4096", "quota_mb = 16")).unwrap();
         scenario.testbed.restart(host, Service::Store, None).unwrap();
         scenario.testbed.wait_for_members(Scenario::PATIENCE).unwrap();
     }

@@ -129,6 +129,7 @@ pub fn read_log(cluster: &Unpacked) -> Vec<Vec<u8>> {
             match log.recv_timeout(Scenario::PATIENCE).unwrap() {
                 Observed::Reset => records.clear(),
                 Observed::Record { bytes, .. } => records.push(bytes),
+                Observed::Kept(_) => unreachable!("these logs are short"),
                 Observed::Head(_) => break records,
             }
         }

@@ -3,12 +3,14 @@
 //! A peer asks for its counter's next height, and the node answers with a sum that includes a
 //! number of its own choosing. Two sums at one height are two states signed at one height.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use picket_log::{Checkpoint, Extent, Log};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use super::{App, Input, PEERS};
+use crate::audit::Audit;
 use crate::links::LinkId;
 use crate::process::{Io, Stamp};
 use crate::schedule::Schedule;
@@ -33,6 +35,7 @@ pub struct Counter {
 enum Record {
     Image(usize, Counter),
     Step(usize, u32, #[serde(with = "serde_bytes")] Vec<u8>),
+    Outdated(BTreeSet<usize>),
 }
 
 pub struct Node {
@@ -41,6 +44,7 @@ pub struct Node {
     requests: VecDeque<(usize, LinkId, u64)>,
     logged: Stamp,
     images_left: Vec<usize>,
+    changed: BTreeSet<usize>,
 }
 
 impl Node {
@@ -73,6 +77,15 @@ impl App for Counters {
                 *counter =
                     Counter { height: counter.height + 1, sum: counter.sum + u64::from(number) };
             })),
+            Record::Outdated(_) => {}
+        }
+    }
+
+    fn apply_kept(state: &mut Self::State, record: &[u8]) {
+        match postcard::from_bytes(record).expect("records are whole") {
+            Record::Image(..) => Self::apply(state, record),
+            Record::Step(..) => {}
+            Record::Outdated(peers) => state.retain(|peer, _| !peers.contains(peer)),
         }
     }
 
@@ -80,8 +93,14 @@ impl App for Counters {
         encode(state)
     }
 
-    fn take_over(&self, state: Self::State, _: &picket_log::Log, _: &mut Schedule) -> Node {
-        Node { state, requests: VecDeque::new(), logged: Stamp::default(), images_left: Vec::new() }
+    fn take_over(&self, state: Self::State, _: &Log, _: &mut Schedule) -> Node {
+        Node {
+            state,
+            requests: VecDeque::new(),
+            logged: Stamp::default(),
+            images_left: Vec::new(),
+            changed: BTreeSet::new(),
+        }
     }
 
     fn node_handle(node: &mut Node, peer: usize, link: LinkId, input: Input) {
@@ -95,18 +114,31 @@ impl App for Counters {
         let Some((peer, link, height)) = node.requests.pop_front() else { return Ok(false) };
         if !node.state.contains_key(&peer) {
             node.log(&Record::Image(peer, Counter::default()), io);
+            node.changed.insert(peer);
         }
         if height == node.state[&peer].height + 1 {
             let most_bytes = if io.schedule.one_in(40) { 12_000 } else { 100 };
             let filler = vec![0; io.schedule.rng.random_range(0..most_bytes)];
             node.log(&Record::Step(peer, io.schedule.rng.random(), filler), io);
+            node.changed.insert(peer);
         }
         io.send(link, node.logged, encode(&node.state[&peer]));
         Ok(!node.requests.is_empty())
     }
 
-    fn begin_checkpoint(node: &mut Node) {
+    fn begin_checkpoint(
+        node: &mut Node,
+        extent: Extent,
+        log: &Log,
+        audit: &mut Audit<Self>,
+    ) -> Checkpoint {
+        let changed = std::mem::take(&mut node.changed);
+        if extent == Extent::Partial {
+            node.images_left = changed.iter().copied().collect();
+            return audit.begin_partial(log, &encode(&Record::Outdated(changed)));
+        }
         node.images_left = node.state.keys().copied().collect();
+        log.begin_checkpoint()
     }
 
     fn continue_checkpoint(node: &mut Node, io: &mut Io<Self>) -> bool {

@@ -10,6 +10,9 @@ mod siblings;
 
 pub use self::counters::Counters;
 pub use self::payments::Payments;
+use picket_log::{Checkpoint, Extent, Log};
+
+use crate::audit::Audit;
 use crate::links::LinkId;
 use crate::process::Io;
 use crate::schedule::Schedule;
@@ -39,6 +42,8 @@ pub trait App: Sized {
 
     fn apply(state: &mut Self::State, record: &[u8]);
 
+    fn apply_kept(state: &mut Self::State, record: &[u8]);
+
     /// Whether `state` lacks what a peer has proved.
     fn lacks(_state: &Self::State, _evidence: &[u8]) -> bool {
         true
@@ -47,19 +52,19 @@ pub trait App: Sized {
     /// Equal for equal states.
     fn summary(state: &Self::State) -> Vec<u8>;
 
-    fn take_over(
-        &self,
-        state: Self::State,
-        log: &picket_log::Log,
-        schedule: &mut Schedule,
-    ) -> Self::Node;
+    fn take_over(&self, state: Self::State, log: &Log, schedule: &mut Schedule) -> Self::Node;
 
     fn node_handle(node: &mut Self::Node, peer: usize, link: LinkId, input: Input);
 
     /// Does some of the node's work, and says whether more is left.
     fn node_turn(node: &mut Self::Node, io: &mut Io<Self>) -> Result<bool, String>;
 
-    fn begin_checkpoint(node: &mut Self::Node);
+    fn begin_checkpoint(
+        node: &mut Self::Node,
+        extent: Extent,
+        log: &Log,
+        audit: &mut Audit<Self>,
+    ) -> Checkpoint;
 
     /// Appends some images, and says whether the checkpoint is complete.
     fn continue_checkpoint(node: &mut Self::Node, io: &mut Io<Self>) -> bool;

@@ -14,6 +14,7 @@ use picket_channel::{
 };
 use picket_format::{ClusterLevel, Level};
 use picket_history::{Change, Entry};
+use picket_log::{Checkpoint, Extent, Log};
 use picket_onchain::{Finding, View};
 use picket_router::own::HOME;
 use picket_router::{
@@ -25,6 +26,7 @@ use super::own::{self, Calls, Own};
 use super::payment::Payment;
 use super::peer::{Peer, onion};
 use super::{App, Input, PEERS, blinded, siblings};
+use crate::audit::Audit;
 use crate::links::LinkId;
 use crate::process::{Io, Stamp};
 use crate::schedule::Schedule;
@@ -281,6 +283,11 @@ impl App for Payments {
         }
     }
 
+    fn apply_kept(state: &mut Replica, record: &[u8]) {
+        let items = Record::decode(record).expect("records are whole");
+        items.into_iter().for_each(|item| state.router.apply_kept(item));
+    }
+
     fn lacks(state: &Replica, evidence: &[u8]) -> bool {
         state.router.lacks(evidence)
     }
@@ -293,12 +300,7 @@ impl App for Payments {
             .expect("writing to memory succeeds")
     }
 
-    fn take_over(
-        &self,
-        mut state: Replica,
-        log: &picket_log::Log,
-        schedule: &mut Schedule,
-    ) -> Node {
+    fn take_over(&self, mut state: Replica, log: &Log, schedule: &mut Schedule) -> Node {
         let genesis = (state.router.links().len() == 0).then(|| self.genesis.bytes().to_vec());
         genesis.iter().for_each(|genesis| Self::apply(&mut state, genesis));
         let state = state.router;
@@ -362,11 +364,21 @@ impl App for Payments {
         Ok(node.workers.iter().any(|worker| worker.wants_turn))
     }
 
-    fn begin_checkpoint(node: &mut Node) {
+    fn begin_checkpoint(
+        node: &mut Node,
+        extent: Extent,
+        log: &Log,
+        audit: &mut Audit<Self>,
+    ) -> Checkpoint {
+        let checkpoint = match extent {
+            Extent::Whole => node.directory.mark_whole(|| log.begin_checkpoint()),
+            Extent::Partial => node.directory.mark_partial(|it| audit.begin_partial(log, it)),
+        };
         for worker in &mut node.workers {
             worker.shard.begin_checkpoint();
             worker.is_checkpointing = true;
         }
+        checkpoint
     }
 
     fn continue_checkpoint(node: &mut Node, _: &mut Io<Self>) -> bool {

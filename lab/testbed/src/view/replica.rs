@@ -50,6 +50,7 @@ impl Replica {
                     self.state = self.state.take().map(|_| State::default());
                     (self.sequence, self.routes) = Default::default();
                 }
+                Observed::Kept(bytes) => self.apply_kept(&bytes),
                 Observed::Head(head) => self.sequence = Some(head.sequence),
                 Observed::Record { sequence, .. }
                     if self.sequence.is_some() && sequence > wanted =>
@@ -65,6 +66,16 @@ impl Replica {
             }
         }
         true
+    }
+
+    fn apply_kept(&mut self, record: &[u8]) {
+        let Some(state) = &mut self.state else { return };
+        for item in Record::decode(record).expect("it was read before it was kept") {
+            if let Item::Link(link) = &item {
+                self.keys.insert(link.channel.id().0, link.channel.key());
+            }
+            state.apply_kept(item);
+        }
     }
 
     fn apply(&mut self, record: &[u8]) -> Result<()> {

@@ -160,13 +160,13 @@ impl Standby {
     pub fn into_holder(mut self, now: Time, keeper: Gatekeeper, wake: Callback) -> (Holder, Log) {
         self.discard_unchecked_mark();
         let swap = self.swap.filter(|swap| swap.committed).expect("the standby has won");
-        let size = self.tail.size();
+        let found = self.tail.found();
         let mut log = self.tail.description;
         log.head = Some(swap.write.next);
         log.add_takeover(swap.takeover);
         let won = Won {
             log,
-            size,
+            found,
             began: swap.write.first_sent,
             term: swap.term,
             follows_stall: swap.follows_stall,

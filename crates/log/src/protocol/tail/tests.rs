@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::HolderId;
-use crate::format::batch::{Cipher, Header, Link};
+use crate::format::batch::{Anchor, Cipher, Header, Link};
 use crate::protocol::{Call, TICK};
 
 const KEY: [u8; 32] = [1; 32];
@@ -28,13 +28,14 @@ struct Rig {
 
 impl Rig {
     fn new(batches: usize, batch_bytes: usize) -> Self {
-        let header = Header { epoch: Epoch(1), holder: HOLDER, anchor: None, finishes: None };
+        let header =
+            Header { epoch: Epoch(1), holder: HOLDER, anchor: Anchor::None, finishes: None };
         // One record that never ends.
         let payload = vec![0x7f; batch_bytes];
         let (mut cipher, mut log) = (Cipher::new(&KEY), Vec::<(_, Link)>::new());
         for sequence in 1..=batches as u64 {
             let previous = log.last().map_or(Link::default(), |(_, link)| *link);
-            log.push(cipher.seal(Sequence(sequence), previous, header, &payload));
+            log.push(cipher.seal(Sequence(sequence), previous, header.clone(), &payload));
         }
         Self {
             tail: Tail::new("test", &KEY, 3),
