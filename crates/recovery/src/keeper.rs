@@ -104,7 +104,7 @@ fn keep(path: PathBuf, cluster: &str, inbox: Receiver<News>, fault: &Fault) {
     let (mut list, mut seen) = (ChannelList::default(), stamp());
     let mut unsaved = !load(&mut list, &path, cluster);
     // One that an earlier release wrote has no checksums.
-    unsaved |= fs::read(&path).is_ok_and(|file| file != list.encode(cluster));
+    unsaved |= list.is_saved_in(&path, cluster).is_ok_and(|is_saved| !is_saved);
     loop {
         let first = match inbox.recv_timeout(if unsaved { Duration::ZERO } else { PAUSE }) {
             Err(RecvTimeoutError::Disconnected) if !unsaved => return,

@@ -13,6 +13,7 @@ mod guard;
 mod keeper;
 mod list;
 mod old_data;
+mod rows;
 mod scan;
 mod sweeper;
 #[cfg(test)]

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::io::Write;
+use std::io::{self, BufWriter, Write};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
@@ -13,9 +13,12 @@ use picket_channel::{
     Basepoints, Channel, ChannelKey, Height, Keys, NodeId, PeerAddress, Point, ShortChannelId,
     Side, Terms,
 };
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tempfile::NamedTempFile;
+
+use crate::rows;
 
 /// The list's name in `<data_dir>/node`.
 pub const FILE_NAME: &str = "channels.json";
@@ -27,7 +30,7 @@ const FORMAT: u32 = 1;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ChannelList {
     /// The channels, closed ones too until that is final.
-    pub channels: BTreeMap<ChannelKey, Listed>,
+    pub channels: BTreeMap<ChannelKey, Box<Listed>>,
     /// What other copies say of a channel, where they differ. Any version may be the sound one, so
     /// a recovery tries them all. They name the same output, and are not saved.
     pub(crate) rivals: BTreeMap<ChannelKey, Vec<Listed>>,
@@ -69,7 +72,7 @@ pub struct Damaged {
 struct File<R> {
     format: u32,
     cluster: String,
-    channels: Vec<R>,
+    channels: R,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -140,15 +143,16 @@ impl ChannelList {
         keys: Option<&Keys>,
     ) -> Result<Vec<Damaged>> {
         let read = || {
-            let text = String::from_utf8_lossy(&fs::read(path)?).into_owned();
-            let file: File<Value> = serde_json::from_str(text.trim_start_matches('\u{feff}'))?;
+            let opened = rows::open(path)?;
+            let file: File<Vec<IgnoredAny>> = serde_json::from_reader(rows::text(&opened)?)?;
             ensure!(file.format == FORMAT, "it has format {}, not {FORMAT}", file.format);
             ensure!(file.cluster == cluster, "it is of cluster {}, not {cluster}", file.cluster);
-            Ok(file.channels)
+            Ok(opened)
         };
         let path = path.display();
-        let rows = read().with_context(|| format!("cannot read the channel list {path}"))?;
-        let merge = |row: &Value| {
+        let context = || format!("cannot read the channel list {path}");
+        let file = read().with_context(context)?;
+        let mut merge = |row: &Value| {
             let why = self.merge_row(row, keys).err()?;
             let key = row["key"].as_str().and_then(|key| u64::from_str_radix(key, 16).ok());
             let text = format!("the entry of {} in {path} is damaged: {why}", row["funding"]);
@@ -157,7 +161,10 @@ impl ChannelList {
             let terms = terms.and_then(|terms| postcard::from_bytes(&terms).ok());
             Some(Damaged { key: key.map(ChannelKey), funding, terms, row: row.clone(), text })
         };
-        Ok(rows.iter().filter_map(merge).collect())
+        let mut damaged = Vec::new();
+        rows::for_each(&file, "channels", |row| damaged.extend(merge(&row)))
+            .with_context(context)?;
+        Ok(damaged)
     }
 
     fn merge_row(&mut self, row: &Value, keys: Option<&Keys>) -> Result<()> {
@@ -174,7 +181,10 @@ impl ChannelList {
         let (key, peer) = (ChannelKey(u64::from_be_bytes(row.key)), Point(row.peer));
         let terms: Terms = postcard::from_bytes(&row.terms)?;
         ensure!(terms.funding == row.funding, "its terms name another output");
-        ensure!(peer.parse().is_some(), "its peer is no public key");
+        ensure!(
+            self.addresses.contains_key(&peer) || peer.parse().is_some(),
+            "its peer is no public key"
+        );
         let is_ours = keys.is_none_or(|keys| keys.channel(key).basepoints() == terms.local.keys);
         ensure!(is_ours, "its keys are not the seed's");
         let Basepoints { funding, revocation, payment, delayed_payment, htlc } = terms.remote.keys;
@@ -189,7 +199,7 @@ impl ChannelList {
     }
 
     fn add_version(&mut self, key: ChannelKey, listed: Listed) -> Result<()> {
-        let first = self.channels.get(&key).unwrap_or(&listed).clone();
+        let first = self.channels.get(&key).map_or(&listed, Box::as_ref).clone();
         ensure!(first.terms.funding == listed.terms.funding, "its key is also another output's");
         self.add(key, Listed { since: listed.since, ..first });
         if !self.versions(key).any(|it| it.peer == listed.peer && it.terms == listed.terms) {
@@ -200,7 +210,7 @@ impl ChannelList {
 
     /// All that the copies say of a listed channel.
     pub(crate) fn versions(&self, key: ChannelKey) -> impl Iterator<Item = &Listed> {
-        [&self.channels[&key]].into_iter().chain(self.rivals.get(&key).into_iter().flatten())
+        [&*self.channels[&key]].into_iter().chain(self.rivals.get(&key).into_iter().flatten())
     }
 
     /// Everybody whom a copy names as the channel's peer.
@@ -216,16 +226,24 @@ impl ChannelList {
     /// Whether another copy had the entry. Its key or its output alone may be the damaged part.
     pub(crate) fn makes_up_for(&self, entry: &Damaged) -> bool {
         let listed = entry.key.and_then(|key| self.channels.get(&key));
-        let mut all = self.channels.values().chain(self.rivals.values().flatten());
+        let mut all = self.channels.values().map(Box::as_ref).chain(self.rivals.values().flatten());
         listed.is_some_and(|it| Some(it.terms.funding) == entry.funding)
             || all.any(|it| Some(&it.terms) == entry.terms.as_ref())
     }
 
     /// Takes the log's word over any file's. Returns whether that is news.
     pub(crate) fn add(&mut self, key: ChannelKey, mut listed: Listed) -> bool {
-        let heights = self.channels.get(&key).into_iter().chain([&listed]).map(|it| it.since);
+        let heights = self
+            .channels
+            .get(&key)
+            .map(Box::as_ref)
+            .into_iter()
+            .chain([&listed])
+            .map(|it| it.since);
         listed.since = heights.filter(|since| since.0 > 0).min().unwrap_or(Height(0));
-        self.channels.insert(key, listed.clone()) != Some(listed)
+        let is_news = self.channels.get(&key).is_none_or(|known| **known != listed);
+        self.channels.extend(is_news.then(|| (key, Box::new(listed))));
+        is_news
     }
 
     /// Removes any of these channels, and the addresses of peers that have no other. Returns whether it
@@ -238,8 +256,8 @@ impl ChannelList {
         !peers.is_empty()
     }
 
-    /// The file's contents.
-    pub(crate) fn encode(&self, cluster: &str) -> Vec<u8> {
+    /// Writes the file's contents.
+    pub(crate) fn write(&self, cluster: &str, to: impl Write) -> io::Result<()> {
         let addresses = |listed: &Listed| self.addresses.get(&listed.peer).into_iter().flatten();
         let row = |(key, listed): (&ChannelKey, &Listed)| Row {
             funding: listed.terms.funding,
@@ -253,16 +271,26 @@ impl ChannelList {
             checksum: None,
         };
         let seal = |row: Row| Row { checksum: Some(row.digest()), ..row };
-        let channels = self.channels.iter().map(row).map(seal).collect();
+        let channels = rows::Lazy(|| self.channels.iter().map(|(key, it)| seal(row((key, it)))));
         let file = File { format: FORMAT, cluster: cluster.to_owned(), channels };
-        serde_json::to_vec_pretty(&file).expect("the list is plain data")
+        let mut to = BufWriter::with_capacity(1 << 20, to);
+        serde_json::to_writer_pretty(&mut to, &file)?;
+        to.flush()
+    }
+
+    /// Whether the file is what [`save`](Self::save) would write.
+    pub(crate) fn is_saved_in(&self, path: &Path, cluster: &str) -> io::Result<bool> {
+        let [mut saved, mut ours] = [(); 2].map(|()| sha256::Hash::engine());
+        io::copy(&mut fs::File::open(path)?, &mut saved)?;
+        self.write(cluster, &mut ours)?;
+        Ok(sha256::Hash::from_engine(saved) == sha256::Hash::from_engine(ours))
     }
 
     /// Replaces the file in one step.
     pub fn save(&self, path: &Path, cluster: &str) -> Result<()> {
         let folder = path.parent().expect("a file has a folder");
         let mut draft = NamedTempFile::new_in(folder)?;
-        draft.write_all(&self.encode(cluster))?;
+        self.write(cluster, &mut draft)?;
         draft.as_file().sync_all()?;
         draft.persist(path)?;
         Ok(fs::File::open(folder)?.sync_all()?)

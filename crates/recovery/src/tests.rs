@@ -28,7 +28,7 @@ fn to() -> ScriptBuf {
     ScriptBuf::new().to_p2wsh()
 }
 
-fn listed(key: ChannelKey, funding: OutPoint) -> Listed {
+fn listed(key: ChannelKey, funding: OutPoint) -> Box<Listed> {
     let party = |keys: &Keys| Party {
         keys: keys.channel(key).basepoints(),
         dust_limit: Amount::from_sat(354),
@@ -51,7 +51,13 @@ fn listed(key: ChannelKey, funding: OutPoint) -> Listed {
         local: party(&keys()),
         remote: party(&peer),
     };
-    Listed { peer: peer.node_id(), since: Height(1), terms }
+    Box::new(Listed { peer: peer.node_id(), since: Height(1), terms })
+}
+
+fn encode(list: &ChannelList) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    list.write("cluster", &mut bytes).unwrap();
+    bytes
 }
 
 /// A transaction that looks like a commitment.
@@ -412,7 +418,7 @@ fn any_changed_digit_of_an_entry_is_noticed_and_the_entry_is_still_tried() {
     let (sound, _) = one_channel();
     let files = [(); 2].map(|()| tempfile::NamedTempFile::new().unwrap());
     let paths = files.each_ref().map(|file| file.path().to_owned());
-    let text = String::from_utf8(sound.encode("cluster")).unwrap();
+    let text = String::from_utf8(encode(&sound)).unwrap();
     std::fs::write(&paths[1], &text).unwrap();
     let read = |paths| ChannelList::from_copies(paths, "cluster", &keys()).unwrap();
     let entry = text.char_indices().skip(text.find("funding").unwrap());
@@ -450,7 +456,7 @@ fn a_copy_that_is_no_longer_json_is_named_and_does_not_stop_a_sound_one() {
     let (sound, _) = one_channel();
     let files = [(); 2].map(|()| tempfile::NamedTempFile::new().unwrap());
     let paths = files.each_ref().map(|file| file.path().to_owned());
-    let mut bytes = sound.encode("cluster");
+    let mut bytes = encode(&sound);
     std::fs::write(&paths[0], &bytes).unwrap();
     bytes[0] ^= 1;
     std::fs::write(&paths[1], &bytes).unwrap();
