@@ -1,6 +1,6 @@
 //! The funding outputs of all channels, and what each channel's shard has been told about its own.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use bitcoin::{Transaction, Txid};
 use picket_channel::{ChannelKey, Height, ShortChannelId};
@@ -22,7 +22,7 @@ struct Funding {
 
 #[derive(Default)]
 pub(crate) struct Fundings {
-    all: HashMap<ChannelKey, Funding>,
+    all: BTreeMap<ChannelKey, Funding>,
     /// A peer may name any transaction, also another channel's, so one id can have several.
     by_txid: HashMap<Txid, Vec<ChannelKey>>,
     /// Those that a new block can bring news of. The rest cost a block nothing.
@@ -31,7 +31,43 @@ pub(crate) struct Fundings {
     void: HashSet<Txid>,
 }
 
+/// The funding outputs that a standby keeps ready, so that a takeover need not introduce each.
+#[derive(Default)]
+pub struct Watchlist(Fundings);
+
+impl Watchlist {
+    /// Adds or replaces a channel's, or with `None` removes it.
+    pub fn set(&mut self, key: ChannelKey, watch: Option<Watch>) {
+        self.0.forget(key);
+        watch.into_iter().for_each(|watch| self.0.watch(watch));
+        self.0.unsettled.remove(&key);
+    }
+
+    /// Those that are not where `state` has seen them are unsettled.
+    pub(crate) fn against(mut self, state: &State) -> Fundings {
+        let mut found = state.fundings.iter().peekable();
+        for (key, Funding { watch, .. }) in &self.0.all {
+            while found.next_if(|(other, _)| *other < key).is_some() {}
+            if found.peek().is_none_or(|(other, scid)| (*other, Some(**scid)) != (key, watch.scid))
+            {
+                self.0.unsettled.insert(*key);
+            }
+        }
+        self.0
+    }
+}
+
 impl Fundings {
+    /// Those of `keys`, which must be in order, that are not watched.
+    pub fn lacking(&self, keys: impl Iterator<Item = ChannelKey>) -> Vec<ChannelKey> {
+        let mut watched = self.all.keys().peekable();
+        let is_lacking = |key: &ChannelKey| {
+            while watched.next_if(|other| *other < key).is_some() {}
+            watched.peek() != Some(&key)
+        };
+        keys.filter(is_lacking).collect()
+    }
+
     pub fn watch(&mut self, watch: Watch) {
         let key = watch.key;
         if !self.contains(key) {

@@ -24,6 +24,7 @@ mod wallet;
 
 pub use books::{Coin, Purse, Worth, missed_deposit};
 pub use filing::final_closes;
+pub use fundings::Watchlist;
 pub use node::{Breaches, Handle, Needs, Node, PartlyRetired, Retired};
 pub use pulse::Pulse;
 pub use retired::retired_htlcs;

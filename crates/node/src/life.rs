@@ -132,6 +132,7 @@ fn live(args: Args) -> Result<()> {
     instance.spawn("backup-pruning", move |instance| duties::backup::prune(instance, &keeper));
     let targets = crate::reach::Targets::default();
     let mut replica = Replica::new(
+        standing.shards(),
         instance.history.clone(),
         instance.shared.clone(),
         instance.moving.clone(),

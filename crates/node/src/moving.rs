@@ -7,7 +7,7 @@ use picket_format::Level;
 use picket_history::clock;
 use picket_onchain::ToChain;
 use picket_router::moving::{Arrival, Decision, Move, Phase, Progress, Step};
-use picket_router::{Item, Record, State};
+use picket_router::{Item, Record, Replica};
 
 use crate::active::Active;
 use crate::journal::Journal;
@@ -104,13 +104,13 @@ impl Keeper {
     }
 
     /// Begins the move in a new cluster, or ends it by adding the channels to `state`.
-    pub fn take_over(&self, journal: &Journal, state: &mut State) -> Result<()> {
+    pub fn take_over(&self, journal: &Journal, state: &mut Replica) -> Result<()> {
         let mut record = Record::at(journal.log.level().clone());
-        match self.read(|it| it.adopt(state, Fees::MIN_EXPIRY_DELTA, clock::unix_ms())) {
+        match self.read(|it| it.adopt(state.own(), Fees::MIN_EXPIRY_DELTA, clock::unix_ms())) {
             None if self.is_expected => {
                 journal.log.level().require(Level::TWO, "moving in")?;
                 ensure!(
-                    state.links().len() == 0 && state.own().counters == Default::default(),
+                    state.links().next().is_none() && state.own().counters == Default::default(),
                     WrongKeys(
                         "no node can move into a cluster that has been used; remove \
                          `cluster.moving_in` from this host"
@@ -124,7 +124,7 @@ impl Keeper {
                     state.apply(item);
                 }
                 self.log(journal, record, decision);
-                tracing::info!(channels = state.links().len(), "the imported channels are live");
+                tracing::info!(channels = state.links().count(), "the imported channels are live");
             }
             None | Some(None) => {}
         }

@@ -1,7 +1,6 @@
 //! Which peers a host tests its reach on, and what it knows from its tests and the other hosts'.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -10,7 +9,7 @@ use parking_lot::Mutex;
 use picket_chain::Landmark;
 use picket_channel::NodeId;
 use picket_log::Time;
-use picket_router::State;
+use picket_router::{Directory, Peer};
 use picket_succession::{Other, Seen, weights};
 
 /// Tests overlap, so that an uplink which comes and goes is seen in its first few seconds.
@@ -69,24 +68,15 @@ impl Targets {
     }
 }
 
-/// The capacity of each peer's confirmed channels, in satoshis.
-pub fn capacities(state: &State) -> HashMap<NodeId, u64> {
-    let mut capacities = HashMap::<NodeId, u64>::new();
-    for channel in state.links().map(|link| &link.channel) {
-        if channel.scid().is_some() && !channel.is_closed() {
-            *capacities.entry(channel.peer()).or_default() += channel.terms().capacity.to_sat();
-        }
-    }
-    capacities
-}
-
-/// The peers of `state` that [`Targets`] may choose.
-pub fn sample(state: &State) -> Vec<Candidate> {
-    let capacities = capacities(state);
-    let peers = state.peers().iter().filter_map(|(id, peer)| {
+/// Those of the `peers` that [`Targets`] may choose.
+pub fn sample<'a>(
+    peers: impl IntoIterator<Item = (&'a NodeId, &'a Peer)>,
+    directory: &Directory,
+) -> Vec<Candidate> {
+    let peers = peers.into_iter().filter_map(|(id, peer)| {
         let (address, has_worked) = peer.first_ip_address()?;
         Some(Candidate {
-            capacity_sat: Reverse(capacities.get(id).copied().unwrap_or(0)),
+            capacity_sat: Reverse(directory.capacity_with(id).to_sat()),
             id: *id,
             address,
             has_worked,
@@ -146,7 +136,7 @@ impl Record {
 #[cfg(test)]
 mod tests {
     use picket_channel::Point;
-    use picket_router::Item;
+    use picket_router::{Item, State};
 
     use super::*;
 
@@ -175,10 +165,10 @@ mod tests {
     fn peers_are_still_tried_when_they_count_as_away() {
         let mut state = State::default();
         add_peer(&mut state, 99, true, false);
-        assert_eq!(weight_of(99, sample(&state)), Some(1.0));
+        assert_eq!(weight_of(99, sample(state.peers(), &Directory::new(1))), Some(1.0));
         add_peer(&mut state, 99, true, true);
         (100..120).for_each(|number| add_peer(&mut state, number, false, true));
-        assert!(weight_of(99, sample(&state)).is_some());
+        assert!(weight_of(99, sample(state.peers(), &Directory::new(1))).is_some());
     }
 
     #[test]
@@ -186,14 +176,14 @@ mod tests {
         let mut state = State::default();
         add_peer(&mut state, 99, false, true);
         (0..TARGET_PEERS as u8).for_each(|number| add_peer(&mut state, number, false, false));
-        assert!(weight_of(99, sample(&state)).is_some());
+        assert!(weight_of(99, sample(state.peers(), &Directory::new(1))).is_some());
     }
 
     #[test]
     fn neither_many_small_peers_nor_one_huge_one_outweigh_the_rest() {
         let mut state = State::default();
         (0..40).for_each(|number| add_peer(&mut state, number, false, true));
-        let mut peers = sample(&state);
+        let mut peers = sample(state.peers(), &Directory::new(1));
         let capacities = [10_000; 37].into_iter().chain([5_000_000, 5_000_000, 9_000_000_000]);
         peers.iter_mut().zip(capacities).for_each(|(peer, sat)| peer.capacity_sat = Reverse(sat));
         let percents =

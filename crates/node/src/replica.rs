@@ -4,17 +4,24 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use picket_api::Unwatched;
-use picket_log::BoxError;
+use picket_log::{BoxError, Observed, Sequence};
 use picket_onchain::deadlines::close_by;
 use picket_recovery::Keeper;
 use picket_router::{Item, Record};
+use rayon::prelude::*;
 
 use crate::history::Historian;
 use crate::reach::{Targets, sample};
 use crate::shared;
 
+/// Fewer bytes of records than this are not worth waking other threads for.
+const SIDE_BY_SIDE_FROM_BYTES: usize = 512 << 10;
+
 pub struct Replica {
-    pub router: picket_router::State,
+    pub router: picket_router::Replica,
+    pub watchlist: picket_chain::Watchlist,
+    /// The batch that completed the last record.
+    batch: Sequence,
     pub chain: picket_chain::State,
     pub routes: picket_transport::floating::Routes,
     history: Arc<Historian>,
@@ -27,6 +34,7 @@ pub struct Replica {
 
 impl Replica {
     pub fn new(
+        shards: usize,
         history: Arc<Historian>,
         shared: Arc<shared::Keeper>,
         moving: Arc<crate::moving::Keeper>,
@@ -34,14 +42,28 @@ impl Replica {
         targets: Targets,
         unwatched: Arc<Mutex<Unwatched>>,
     ) -> Self {
-        let (router, chain, routes) = Default::default();
-        Self { router, chain, routes, history, shared, moving, targets, channel_list, unwatched }
+        let (router, (watchlist, batch, chain, routes)) =
+            (picket_router::Replica::new(shards), Default::default());
+        Self {
+            router,
+            watchlist,
+            batch,
+            chain,
+            routes,
+            history,
+            shared,
+            moving,
+            targets,
+            channel_list,
+            unwatched,
+        }
     }
 }
 
 impl picket_log::Replica for Replica {
     fn reset(&mut self) {
         *self = Self::new(
+            self.router.directory().shards(),
             self.history.clone(),
             self.shared.clone(),
             self.moving.clone(),
@@ -54,13 +76,10 @@ impl picket_log::Replica for Replica {
         self.moving.reset();
     }
 
-    fn begin_batch(&mut self) {
-        self.router.begin_batch();
-    }
-
     fn tick(&mut self) {
+        self.router.prepare(|key, watch| self.watchlist.set(key, watch));
         if self.targets.are_due() {
-            self.targets.replace(&[sample(&self.router)]);
+            self.targets.replace(&[sample(self.router.peers(), self.router.directory())]);
         }
     }
 
@@ -76,33 +95,59 @@ impl picket_log::Replica for Replica {
         self.router.lacks(evidence)
     }
 
-    fn apply_kept(&mut self, record: &[u8]) -> Result<(), BoxError> {
-        for item in Record::decode(record)? {
-            self.channel_list.note(&item, || None);
-            self.router.apply_kept(item);
-        }
-        Ok(())
+    fn apply(&mut self, record: &[u8]) -> Result<(), BoxError> {
+        self.apply_decoded([(Some(self.batch), Record::decode(record)?)])
     }
 
-    fn apply(&mut self, record: &[u8]) -> Result<(), BoxError> {
-        for item in Record::decode(record)? {
-            match item {
-                Item::History(change) => {
-                    picket_history::History::apply(&mut self.history.state.lock(), change);
+    fn apply_all(&mut self, mut observed: Vec<Observed>) -> Result<(), BoxError> {
+        if let Some(last) = observed.iter().rposition(|it| matches!(it, Observed::Reset)) {
+            observed.drain(..last);
+            self.reset();
+        }
+        let records = Vec::from_iter(observed.iter().filter_map(|observed| match observed {
+            Observed::Kept(bytes) => Some((None, &bytes[..])),
+            Observed::Record { sequence, bytes, .. } => Some((Some(*sequence), bytes)),
+            Observed::Reset | Observed::Head(_) => None,
+        }));
+        let decode = |(batch, bytes)| Record::decode(bytes).map(|items| (batch, items));
+        let decoded: Result<Vec<_>, _> = match records.iter().map(|(_, it)| it.len()).sum() {
+            ..SIDE_BY_SIDE_FROM_BYTES => records.into_iter().map(decode).collect(),
+            _ => records.into_par_iter().map(decode).collect(),
+        };
+        self.apply_decoded(decoded?)
+    }
+}
+
+impl Replica {
+    /// Each record comes with its batch, unless it is [kept](Observed::Kept).
+    fn apply_decoded(
+        &mut self,
+        records: impl IntoIterator<Item = (Option<Sequence>, Vec<Item>)>,
+    ) -> Result<(), BoxError> {
+        self.router.apply_many(|router| {
+            for (batch, items) in records {
+                if batch.is_some_and(|batch| std::mem::replace(&mut self.batch, batch) != batch) {
+                    router.begin_batch();
                 }
-                Item::Chain(bytes) => {
-                    self.chain.apply(&bytes)?;
-                    self.targets.landmark.set(&self.chain);
-                }
-                Item::Endpoints(bytes) => self.routes.apply(&bytes)?,
-                Item::Shared(image) => self.shared.apply(&image)?,
-                Item::Move(step) => self.moving.apply(step)?,
-                item => {
+                for item in items {
                     self.channel_list.note(&item, || self.chain.tip().map(|(height, _)| height));
-                    self.router.apply(item);
+                    match item {
+                        item if batch.is_none() => router.apply_kept(item),
+                        Item::History(change) => {
+                            picket_history::History::apply(&mut self.history.state.lock(), change);
+                        }
+                        Item::Chain(bytes) => {
+                            self.chain.apply(&bytes)?;
+                            self.targets.landmark.set(&self.chain);
+                        }
+                        Item::Endpoints(bytes) => self.routes.apply(&bytes)?,
+                        Item::Shared(image) => self.shared.apply(&image)?,
+                        Item::Move(step) => self.moving.apply(step)?,
+                        item => router.apply(item),
+                    }
                 }
             }
-        }
-        Ok(())
+            Ok(())
+        })
     }
 }

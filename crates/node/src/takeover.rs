@@ -1,6 +1,6 @@
-//! Becoming the active: a standby's state is split among workers, and the services start.
+//! Becoming the active: a standby's state goes to the workers, and the services start.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result};
 use picket_channel::text;
@@ -27,7 +27,8 @@ use crate::{duties, shared};
 /// All that a takeover needs and that can be made without an epoch.
 pub struct Standing {
     settings: Arc<Settings>,
-    directory: Arc<Directory>,
+    /// For the endpoints, from the takeover on.
+    owners: Arc<OnceLock<Arc<Directory>>>,
     endpoints: Vec<Prepared>,
     floating: Option<FloatingAddress>,
     chain: picket_chain::Options,
@@ -57,8 +58,8 @@ impl Standing {
             // The takeover finds out.
             level: Level::ONE.into(),
         });
-        let directory = Arc::new(Directory::new(config.node.workers()));
-        let owners = directory.clone();
+        let owners = Arc::<OnceLock<Arc<Directory>>>::default();
+        let directory = owners.clone();
         let (listen, floating) = crate::floating::prepare(config)?;
         let options = picket_transport::Options {
             node_secret: settings.keys.node_secret(),
@@ -67,15 +68,19 @@ impl Standing {
             features: picket_router::features(Level::ONE),
             chain_hash: settings.chain_hash,
             limits: picket_transport::Limits::default(),
-            shard_of: Arc::new(move |peer| owners.shard_of_peer(&(*peer).into())),
+            shard_of: Arc::new(move |peer| directory.wait().shard_of_peer(&(*peer).into())),
         };
-        let endpoints = picket_transport::endpoints(options, directory.shards())?;
-        Ok(Self { settings, directory, endpoints, floating, chain: crate::chain::options(config)? })
+        let endpoints = picket_transport::endpoints(options, config.node.workers())?;
+        Ok(Self { settings, owners, endpoints, floating, chain: crate::chain::options(config)? })
+    }
+
+    pub fn shards(&self) -> usize {
+        self.endpoints.len()
     }
 
     /// Starts forwarding from `replica`, which holds every record committed before `log`'s epoch.
     pub fn take_over(self, instance: &Arc<Instance>, mut replica: Replica, log: Log) -> Result<()> {
-        let Self { mut settings, directory, endpoints, floating, mut chain } = self;
+        let Self { mut settings, owners, endpoints, floating, mut chain } = self;
         Arc::make_mut(&mut settings).level = log.level().clone();
         Arc::make_mut(&mut settings).profile.addresses = instance.config.peer_addresses();
         chain.level = log.level().clone();
@@ -97,7 +102,10 @@ impl Standing {
             address.claim(journal.log.gate(), succession, journal.clone())
         };
         let floating = floating.map(claim).transpose()?;
-        let shares = picket_router::resume(replica.router, &directory, &mut rand::rng());
+        let mut watchlist = replica.watchlist;
+        let (directory, shares) =
+            replica.router.resume(|key, watch| watchlist.set(key, watch), &mut rand::rng());
+        owners.get_or_init(|| directory.clone());
         let (workers, inboxes) = Workers::new(directory, endpoints.iter().map(Prepared::waker));
         let history = instance.history.clone();
         let screen = Arc::new(Screen::new(workers.clone()));
@@ -144,7 +152,7 @@ impl Standing {
             // The service must know every channel before it looks at a block, and what their HTLCs
             // cost before it pays anything. It has asked that already, so the answers come first.
             instance.runtime.block_on(active.workers.ask_each(|_| ()));
-            service.run();
+            service.run(watchlist);
         });
         instance.spawn("vigil", move |instance| duties::vigil::keep(instance, &screen));
         duties::shared::found(instance, instance.active.wait());

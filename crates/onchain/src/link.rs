@@ -69,11 +69,11 @@ pub struct Watch {
     pub scid: Option<ShortChannelId>,
 }
 
-impl ToChain {
-    /// What to say about a new channel, and about every channel after a takeover.
-    pub fn introduce(channel: &Channel) -> impl Iterator<Item = ToChain> + use<> {
+impl Watch {
+    /// That of `channel`'s funding output.
+    pub fn of(channel: &Channel) -> Self {
         let terms = channel.terms();
-        let watch = Watch {
+        Self {
             key: channel.key(),
             outpoint: terms.funding,
             output: terms.funding_output(),
@@ -81,9 +81,15 @@ impl ToChain {
             funder: terms.funder,
             depth: terms.minimum_depth,
             scid: channel.scid(),
-        };
+        }
+    }
+}
+
+impl ToChain {
+    /// What to say about a new channel, and about every channel after a takeover.
+    pub fn introduce(channel: &Channel) -> impl Iterator<Item = ToChain> + use<> {
         let enforce = channel.is_closed().then(|| ToChain::Enforce(Box::new(channel.clone())));
-        [ToChain::Watch(Box::new(watch))].into_iter().chain(enforce)
+        [ToChain::Watch(Box::new(Watch::of(channel)))].into_iter().chain(enforce)
     }
 }
 

@@ -1,8 +1,9 @@
 //! Which shard owns which peer and channel.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
+use bitcoin::Amount;
 use bitcoin::secp256k1::PublicKey;
 use parking_lot::{Mutex, RwLock};
 use picket_channel::{Channel, ChannelKey, NodeId, PaymentHash, Preimage, ShortChannelId, Source};
@@ -10,20 +11,20 @@ use picket_gossip::Catalog;
 
 use crate::admission::{Allowance, Burdens};
 use crate::changes::Changes;
-use crate::{Replays, own};
-
-const HUB_CHANNELS: usize = 4;
+use crate::{Link, Replays, own};
 
 /// The index of a shard and of its worker.
 pub type ShardId = usize;
 
-/// The only thing that shards share. It is rebuilt from the state on each takeover.
+/// The only thing that shards share. A standby keeps its own up to date.
 #[derive(Debug)]
 pub struct Directory {
     shards: usize,
-    /// The shards of the peers that had many channels at the takeover.
-    hubs: OnceLock<HashMap<NodeId, ShardId>>,
+    /// The shards of the peers that were dealt one, for their many channels.
+    hubs: HashMap<NodeId, ShardId>,
     entries: RwLock<Entries>,
+    /// Of each peer's channels that have confirmed and not closed.
+    capacities: RwLock<HashMap<NodeId, Amount>>,
     /// Any shard may be asked about any announced channel.
     pub(crate) catalog: RwLock<Catalog>,
     /// An onion may be replayed over any channel.
@@ -121,9 +122,10 @@ impl Directory {
     pub fn new(shards: usize) -> Self {
         let (entries, catalog, replays, allowance, burdens, proposed) = Default::default();
         Self {
-            hubs: OnceLock::new(),
+            hubs: HashMap::new(),
             shards,
             entries,
+            capacities: RwLock::default(),
             catalog,
             replays,
             allowance,
@@ -142,27 +144,14 @@ impl Directory {
 
     /// The shard that owns `peer` and all its channels.
     pub fn shard_of_peer(&self, peer: &NodeId) -> ShardId {
-        let dealt = self.hubs.get().and_then(|hubs| hubs.get(peer)).copied();
+        let dealt = self.hubs.get(peer).copied();
         dealt.unwrap_or(usize::from(u16::from_le_bytes([peer.0[1], peer.0[2]])) % self.shards)
     }
 
-    /// Spreads the peers with many channels evenly, given the peer of each channel. They are few
-    /// and carry much, so by chance one shard would be left with far more than the others.
-    pub(crate) fn deal_hubs(&self, peers: impl Iterator<Item = NodeId>) {
-        let mut channels = HashMap::<NodeId, usize>::new();
-        peers.for_each(|peer| *channels.entry(peer).or_default() += 1);
-        let mut hubs =
-            Vec::from_iter(channels.into_iter().filter(|(_, count)| *count >= HUB_CHANNELS));
-        hubs.sort_by_key(|&(peer, count)| (std::cmp::Reverse(count), peer));
-        let mut loads = vec![0; self.shards];
-        let deal = |(peer, count)| {
-            let idlest = (0..self.shards).min_by_key(|shard| loads[*shard]).expect("there is one");
-            loads[idlest] += count;
-            (peer, idlest)
-        };
-        self.hubs
-            .set(hubs.into_iter().map(deal).collect())
-            .expect("a directory serves one takeover");
+    /// Gives `peer` and its channels, which have these `keys`, to `shard`.
+    pub(crate) fn move_peer(&mut self, peer: NodeId, shard: ShardId, keys: &[ChannelKey]) {
+        self.hubs.insert(peer, shard);
+        self.entries.get_mut().owners.extend(keys.iter().map(|key| (*key, shard)));
     }
 
     /// The shard that owns a channel.
@@ -295,10 +284,6 @@ impl Directory {
         }
     }
 
-    pub(crate) fn note_doubted(&self, key: ChannelKey) {
-        self.entries.write().doubted.entry(key).or_default();
-    }
-
     pub(crate) fn lift_doubt(&self, key: ChannelKey) {
         self.entries.write().doubted.remove(&key);
     }
@@ -306,9 +291,7 @@ impl Directory {
     /// Adds a channel, or brings its entries up to date.
     pub(crate) fn insert(&self, channel: &Channel) {
         let is_real = channel.scid().is_some() && !channel.is_closed();
-        self.burdens
-            .lock()
-            .set_capacity(channel.key(), is_real.then_some(channel.terms().capacity));
+        self.set_capacity(channel, is_real.then_some(channel.terms().capacity));
         let mut entries = self.entries.write();
         entries.owners.insert(channel.key(), self.shard_of_peer(&channel.peer()));
         entries.peers.insert(channel.key(), channel.peer());
@@ -327,6 +310,50 @@ impl Directory {
         } else {
             entries.open.insert(channel.key());
         }
+    }
+
+    fn set_capacity(&self, channel: &Channel, capacity: Option<Amount>) {
+        let before = self.burdens.lock().set_capacity(channel.key(), capacity);
+        let mut all = self.capacities.write();
+        let sum = all.entry(channel.peer()).or_default();
+        *sum = *sum + capacity.unwrap_or_default() - before.unwrap_or_default();
+        if *sum == Amount::ZERO {
+            all.remove(&channel.peer());
+        }
+    }
+
+    /// The capacity of `peer`'s channels that have confirmed and not closed.
+    pub fn capacity_with(&self, peer: &NodeId) -> Amount {
+        self.capacities.read().get(peer).copied().unwrap_or_default()
+    }
+
+    /// Keeps those of `links` whose entries an [`insert`](Self::insert) would change.
+    pub(crate) fn retain_outdated(&self, links: &mut Vec<&Link>) {
+        let entries = self.entries.read();
+        links.retain(|Link { channel, .. }| {
+            !entries.peers.contains_key(&channel.key())
+                || entries.scids.get(&channel.key()).copied() != channel.scid()
+                || entries.open.contains(&channel.key()) == channel.is_closed()
+        });
+    }
+
+    /// Takes in, for each of these channels, whether it is in doubt.
+    pub(crate) fn follow_doubts(&self, channels: Vec<(ChannelKey, bool)>) {
+        let doubted = &mut self.entries.write().doubted;
+        for (key, is_in_doubt) in channels {
+            match is_in_doubt {
+                true => _ = doubted.entry(key).or_default(),
+                false => _ = doubted.remove(&key),
+            }
+        }
+    }
+
+    /// Removes a channel whose close it may not have been told of.
+    pub(crate) fn forget(&self, channel: &Channel) {
+        self.insert(channel);
+        self.set_capacity(channel, None);
+        self.entries.write().open.remove(&channel.key());
+        self.remove(channel);
     }
 
     /// Names the owner of a channel that is still being opened.
@@ -353,19 +380,4 @@ impl Directory {
 
 fn names(channel: &Channel) -> impl Iterator<Item = ShortChannelId> {
     channel.scid().into_iter().chain([channel.alias()])
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn hubs_that_chance_would_put_on_one_shard_are_spread_by_their_channels() {
-        let peer = |last: u8| {
-            picket_channel::Point(std::array::from_fn(|at| if at == 32 { last } else { 0 }))
-        };
-        let (directory, channels) = (Directory::new(2), [(1, 20), (2, 10), (3, 9), (4, 3)]);
-        directory.deal_hubs(channels.into_iter().flat_map(|(id, count)| vec![peer(id); count]));
-        assert_eq!([1, 2, 3, 4].map(|id| directory.shard_of_peer(&peer(id))), [0, 1, 1, 0]);
-    }
 }

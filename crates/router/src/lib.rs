@@ -1,7 +1,7 @@
 //! Joins channels into a routing node, with no I/O and no clock.
 //!
-//! [`State`] is what the log says: peers and channels. A standby only [applies](State::apply)
-//! records to it. On a takeover [`resume`] splits it by peer into [`Shard`]s, one for each worker.
+//! [`State`] is what the log says: peers and channels. A standby keeps it split by peer, in a [`Replica`].
+//! On a takeover each part [becomes](Replica::resume) a [`Shard`], one for each worker.
 //!
 //! A shard works in turns: any number of inputs, then [`Shard::finish_turn`], which logs one atomic
 //! record and only then gives out the turn's [`Output`]. Shards talk by [`Mail`], which is part of
@@ -20,6 +20,7 @@ mod peer;
 mod policy;
 mod record;
 mod replays;
+mod replica;
 mod resume;
 mod schedule;
 mod settings;
@@ -40,7 +41,8 @@ pub use picket_history::Limit;
 pub use policy::{Bounds, InboundFee, Policy, keep_old_policy};
 pub use record::{Item, Record, RecordError};
 pub use replays::Replays;
-pub use resume::{Share, resume};
+pub use replica::{Many, Replica};
+pub use resume::Share;
 pub use settings::{Backlog, Now, Settings, Store};
 pub use shard::{
     Applicant, HtlcEvent, HtlcStep, InDoubt, Legs, OpenRequest, PolicyChange, SCREENING_WITHIN,

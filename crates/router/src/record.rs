@@ -62,6 +62,16 @@ pub enum Item {
 }
 
 impl Item {
+    /// Has `apply` do what counts of it in a checkpoint that a later one keeps. A channel that changed after
+    /// its image is outdated by the next checkpoint, and all else is imaged in the last.
+    pub(crate) fn if_kept(self, mut apply: impl FnMut(Self)) {
+        match self {
+            Self::Link(_) => apply(self),
+            Self::Outdated(keys) => keys.into_iter().map(Self::Removed).for_each(apply),
+            _ => {}
+        }
+    }
+
     /// The one channel that it changes, if any.
     pub(crate) fn channel(&self) -> Option<ChannelKey> {
         match self {

@@ -29,19 +29,25 @@ fn place([a, b, c, onion @ ..]: [u8; 8], source: Source) -> (u32, Mark) {
     (u32::from_le_bytes([a, b, c, 0]) % ROWS, Mark { onion, htlc: [x, y, z] })
 }
 
+/// An onion's mark, and the HTLC that brought it.
+pub(crate) type Onion = ([u8; 8], Source);
+
+/// The onions that `event`, which is the last one applied to `channel`, brought.
+pub(crate) fn onions(channel: &Channel, event: &Event) -> impl Iterator<Item = Onion> {
+    let added = if let Event::Accepted { added, .. } = event { added.len() } else { 0 };
+    let next = channel.counters().incoming_htlcs;
+    (next - added as u64..next).map(HtlcId).filter_map(|htlc| {
+        Some((channel.incoming_htlc(htlc)?.onion_mark()?, Source { channel: channel.key(), htlc }))
+    })
+}
+
 impl Replays {
-    /// Marks the onions that `event`, which is the last one applied to `channel`, brought.
+    /// Marks the [`onions`] of `event`.
     pub(crate) fn note(&mut self, channel: &Channel, event: &Event) {
-        let Event::Accepted { added, .. } = event else { return };
-        let next = channel.counters().incoming_htlcs;
-        for id in (next - added.len() as u64..next).map(HtlcId) {
-            if let Some(onion) = channel.incoming_htlc(id).and_then(|htlc| htlc.onion_mark()) {
-                self.insert(onion, Source { channel: channel.key(), htlc: id });
-            }
-        }
+        onions(channel, event).for_each(|(onion, source)| self.insert(onion, source));
     }
 
-    fn insert(&mut self, onion: [u8; 8], source: Source) {
+    pub(crate) fn insert(&mut self, onion: [u8; 8], source: Source) {
         let (row, mark) = place(onion, source);
         let marks = self.0.entry(row).or_default();
         if marks.iter().all(|known| known.onion != mark.onion) {

@@ -10,7 +10,7 @@ use picket_gossip::{PeerUpdate, Update};
 
 use crate::own::Book;
 use crate::policy::{InboundFees, Policies};
-use crate::{Bounds, InboundFee, Item, Peer, Policy, Record, Replays};
+use crate::{Bounds, InboundFee, Item, Peer, Policy, Record, Replays, replays};
 
 /// A channel, and what forwarding adds to it.
 #[derive(Clone, Debug)]
@@ -130,7 +130,7 @@ impl Link {
     }
 }
 
-/// Peers and channels: all of them on a standby, and one worker's share in a shard.
+/// Peers and channels: all of them for a reader of the log, and one worker's share in a shard.
 #[derive(Debug, Default)]
 pub struct State {
     pub(crate) peers: BTreeMap<NodeId, Peer>,
@@ -139,29 +139,68 @@ pub struct State {
     pub(crate) replays: Replays,
     /// Empty in every shard but its home.
     pub(crate) own: Book,
+    closes: RecentCloses,
+}
+
+/// The closes that a doubt may reach.
+#[derive(Debug, Default)]
+pub(crate) struct RecentCloses {
     /// The channels that the latest batch of the log closed.
-    last_closed: BTreeSet<ChannelKey>,
+    last: BTreeSet<ChannelKey>,
     /// Those of the batch before. To an [`Item::Doubt`] that is read from the log, that was the last one.
-    closed_before: BTreeSet<ChannelKey>,
+    before: BTreeSet<ChannelKey>,
+}
+
+impl RecentCloses {
+    /// `link` is the channel before this `closure`, if its image has come.
+    pub fn note(&mut self, key: ChannelKey, closure: &Closure, link: Option<&Link>) {
+        if *closure == Closure::Forced || link.is_none_or(|it| !it.channel.is_closed()) {
+            self.last.insert(key);
+        }
+    }
+
+    pub fn begin_batch(&mut self) {
+        self.before = std::mem::take(&mut self.last);
+    }
+
+    /// Applies an [`Item::Doubt`] to one channel.
+    pub fn put_in_doubt(&self, link: &mut Link) {
+        // No `Vouched` follows for the closes that stand if 0.5.0 logged this.
+        let is_recent =
+            [&self.last, &self.before].iter().any(|it| it.contains(&link.channel.key()));
+        link.in_doubt |= !link.is_forced() || is_recent;
+        link.doubted_below = link.channel.counters().incoming_htlcs;
+    }
+
+    /// The items of a doubt in these channels.
+    pub fn doubt<'a>(&self, links: impl Iterator<Item = &'a Link>) -> Vec<Item> {
+        let closed = links.filter(|link| link.channel.is_closed() && !link.in_doubt);
+        let standing = closed.map(|link| link.channel.key()).filter(|key| !self.last.contains(key));
+        [Item::Doubt].into_iter().chain(standing.map(Item::Vouched)).collect()
+    }
 }
 
 impl State {
     /// Applies one item. Those meant for other parts of the node are ignored. So are a channel's
     /// changes before its image, because a trimmed log starts at some point before each image.
     pub fn apply(&mut self, item: Item) {
+        let mut onions = Vec::new();
+        self.apply_and_show(item, |channel, event| onions.extend(replays::onions(channel, event)));
+        onions.into_iter().for_each(|(onion, source)| self.replays.insert(onion, source));
+    }
+
+    /// The same but for the replay table, for which it `show`s a channel after its event.
+    pub(crate) fn apply_and_show(&mut self, item: Item, show: impl FnOnce(&Channel, &Event)) {
         match item {
             Item::Channel(key, event) => {
-                if let Event::Closed(closure) = &event
-                    && (*closure == Closure::Forced
-                        || self.link(key).is_none_or(|it| !it.channel.is_closed()))
-                {
-                    self.last_closed.insert(key);
+                if let Event::Closed(closure) = &event {
+                    self.closes.note(key, closure, self.links.get(&key).map(Box::as_ref));
                 }
                 let Some(link) = self.links.get_mut(&key) else { return };
                 let mut notices = Vec::new();
                 link.channel.apply(&event, &mut notices);
                 notices.iter().for_each(|notice| link.note(notice));
-                self.replays.note(&link.channel, &event);
+                show(&link.channel, &event);
             }
             Item::Burn(key, burn) => self.change(key, |link| link.burn = burn),
             Item::Bounds(key, bounds) => self.change(key, |link| link.bounds = bounds),
@@ -183,12 +222,7 @@ impl State {
                 self.change(key, |link| link.peer_update = Some(update))
             }
             Item::Swept(key) => self.change(key, |link| link.swept = true),
-            Item::Doubt => self.links.iter_mut().for_each(|(key, link)| {
-                // No `Vouched` follows for the closes that stand if 0.5.0 logged this.
-                let is_recent = self.last_closed.contains(key) || self.closed_before.contains(key);
-                link.in_doubt |= !link.is_forced() || is_recent;
-                link.doubted_below = link.channel.counters().incoming_htlcs;
-            }),
+            Item::Doubt => self.links.values_mut().for_each(|link| self.closes.put_in_doubt(link)),
             Item::Vouched(key) => self.change(key, |link| link.in_doubt = false),
             Item::Removed(key) => drop(self.links.remove(&key)),
             Item::Peer(id, None) => drop(self.peers.remove(&id)),
@@ -198,19 +232,14 @@ impl State {
         }
     }
 
-    /// Applies an item of a checkpoint that a later one keeps. A channel that changed after its image
-    /// is outdated by the next checkpoint, and all else is imaged in the last.
+    /// Applies an item of a checkpoint that a later one keeps.
     pub fn apply_kept(&mut self, item: Item) {
-        match item {
-            Item::Link(_) => self.apply(item),
-            Item::Outdated(keys) => keys.into_iter().for_each(|key| self.apply(Item::Removed(key))),
-            _ => {}
-        }
+        item.if_kept(|item| self.apply(item));
     }
 
     /// The items that follow are of a later batch of the log than those before.
     pub fn begin_batch(&mut self) {
-        self.closed_before = std::mem::take(&mut self.last_closed);
+        self.closes.begin_batch();
     }
 
     /// Puts every channel in doubt, and returns the record that says so.
@@ -218,14 +247,8 @@ impl State {
     /// The last batch may have waited on a host that was cut off, while the others revoked the state
     /// that it closes. An earlier batch had committed before that one was sent, so its closes stand.
     pub fn doubt(&mut self) -> Record {
-        let stands = |key: &ChannelKey, link: &Link| {
-            let is_recent = self.last_closed.contains(key);
-            (link.channel.is_closed() && !link.in_doubt && !is_recent)
-                .then_some(Item::Vouched(*key))
-        };
-        let standing = self.links.iter().filter_map(|(key, link)| stands(key, link));
         let mut record = Record::default();
-        for item in Vec::from_iter([Item::Doubt].into_iter().chain(standing)) {
+        for item in self.closes.doubt(self.links()) {
             record.push(&item);
             self.apply(item);
         }

@@ -33,7 +33,7 @@ use crate::scan::Scanner;
 use crate::source::{Landmark, Source};
 use crate::state::Record;
 use crate::wallet::Wallet;
-use crate::{Handle, Needs, Node, Pulse, State};
+use crate::{Handle, Needs, Node, Pulse, State, Watchlist};
 
 /// The longest sleep, so that fee rates and freshness are noticed without a new block.
 const TICK: Duration = Duration::from_millis(250);
@@ -144,15 +144,15 @@ impl Service {
     /// Serves until [`Handle::stop`].
     ///
     /// **Every channel must have been introduced with [`ToChain::introduce`] before this is
-    /// called.** The service forgets the others, and would not notice a peer cheating on one.
+    /// called, or be in the `watchlist`.** The service forgets the others, and would not notice a peer cheating on one.
     /// The node must also have answered the [`Node::htlc_fees`] that [`Service::new`] asked.
-    pub fn run(self) {
+    pub fn run(self, watchlist: Watchlist) {
         let Service { options: Options { network, seed, keys, .. }, handle, landmark, inbox } =
             self;
         let Handle { needs, commands, journal, sources, pulse, .. } = handle;
         let state = journal.state();
         let (scanner, wallet) = (Scanner::new(&state), Wallet::load(&seed, network, &state));
-        let market = Market::logged(state.market);
+        let (market, fundings) = (Market::logged(state.market), watchlist.against(&state));
         drop(state);
         let running = Running {
             inbox,
@@ -160,7 +160,7 @@ impl Service {
             follower: Follower::new(sources),
             landmark,
             scanner,
-            fundings: Fundings::default(),
+            fundings,
             batches: Default::default(),
             closes: Closes::new(journal.clone(), keys),
             journal,
@@ -225,7 +225,11 @@ impl Running {
     fn forget_strays(&mut self) {
         let state = self.journal.state();
         let undue = state.attempts.values().filter(|attempt| !attempt.is_due(&self.fundings));
-        let kept = state.fundings.keys().copied().chain(undue.filter_map(|attempt| attempt.key));
+        let kept = self
+            .fundings
+            .lacking(state.fundings.keys().copied())
+            .into_iter()
+            .chain(undue.filter_map(|attempt| attempt.key));
         let strays: HashSet<_> = kept.filter(|key| !self.fundings.contains(*key)).collect();
         drop(state);
         strays.into_iter().for_each(|key| self.forget(key));

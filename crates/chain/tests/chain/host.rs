@@ -231,10 +231,15 @@ impl Host {
             handle.send(ToChain::Withhold(self.key));
         }
         let channels = self.channel.iter().chain(self.others.values());
-        channels.flat_map(ToChain::introduce).for_each(|message| handle.send(message));
+        let mut watchlist = picket_chain::Watchlist::default();
+        channels
+            .clone()
+            .for_each(|it| watchlist.set(it.key(), Some(picket_onchain::Watch::of(it))));
+        let busy = channels.filter(|channel| !channel.is_idle());
+        busy.flat_map(ToChain::introduce).for_each(|message| handle.send(message));
         handle.checkpoint();
         *self.ties.are_shards_busy.lock() = self.has_busy_shards;
-        self.running = Some((handle, std::thread::spawn(|| service.run())));
+        self.running = Some((handle, std::thread::spawn(|| service.run(watchlist))));
     }
 
     /// As [`Host::take_over`], by an instance that has read nothing before a new checkpoint.

@@ -37,6 +37,21 @@ impl Channel {
         self.is_closed() || is_steady && !is_unsigned && offers.is_empty() && revealed.is_empty()
     }
 
+    /// Whether it is open for payments, and neither side has anything under way on it.
+    pub fn is_idle(&self) -> bool {
+        let is_open = self.is_ready() && !self.is_closed() && !self.is_shutting_down();
+        let has_htlcs = !self.incoming.is_empty() || !self.outgoing.is_empty();
+        let is_in_step = self.local.feerate == self.remote.feerate && !self.awaits_revocation();
+        is_open && !self.stopped && !has_htlcs && is_in_step
+    }
+
+    /// Frees a kilobyte, which its next payment works out again.
+    pub fn drop_keyring_if_idle(&mut self) {
+        if self.is_idle() {
+            self.session.keyring = None;
+        }
+    }
+
     /// Goes on with the connection on which the channel was last [at rest](Self::is_at_rest). The
     /// peer must have been sent all that follows from its events, and nothing more have been read.
     pub fn carry_on(&mut self) {

@@ -36,13 +36,19 @@ pub trait Replica {
     /// Applies the next committed record. An error ends [`Member::follow`].
     fn apply(&mut self, record: &[u8]) -> Result<(), BoxError>;
 
-    /// Applies an [`Observed::Kept`].
-    fn apply_kept(&mut self, _record: &[u8]) -> Result<(), BoxError> {
-        Err("this application writes no partial checkpoints".into())
+    /// Takes in all that one answer has brought, which in a load is megabytes. An application that
+    /// writes partial checkpoints must provide this.
+    fn apply_all(&mut self, observed: Vec<Observed>) -> Result<(), BoxError> {
+        for observed in observed {
+            match observed {
+                Observed::Reset => self.reset(),
+                Observed::Kept(_) => return Err("the log has a partial checkpoint".into()),
+                Observed::Record { bytes, .. } => self.apply(&bytes)?,
+                Observed::Head(_) => {}
+            }
+        }
+        Ok(())
     }
-
-    /// The records that follow were completed by a later batch than those before.
-    fn begin_batch(&mut self) {}
 
     /// Called at every tick once the log is loaded, between records.
     fn tick(&mut self) {}
@@ -188,7 +194,7 @@ async fn stand_by(
     handle: &Handle,
     replica: &mut dyn Replica,
 ) -> Result<(), Error> {
-    let (mut batch, mut stopped_at) = (None, None);
+    let mut stopped_at = None;
     while !standby.has_won() {
         standby.set_eligible(handle.0.eligible.load(SeqCst));
         standby.spare_link(handle.0.spares_link.load(SeqCst));
@@ -209,19 +215,8 @@ async fn stand_by(
         if let Some((call, answer)) = driver.next().await {
             standby.handle_answer(Time::now(), call, answer)?;
         }
-        while let Some(observed) = standby.poll_observed() {
-            match observed {
-                Observed::Reset => replica.reset(),
-                Observed::Kept(bytes) => replica.apply_kept(&bytes).map_err(Error::Replica)?,
-                Observed::Record { sequence, bytes, .. } => {
-                    if batch.replace(sequence) != Some(sequence) {
-                        replica.begin_batch();
-                    }
-                    replica.apply(&bytes).map_err(Error::Replica)?;
-                }
-                Observed::Head(_) => {}
-            }
-        }
+        let observed = std::iter::from_fn(|| standby.poll_observed());
+        replica.apply_all(observed.collect()).map_err(Error::Replica)?;
     }
     Ok(())
 }

@@ -91,7 +91,9 @@ fn peers(instance: &Instance, targets: &Targets) -> Option<Vec<(SocketAddr, f32)
     if let Some(active) = instance.active.get().filter(|_| targets.are_due()) {
         let (targets, workers) = (targets.clone(), active.workers.clone());
         // A worker that is slow or stuck must not hold up the test.
-        let samples = async move { workers.ask_each(|shard| sample(shard.state())).await };
+        let samples = async move {
+            workers.ask_each(|shard| sample(shard.state().peers(), shard.directory())).await
+        };
         instance.runtime.spawn(async move {
             if let Ok(samples) = tokio::time::timeout(ROUND, samples).await {
                 targets.replace(&samples);

@@ -13,7 +13,7 @@ use picket_transport::{Progress, Stall};
 
 use crate::entry::inner_addresses;
 use crate::instance::Instance;
-use crate::reach::{TARGET_PEERS, capacities};
+use crate::reach::TARGET_PEERS;
 use crate::workers::Workers;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
@@ -86,8 +86,9 @@ fn look(
 /// The largest connected peers of each entry.
 fn choose(workers: &Workers) -> Option<Vec<Peer>> {
     let connected = workers.visit_each(ANSWER_WITHIN, |shard, endpoint| {
-        let peers = capacities(shard.state()).into_iter().map(|(id, sat)| (Reverse(sat), id));
-        let mut peers = Vec::from_iter(peers);
+        let weigh = |id: &_| (Reverse(shard.directory().capacity_with(id).to_sat()), *id);
+        let peers = shard.state().peers().keys().map(weigh);
+        let mut peers = Vec::from_iter(peers.filter(|(Reverse(sat), _)| *sat > 0));
         peers.sort();
         let with_entry = |peer: Peer| Some((endpoint.progress(&peer.1.key())?.inner, peer));
         let connected = peers.into_iter().filter_map(with_entry);

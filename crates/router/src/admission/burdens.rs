@@ -43,13 +43,19 @@ impl Burdens {
         &mut self.lanes[direction as usize]
     }
 
-    /// Gives the pools a channel's share, or takes it back.
-    pub(crate) fn set_capacity(&mut self, key: ChannelKey, capacity: Option<Amount>) {
+    /// Gives the pools a channel's share, or takes it back. Returns its capacity before.
+    pub(crate) fn set_capacity(
+        &mut self,
+        key: ChannelKey,
+        capacity: Option<Amount>,
+    ) -> Option<Amount> {
         let going = self.lanes[0].rates.normal;
         let share =
             |capacity: Option<_>| capacity.map(|it| Sums::share(it, going)).unwrap_or_default();
-        self.shares = self.shares - share(self.capacities.remove(&key)) + share(capacity);
+        let before = self.capacities.remove(&key);
+        self.shares = self.shares - share(before) + share(capacity);
         self.capacities.extend(capacity.map(|it| (key, it)));
+        before
     }
 
     pub(super) fn set_excluded_dust(&mut self, key: ChannelKey, amounts: Range<Msat>) {

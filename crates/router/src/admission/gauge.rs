@@ -9,7 +9,7 @@ use picket_onchain::exposure::{Burden, Exposure, Lack, Shape};
 
 use super::verdict::Verdict;
 use super::{Admission, Context, DIRECTIONS, Limit, Wait};
-use crate::{Directory, State};
+use crate::{Directory, Link};
 
 pub(super) struct Gauge {
     key: ChannelKey,
@@ -136,9 +136,13 @@ impl Admission {
 impl Directory {
     /// Counts every channel's HTLCs before any shard admits one. Those that are not `forwarded` or
     /// paid will ask for cover again.
-    pub(crate) fn inherit_burdens(&self, state: &State, forwarded: &HashSet<Source>) {
+    pub(crate) fn inherit_burdens<'a>(
+        &self,
+        links: impl Iterator<Item = &'a Link>,
+        forwarded: &HashSet<Source>,
+    ) {
         let mut burdens = self.burdens.lock();
-        for link in state.links().filter(|link| link.has_htlcs()) {
+        for link in links.filter(|link| link.has_htlcs()) {
             let (channel, key) = (&link.channel, link.channel.key());
             let waits = |htlc| {
                 channel.incoming_htlc(htlc).is_some_and(|it| !it.is_settled())

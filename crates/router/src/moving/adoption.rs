@@ -5,18 +5,18 @@ use picket_history::{Booking, Entry, Kind, Line};
 
 use super::{Arrival, Decision, Move, Phase, Progress};
 use crate::own::{Change, Counters};
-use crate::{Bounds, Item, Link, Peer, Policy, State};
+use crate::{Bounds, Item, Link, Peer, Policy};
 
 impl Move {
     /// If the move is committed, the items to apply to `state`, and the rest of their record.
     pub fn adopt(
         &self,
-        state: &State,
+        own: &crate::own::Book,
         least_expiry_delta: u16,
         unix_ms: u64,
     ) -> Option<(Vec<Item>, Decision)> {
         self.require(&[Phase::Committed]).ok()?;
-        let counters = Counters { payments: self.payments.count, ..state.own.counters };
+        let counters = Counters { payments: self.payments.count, ..own.counters };
         let mut items = vec![Item::Own(Change::Counters(counters))];
         let mut decision = Decision::from(Progress { phase: Phase::Live, ..self.progress });
         for arrival in self.arrivals() {

@@ -23,7 +23,7 @@ impl Shard {
 
     /// What the wallet needs to enforce this shard's HTLCs at `rate`.
     pub fn htlc_fees(&self, rate: FeeRate) -> Amount {
-        let channels = self.state.links().map(|link| &link.channel);
+        let channels = self.deadlines.busy.iter().filter_map(|key| self.channel(*key));
         channels.map(|it| reserve::for_channel(it, self.admission.claimed(it.key()), rate)).sum()
     }
 

@@ -19,6 +19,9 @@ use crate::{Item, Link, features};
 /// the fee rate of an idle channel.
 const REVIEWED_PER_TICK: usize = 256;
 
+/// A shard with more channels than this frees the keyrings of idle ones as it reviews them.
+const KEYRINGS_KEPT_UP_TO: usize = 16 * REVIEWED_PER_TICK;
+
 /// The network passes on only so many updates of a channel. A peer that comes and goes must not
 /// use them up, so its channel is not disabled this soon after the last one.
 const DISABLE_DAMPING_S: u32 = 20 * 60;
@@ -84,6 +87,11 @@ impl Shard {
         let owes_feerate = |key: &&ChannelKey| self.state.links[key].channel.owes_feerate(&env);
         self.scheduler.touch(keys.iter().filter(owes_feerate).copied());
         self.choose_relays(&keys);
+        if self.state.links.len() > KEYRINGS_KEPT_UP_TO {
+            for key in &keys {
+                self.state.links.get_mut(key).expect("just seen").channel.drop_keyring_if_idle();
+            }
+        }
         keys.into_iter().for_each(|key| self.announce(key));
         if self.id == 0 {
             self.announce_node();

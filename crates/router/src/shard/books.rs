@@ -8,7 +8,7 @@ use picket_history::{Booking, Entry, Kind, Line};
 use picket_onchain::Holdings;
 
 use super::Shard;
-use crate::State;
+use crate::{Link, Replica};
 
 /// One shard's channels, for counting what the node owns.
 #[derive(Debug, Default)]
@@ -40,23 +40,26 @@ impl Stock {
 }
 
 /// The forwards and own attempts that have ended at their source, ahead of the outgoing HTLC.
-pub(crate) fn ended_ahead(state: &State) -> HashSet<Source> {
+pub(crate) fn ended_ahead(state: &Replica) -> HashSet<Source> {
     let is_open = |source: &Source| {
         let htlc = state.link(source.channel).and_then(|it| it.channel.incoming_htlc(source.htlc));
-        htlc.is_some_and(|htlc| !htlc.is_settled()) || state.own.onion(*source).is_some()
+        htlc.is_some_and(|htlc| !htlc.is_settled()) || state.own().onion(*source).is_some()
     };
-    undecided(state).map(|(source, _)| source).filter(|source| !is_open(source)).collect()
+    undecided(state.busy_links())
+        .map(|(source, _)| source)
+        .filter(|source| !is_open(source))
+        .collect()
 }
 
-fn undecided(state: &State) -> impl Iterator<Item = (Source, Msat)> {
-    let outgoing = state.links().flat_map(|link| link.channel.outgoing());
+fn undecided<'a>(links: impl Iterator<Item = &'a Link>) -> impl Iterator<Item = (Source, Msat)> {
+    let outgoing = links.flat_map(|link| link.channel.outgoing());
     outgoing.filter(|htlc| !htlc.is_resolved()).map(|htlc| (htlc.source, htlc.amount))
 }
 
 impl Shard {
     /// Between turns, this is what the log says.
     pub fn stock(&self) -> Stock {
-        let forwards = undecided(&self.state).filter(|(source, _)| !source.is_own());
+        let forwards = undecided(self.state.links()).filter(|(source, _)| !source.is_own());
         let mut stock = Stock { undecided: forwards.collect(), ..Stock::default() };
         for link in self.state.links() {
             let (key, channel) = (link.channel.key(), &link.channel);
@@ -74,8 +77,9 @@ impl Shard {
     }
 
     /// After a takeover: finds which of this shard's forwards are among those that [`ended_ahead`].
-    pub(crate) fn resume_books(&mut self, ended: &HashSet<Source>) {
-        let sources = undecided(&self.state).map(|(source, _)| source);
+    pub(crate) fn resume_books(&mut self, busy: &[ChannelKey], ended: &HashSet<Source>) {
+        let sources = undecided(busy.iter().filter_map(|key| self.state.link(*key)))
+            .map(|(source, _)| source);
         self.collected = sources.filter(|source| ended.contains(source)).collect();
     }
 

@@ -17,10 +17,10 @@ use crate::own::{self, Part};
 impl Shard {
     /// After a takeover: routes what was accepted and never offered on, and repeats the outcomes
     /// that incoming channels may not have logged.
-    pub(crate) fn resume_payments(&mut self, forwarded: &HashSet<Source>) {
+    pub(crate) fn resume_payments(&mut self, busy: &[ChannelKey], forwarded: &HashSet<Source>) {
         let mut accepted = Vec::new();
         let mut outcomes = Vec::new();
-        for (&key, link) in &self.state.links {
+        for (&key, link) in busy.iter().map(|key| (key, &self.state.links[key])) {
             let open = link.channel.incoming().filter(|h| h.is_locked_in() && !h.is_settled());
             accepted.extend(open.map(|htlc| Source { channel: key, htlc: htlc.id }));
             outcomes.extend(link.outcomes.iter().map(|(s, outcome)| (key, *s, outcome.clone())));

@@ -49,7 +49,7 @@ use self::announcing::Announcing;
 pub use self::books::Stock;
 pub(crate) use self::books::ended_ahead;
 use self::checkpoint::Checkpoint;
-use self::connections::Peers;
+use self::connections::{Contact, Peers};
 use self::expiries::Deadlines;
 use self::feerates::Peak;
 use self::gossip::Audience;
@@ -69,6 +69,7 @@ use self::turn::Turn;
 use self::unread::Unread;
 use crate::admission::Admission;
 use crate::mail::Letter;
+use crate::replica::Part;
 use crate::schedule::Scheduler;
 use crate::{Directory, Item, Mail, Now, Record, Settings, ShardId, State, Store};
 
@@ -133,7 +134,7 @@ pub struct Stats {
 impl Shard {
     pub(crate) fn new(
         id: ShardId,
-        state: State,
+        Part { state, groups, busy, .. }: Part,
         settings: Arc<Settings>,
         directory: Arc<Directory>,
         chain: View,
@@ -141,7 +142,8 @@ impl Shard {
     ) -> Self {
         let present = state.peers.iter().filter(|(_, peer)| !peer.absent);
         let awaited = present.map(|(id, _)| (*id, settings.reconnect_wait)).collect();
-        let keys: Vec<ChannelKey> = state.links.keys().copied().collect();
+        let contact = |channels| Contact { channels, ..Contact::default() };
+        let contacts = groups.into_iter().map(|(id, it)| (id, contact(it.channels))).collect();
         let scheduler = Scheduler::new(settings.backlog, directory.shards());
         let record = Record::at(settings.level.clone());
         let admission = Admission::new(id, directory.clone(), &settings);
@@ -154,7 +156,7 @@ impl Shard {
             next_tick: TICK,
             rng,
             state,
-            peers: Peers { awaited, ..Peers::default() },
+            peers: Peers { contacts, awaited, ..Peers::default() },
             openings: Openings::default(),
             proposals: Proposals::new(),
             deadlines: Deadlines::default(),
@@ -177,8 +179,8 @@ impl Shard {
             stats: Stats::default(),
             turn: Turn { record, ..Turn::default() },
         };
-        keys.into_iter().for_each(|key| shard.adopt(key));
-        let channels = shard.state.links().map(|link| &link.channel);
+        busy.iter().for_each(|key| shard.adopt(*key));
+        let channels = busy.iter().map(|key| &shard.state.links[key].channel);
         shard.admission.intake.inherit(channels, shard.scheduler.has_backlog());
         shard.measure_state();
         shard.ration_failures();
@@ -188,6 +190,11 @@ impl Shard {
     /// This shard's peers and channels, with changes that may not have committed.
     pub fn state(&self) -> &State {
         &self.state
+    }
+
+    /// What all shards share.
+    pub fn directory(&self) -> &Directory {
+        &self.directory
     }
 
     /// The node's settings.

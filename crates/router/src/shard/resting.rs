@@ -101,7 +101,9 @@ impl Shard {
         // The predecessor may have asked for its gossip.
         self.await_profile(peer);
         for key in self.channels_with(peer) {
-            self.decide(key, |channel, _, _| channel.carry_on());
+            let channel = &mut self.state.links.get_mut(&key).expect("contacts list links").channel;
+            channel.carry_on();
+            self.scheduler.touch((!channel.is_idle()).then_some(key));
             self.channel_reestablished(key);
         }
     }

@@ -206,13 +206,19 @@ impl Fixture {
     }
 
     fn start_from_log(&mut self, tip: Height) {
-        let mut state = State::default();
-        self.items().into_iter().for_each(|item| state.apply(item));
+        let mut standby = picket_router::Replica::new(2);
+        for (count, item) in self.items().into_iter().enumerate() {
+            standby.apply(item);
+            if count % 5 == 0 {
+                standby.prepare(|_, _| ());
+            }
+        }
         self.mail.clear();
         (self.now.online, self.clock) = Default::default();
-        self.directory = Arc::new(Directory::new(2));
-        let shares = resume(state, &self.directory, &mut self.rng).into_iter();
-        self.shards = shares.map(|s| s.start(self.settings.clone(), view(tip, true))).collect();
+        let shares;
+        (self.directory, shares) = standby.resume(|_, _| (), &mut self.rng);
+        self.shards =
+            shares.into_iter().map(|s| s.start(self.settings.clone(), view(tip, true))).collect();
     }
 
     pub fn items(&self) -> Vec<Item> {

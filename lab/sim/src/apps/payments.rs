@@ -50,11 +50,31 @@ pub struct Payments {
     own: Own,
 }
 
-#[derive(Default)]
 pub struct Replica {
     router: State,
+    /// The same as a standby keeps it, for one, two and three shards.
+    split: [picket_router::Replica; 3],
     /// The node's own payments and invoices that have ended since the log's start.
     ended: Vec<picket_history::Own>,
+}
+
+impl Default for Replica {
+    fn default() -> Self {
+        let split = [1, 2, 3].map(picket_router::Replica::new);
+        Self { router: State::default(), split, ended: Vec::new() }
+    }
+}
+
+impl Replica {
+    fn apply_split(&mut self, record: &[u8], apply: fn(&mut picket_router::Many, Item)) {
+        for split in &mut self.split {
+            let items = Record::decode(record).expect("records are whole").into_iter();
+            split.apply_many(|many| items.for_each(|item| apply(many, item)));
+            if record.len().is_multiple_of(3) {
+                split.prepare(|_, _| ());
+            }
+        }
+    }
 }
 
 pub struct Node {
@@ -106,14 +126,14 @@ fn connect(shard: &mut Shard, peer: NodeId, link: LinkId) {
 impl Payments {
     fn shards(
         &self,
-        state: State,
-        directory: &Arc<Directory>,
+        state: picket_router::Replica,
         level: &ClusterLevel,
         schedule: &mut Schedule,
-    ) -> Vec<Shard> {
-        let shares = picket_router::resume(state, directory, &mut schedule.rng);
+    ) -> (Arc<Directory>, Vec<Shard>) {
+        let (directory, shares) = state.resume(|_, _| (), &mut schedule.rng);
         let settings = Arc::new(Settings { level: level.clone(), ..(*self.settings).clone() });
-        shares.into_iter().map(|share| share.start(settings.clone(), self.chain.clone())).collect()
+        let shards = shares.into_iter().map(|it| it.start(settings.clone(), self.chain.clone()));
+        (directory, shards.collect())
     }
 
     /// Opens a confirmed channel from the next peer to `shard`, whose records go into the genesis.
@@ -263,18 +283,15 @@ impl App for Payments {
             by_hash: BTreeMap::new(),
             own: Own::default(),
         };
-        let mut shards = app.shards(
-            State::default(),
-            &Arc::new(Directory::new(1)),
-            &app.settings.level,
-            schedule,
-        );
+        let (_, mut shards) =
+            app.shards(picket_router::Replica::new(1), &app.settings.level, schedule);
         let channels = if schedule.has_siblings { 2 * PEERS } else { PEERS };
         (0..channels).for_each(|_| app.open_channel(&mut shards[0], schedule));
         app
     }
 
     fn apply(state: &mut Replica, record: &[u8]) {
+        state.apply_split(record, |many, item| many.apply(item));
         for item in Record::decode(record).expect("records are whole") {
             match item {
                 Item::History(Change::Add(Entry::Own(entry))) => state.ended.push(*entry),
@@ -284,6 +301,7 @@ impl App for Payments {
     }
 
     fn apply_kept(state: &mut Replica, record: &[u8]) {
+        state.apply_split(record, |many, item| many.apply_kept(item));
         let items = Record::decode(record).expect("records are whole");
         items.into_iter().for_each(|item| state.router.apply_kept(item));
     }
@@ -303,8 +321,12 @@ impl App for Payments {
     fn take_over(&self, mut state: Replica, log: &Log, schedule: &mut Schedule) -> Node {
         let genesis = (state.router.links().len() == 0).then(|| self.genesis.bytes().to_vec());
         genesis.iter().for_each(|genesis| Self::apply(&mut state, genesis));
-        let state = state.router;
-        let directory = Arc::new(Directory::new(schedule.rng.random_range(1..=3)));
+        let shards: usize = schedule.rng.random_range(1..=3);
+        let (whole, state) =
+            (state.router, state.split.into_iter().nth(shards - 1).expect("there are three"));
+        let links = Vec::from_iter(whole.links().filter_map(|it| state.link(it.channel.key())));
+        assert_eq!(format!("{links:?}"), format!("{:?}", Vec::from_iter(whole.links())));
+        let (directory, shards) = self.shards(state, log.level(), schedule);
         let worker = |shard| Worker {
             shard,
             mail: VecDeque::new(),
@@ -313,8 +335,7 @@ impl App for Payments {
             is_checkpointing: false,
             errand: None,
         };
-        let workers =
-            self.shards(state, &directory, log.level(), schedule).into_iter().map(worker).collect();
+        let workers = shards.into_iter().map(worker).collect();
         let peers = self.peers.iter().map(|peer| peer.keys.node_id()).collect();
         Node { genesis, workers, directory, peers, calls: self.own.calls.clone() }
     }
@@ -466,7 +487,10 @@ impl App for Payments {
         Ok(effects.messages)
     }
 
-    fn check_finished(&self, Replica { router: committed, ended }: &Replica) -> Result<(), String> {
+    fn check_finished(
+        &self,
+        Replica { router: committed, ended, .. }: &Replica,
+    ) -> Result<(), String> {
         if let Some(index) = self.payments.iter().position(|payment| !payment.ended) {
             return Err(format!("payment {index} has not ended"));
         }
