@@ -231,7 +231,7 @@ fn a_first_height_past_the_tip_holds_up_no_channel_and_is_named_if_its_own_is_no
     assert!(standing.closable == [KEY] && standing.behind.is_none());
 
     let nowhere = OutPoint { vout: 7, ..OutPoint::null() };
-    let missing = Listed { since: Height(90), ..listed(ChannelKey(9), nowhere) };
+    let missing = Box::new(Listed { since: Height(90), ..*listed(ChannelKey(9), nowhere) });
     list.channels = sound.channels.into_iter().chain([(ChannelKey(9), missing)]).collect();
     let standing = scan(&list, &[&good]).unwrap();
     assert!(standing.closable.contains(&KEY));

@@ -164,10 +164,10 @@ fn a_waiting_forward_from_a_stopped_channel_that_lost_its_funding_is_never_offer
 
 /// As a successor does whose last batch begins with the record `last_batch` of the log.
 pub fn restart_in_doubt_after(node: &mut Fixture, last_batch: usize) {
-    let mut state = State::default();
+    let mut state = picket_router::Replica::new(2);
     for (index, record) in node.log.iter().enumerate() {
         if index == last_batch {
-            state.begin_batch();
+            state.apply_many(|many| many.begin_batch());
         }
         Record::decode(record).unwrap().into_iter().for_each(|item| state.apply(item));
     }

@@ -26,6 +26,7 @@ mod relaying;
 mod reorganised;
 mod resuming;
 mod siblings;
+mod standing_by;
 mod unanswered;
 mod unclaimable;
 mod uptime;
