@@ -109,9 +109,9 @@ fn go_live(node: &mut Fixture, arrivals: &[Arrival]) -> Vec<Entry> {
     let mut logged = Logged::proved(arrivals);
     logged.ask(|it| it.begin_trial(MARKED)).unwrap();
     logged.ask(Move::commit).unwrap();
-    assert!(logged.0.adopt(&State::default(), 40, 0).is_none());
+    assert!(logged.0.adopt(State::default().own(), 40, 0).is_none());
     logged.ask(|it| it.finish(FINAL)).unwrap();
-    let (items, decision) = logged.0.adopt(&State::default(), 40, 0).unwrap();
+    let (items, decision) = logged.0.adopt(State::default().own(), 40, 0).unwrap();
     let mut record = Record::at(picket_format::Level::TWO.into());
     items.iter().for_each(|item| record.push(item));
     node.log = vec![record.bytes().to_vec()];
