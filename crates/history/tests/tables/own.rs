@@ -135,3 +135,32 @@ fn no_lost_run_makes_a_paid_hash_look_new() {
         }
     }
 }
+
+/// Hash 1 was paid. All hosts then lost the manifest, and none of its runs.
+fn after_the_manifests_write_off() -> Host {
+    let mut host = Host::new();
+    host.end(own(Payment, 1, 1, true));
+    host.fold(8);
+    fs::remove_file(host.archive.shelf().path(host.history.manifest().unwrap())).unwrap();
+    host.restart();
+    assert!(matches!(host.payment(1), Err(Error::Gap(_))));
+    let write_off = host.archive.write_off(&host.history, 9000, |_| 0).unwrap();
+    write_off.changes(picket_format::Level::TWO).into_iter().for_each(|change| host.apply(change));
+    host
+}
+
+#[test]
+fn a_lost_manifest_makes_no_paid_hash_look_new() {
+    let mut host = after_the_manifests_write_off();
+    for segments in [8, 16, 64] {
+        host.fold(segments);
+        assert_eq!(host.forgotten(1), Some(9000));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug: a manifest's write-off gives up its runs")]
+fn a_lost_manifests_payments_are_still_found_in_its_runs() {
+    let found = after_the_manifests_write_off().payment(1).ok();
+    assert_eq!(found, Some(Some(1)), "known bug: a manifest's write-off gives up its runs");
+}
