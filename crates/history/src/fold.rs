@@ -6,7 +6,7 @@
 
 use std::ops::RangeInclusive;
 
-use itertools::process_results;
+use itertools::{Itertools, process_results};
 use strum::VariantArray;
 
 use crate::archive::{Archive, Error};
@@ -192,51 +192,34 @@ impl Archive {
     /// Does the step that is due, if any, and syncs its files. Nothing reads them until the log has
     /// adopted it.
     pub fn fold(&self, history: &History) -> Result<Option<Adopted>, Error> {
-        self.fold_by(history, |step| TABLES.iter().try_for_each(|fold| fold(step)))
-    }
-
-    /// The same with all tables at once, for a machine that has the cores and the memory to spare.
-    pub fn fold_in_parallel(&self, history: &History) -> Result<Option<Adopted>, Error> {
-        self.fold_by(history, |step| {
-            let Step { archive, history, read, .. } = *step;
-            let alone = |fold: &FoldTables| {
-                let before = &archive.folded(history)?;
-                let mut step = Step { archive, history, before, read, manifest: before.manifest() };
-                fold(&mut step).map(|()| step.manifest.runs)
-            };
-            let (before, runs) = (step.manifest.runs.clone(), &mut step.manifest.runs);
-            std::thread::scope(|threads| {
-                for thread in Vec::from_iter(TABLES.iter().map(|it| threads.spawn(|| alone(it)))) {
-                    let after = thread.join().expect("folding does not panic")?;
-                    let is_gone = |(label, run): &(&_, &_)| after.get(*label) != Some(*run);
-                    before.iter().filter(is_gone).for_each(|(label, _)| _ = runs.remove(label));
-                    runs.extend(
-                        after.into_iter().filter(|(label, run)| before.get(label) != Some(run)),
-                    );
-                }
-                Ok(())
-            })
-        })
-    }
-
-    fn fold_by(&self, history: &History, tables: FoldTables) -> Result<Option<Adopted>, Error> {
         if !history.is_fold_due() {
             return Ok(None);
         }
         let (before, last) = (&self.folded(history)?, history.folded() + FOLD_SEGMENTS);
         // Any later segment may say that one of these is written off, so all must be known.
         let catalog = self.catalog(history)?;
-        let (mut manifest, mut read) = (before.manifest(), Vec::new());
-        for summary in catalog.iter().take_while(|summary| summary.tip.number <= last) {
-            read.push(self.read(summary.tip, history)?);
-            manifest.tip = summary.tip;
-            manifest.losses.extend(&summary.losses);
-        }
-        let mut step = Step { archive: self, history, before, read: &read, manifest };
-        tables(&mut step)?;
-        let manifest =
-            self.keep(self.draft::<ManifestTable>(1, last, step.manifest.into_rows())?)?;
+        let due = || catalog.iter().take_while(|summary| summary.tip.number <= last);
+        let read: Vec<_> = due().map(|summary| self.read(summary.tip, history)).try_collect()?;
+        let mut manifest = self.fold_tables(history, before, &read)?;
+        manifest.losses.extend(due().flat_map(|summary| &summary.losses));
+        let manifest = self.keep_manifest(manifest, last)?;
         Ok(Some(Adopted { previous: history.manifest_root(), manifest }))
+    }
+
+    pub(crate) fn fold_tables(
+        &self,
+        history: &History,
+        before: &Folded,
+        read: &[Segment],
+    ) -> Result<Manifest, Error> {
+        let mut step = Step { archive: self, history, before, read, manifest: before.manifest() };
+        step.manifest.tip = read.last().map_or(step.manifest.tip, Segment::tip);
+        TABLES.iter().try_for_each(|fold| fold(&mut step))?;
+        Ok(step.manifest)
+    }
+
+    pub(crate) fn keep_manifest(&self, manifest: Manifest, last: u64) -> Result<Run, Error> {
+        self.keep(self.draft::<ManifestTable>(1, last, manifest.into_rows())?)
     }
 
     fn draft<T: Table>(

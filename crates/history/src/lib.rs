@@ -15,6 +15,7 @@ mod archive;
 mod archiving;
 mod booking;
 mod books;
+mod bulk;
 mod caller;
 pub mod clock;
 pub mod deposit;

@@ -134,7 +134,7 @@ impl History {
         }
     }
 
-    fn add(&mut self, entry: &Entry) {
+    pub(crate) fn add(&mut self, entry: &Entry) {
         if let Entry::WrittenOff(loss) = entry
             && let Some(sealed) = self.sealed(loss.segment).cloned()
         {

@@ -262,13 +262,27 @@ fn a_lost_run_fails_its_merge_and_is_passed_over_once_it_is_written_off() {
 }
 
 #[test]
-fn tables_that_are_folded_in_parallel_give_the_same_manifest() {
-    let host = Host::new();
-    let (mut history, archive) = (host.grow(at_level_2(), 64, 1), host.start());
-    while let Some(step) = archive.fold(&history).unwrap() {
-        assert_eq!(archive.fold_in_parallel(&history).unwrap().as_ref(), Some(&step));
-        history = history.after(&step);
-    }
+fn stretches_that_are_folded_apart_give_a_nodes_manifest_and_files() {
+    let (node, lab) = (Host::new(), Host::new());
+    let entries = (0..83).flat_map(|number| {
+        let (unix_ms, fee_msat) = (number * 10_000_000, number);
+        let forward =
+            Forward { unix_ms, incoming_scid: 1, outgoing_scid: 2, amount_msat: 9, fee_msat };
+        let htlc = postcard::to_stdvec(&(1_u8, [0_u8; 20], 9_u32, number, number)).unwrap();
+        let retired = Entry::RetiredHtlc { channel: number + 20, htlc };
+        [
+            Entry::Forward(forward),
+            retired,
+            Entry::Closed { channel: number, close: vec![] },
+            filler(),
+        ]
+    });
+    let stepwise = fold_all(&node.start(), changed(at_level_2(), entries.clone().map(Change::Add)));
+    let mut entries = entries;
+    let bulk = lab.start().fold_in_bulk(8, |_| entries.next()).unwrap();
+    lab.start().save(&bulk).unwrap();
+    assert!(changed(bulk, [Change::Saved(83)]) == stepwise);
+    assert_eq!(lab.files(), lab.files_named_by(&stepwise));
 }
 
 #[test]

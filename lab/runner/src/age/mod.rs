@@ -1,13 +1,13 @@
-//! The history with which a cluster starts. The node's own code seals, folds and sweeps it.
+//! The history with which a cluster starts. The node's own code seals and folds it.
 
 mod life;
 
+use std::io;
 use std::path::Path;
-use std::{io, thread};
 
 use anyhow::{Result, ensure};
 use picket_format::Level;
-use picket_history::{Archive, Change, Entry, FOLD_SEGMENTS, Grace, History, OtherHosts};
+use picket_history::{Archive, Change, ERA_SEGMENTS, Entry, FOLD_SEGMENTS, History, OtherHosts};
 use picket_router::{Item, Record};
 use picket_testbed::Heritage;
 use serde::Deserialize;
@@ -99,38 +99,26 @@ impl Age {
 }
 
 impl Past {
-    /// Adds entries until there are no more. Each step is folded while the next one's are added.
+    /// Adds entries until there are no more.
     fn live(mut self, mut next: impl FnMut(&History) -> Option<Entry>) -> Result<Self> {
-        let (archive, mut is_over) = (archive(&self.heritage.folder), false);
+        let archive = archive(&self.heritage.folder);
         if self.heritage.level >= Level::TWO {
-            self.history.begin_folding();
-        }
-        while !is_over || self.history.is_fold_due() {
-            let before = self.history.clone();
-            let step = thread::scope(|threads| {
-                let folding = threads.spawn(|| archive.fold_in_parallel(&before));
-                archive.sweep(&before, Grace::NONE)?;
-                while !is_over && (self.history.unsaved_segments() as u64) < FOLD_SEGMENTS {
-                    let entry = next(&self.history);
-                    is_over = entry.is_none();
-                    self.apply(entry.map(Change::Add));
-                }
-                archive.save(&self.history)?;
-                anyhow::Ok(folding.join().expect("folding does not panic")?)
-            })?;
-            self.apply([Change::Saved(self.history.tip().number)]);
-            if let Some(step) = step {
-                self.apply([Change::Based(step.manifest.label.last), Change::Adopted(step)]);
+            self.history = archive.fold_in_bulk(ERA_SEGMENTS, next)?;
+            self.apply(Change::Based(self.history.folded()));
+        } else {
+            while let Some(entry) = next(&self.history) {
+                self.apply(Change::Add(entry));
             }
         }
-        archive.sweep(&self.history, Grace::NONE)?;
+        archive.save(&self.history)?;
+        self.apply(Change::Saved(self.history.tip().number));
         self.heritage.record = Record::of(&Item::History(self.history.image())).bytes().into();
         Ok(self)
     }
 
-    fn apply(&mut self, changes: impl IntoIterator<Item = Change>) {
+    fn apply(&mut self, change: Change) {
         let mut history = Some(std::mem::take(&mut self.history));
-        changes.into_iter().for_each(|change| History::apply(&mut history, change));
+        History::apply(&mut history, change);
         self.history = history.unwrap_or_default();
     }
 }
