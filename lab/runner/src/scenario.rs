@@ -100,12 +100,19 @@ impl Scenario {
         assert_eq!(self.outcome(self.send(self.payment(from, to, amount_sat))), Outcome::Settled);
     }
 
-    /// How long a small payment takes to settle.
-    pub fn time_payment(&self, from: usize, to: usize) -> Duration {
-        let (seen, began) = (self.history.0.lock().len(), Instant::now());
+    /// Settles a small payment, and returns its time through the node.
+    pub fn time_forward(&self, from: usize, to: usize) -> Duration {
+        let seen = self.history.0.lock().len();
         let payment = self.send(self.payment(from, to, 1_000));
-        let end = Event::Payment(payment, Step::Ended(Outcome::Settled));
-        self.wait_after(seen, "a payment", |it| (it.event == end).then(|| it.at - began))
+        let time_of = |is_wanted: fn(&Step) -> bool| {
+            self.wait_after(seen, "a payment", |it| match &it.event {
+                Event::Payment(id, step) if *id == payment && is_wanted(step) => Some(it.at),
+                _ => None,
+            })
+        };
+        time_of(|step| *step == Step::Ended(Outcome::Settled));
+        time_of(|step| matches!(step, Step::Arrived { .. }))
+            - time_of(|step| *step == Step::LockedIn)
     }
 
     /// Starts a payment, and returns once its receiver holds it. The swarm's `release` settles it.

@@ -4,7 +4,7 @@
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{scope, sleep};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use picket_api::proto::lnrpc::{FeeReportRequest, ForwardingHistoryRequest};
@@ -24,6 +24,8 @@ const REVOKED: CommitmentNumber = CommitmentNumber(100);
 const REPORTED: Rank = Rank(99);
 const DAY_S: u64 = 24 * 60 * 60;
 const QUIET_FOR: Duration = Duration::from_secs(20);
+const DOWN_FOR: Duration = Duration::from_secs(1);
+const LOOK_EVERY: Duration = Duration::from_millis(20);
 const PAY_EVERY: Duration = Duration::from_millis(20);
 
 #[derive(clap::Args)]
@@ -79,7 +81,7 @@ impl Sizes {
         let (past, took) = timed(|| age.build(&scratch.path().join("past")))?;
         note("Building it, s", took);
         let since_s = past.end_unix_ms / 1_000 - DAY_S;
-        let (htlcs, fees_msat) = expected(Life::new(age, past.end_unix_ms), since_s);
+        let (htlcs, fees_msat, forwards) = expected(Life::new(age, past.end_unix_ms), since_s);
 
         let mut setup = Setup { heritage: Some(past.heritage.clone()), ..Setup::with_peers(PEERS) };
         setup.peers.iter_mut().for_each(|peer| peer.keeps_revoked_states = false);
@@ -100,23 +102,28 @@ impl Sizes {
         let is_right = found.len() == htlcs.len() && htlcs.iter().all(|it| found.contains(it));
         ensure!(is_right, "{} of a cheat's HTLCs were found for {}", found.len(), htlcs.len());
         note("Finding a cheat's HTLCs, s", took);
+        let (exported, took) = aged.cold(|| aged.export(since_s))?;
+        ensure!(exported == forwards, "{exported} forwards were exported for {forwards}");
+        note("Exporting the last day, s", took);
+        note("Its forwards, millions", forwards as f64 / 1e6);
 
         let ((), usual_ms) = aged.p99_ms_during(|| sleep(QUIET_FOR));
-        aged.cold(|| Ok(()))?;
         let ((protected_s, whole_s, copying_ms), bytes) =
-            (aged.wipe(wiped), aged.bytes(restarted)?);
+            (aged.wipe(wiped)?, aged.bytes(restarted)?);
         note("History on each host, GB", bytes / 1e9);
         note("A blank machine votes and can take over, s", protected_s);
         note("It holds all of the history, s", whole_s);
         note("That is, Mbit/s from both hosts", bytes * 8e-6 / whole_s);
-        note("A payment's p99 before, ms", usual_ms);
+        note("Through the node before, p99, ms", usual_ms);
         note("During the copy, ms", copying_ms);
         Ok(figures)
     }
 }
 
-/// The HTLCs of the revoked commitment, and the fee of each forward that came in on the reported channel.
-fn expected(life: Life, since_s: u64) -> (Vec<RetiredHtlc>, Vec<u64>) {
+/// The HTLCs of the revoked commitment, the fee of each recent forward that came in on the reported
+/// channel, and how many recent forwards there are in all.
+fn expected(life: Life, since_s: u64) -> (Vec<RetiredHtlc>, Vec<u64>, u64) {
+    let mut forwards = 0;
     let (mut htlcs, mut fees_msat, cheater) = (Vec::new(), Vec::new(), CHEATER.key());
     for entry in life {
         match entry {
@@ -124,13 +131,14 @@ fn expected(life: Life, since_s: u64) -> (Vec<RetiredHtlc>, Vec<u64>) {
                 let htlc = postcard::from_bytes::<RetiredHtlc>(&htlc).ok();
                 htlcs.extend(htlc.filter(|htlc| htlc.is_in(REVOKED)));
             }
-            Entry::Forward(it) if it.incoming_scid == REPORTED.scid() => {
-                fees_msat.extend((it.unix_ms >= since_s * 1_000).then_some(it.fee_msat));
+            Entry::Forward(it) if it.unix_ms >= since_s * 1_000 => {
+                forwards += 1;
+                fees_msat.extend((it.incoming_scid == REPORTED.scid()).then_some(it.fee_msat));
             }
             _ => {}
         }
     }
-    (htlcs, fees_msat)
+    (htlcs, fees_msat, forwards)
 }
 
 fn timed<T>(work: impl FnOnce() -> Result<T>) -> Result<(T, f64)> {
@@ -150,15 +158,40 @@ impl Aged {
         timed(work)
     }
 
-    fn restart(&self, host: Host) -> Result<f64> {
-        let Self { scenario, .. } = self;
-        scenario.testbed.restart(host, Service::Node, None)?;
-        self.cold(|| {
-            Ok(scenario.eventually("a start", || scenario.testbed.worker(host, Service::Node)))
-        })?;
+    /// Holds `target` down while the history leaves the page cache. Returns the fault, and when it ended.
+    fn start_cold(&self, target: Target, action: Action) -> Result<(usize, Instant)> {
+        let testbed = &self.scenario.testbed;
+        let fault = testbed.inject(&[Fault::new(target, action, 3_600.0)])[0].id;
+        sleep(DOWN_FOR);
+        testbed.evict_history()?;
         let began = Instant::now();
-        let took = || scenario.passes(host, "standby").then(|| began.elapsed().as_secs_f64());
-        Ok(scenario.eventually("a standby", took))
+        testbed.undo(fault);
+        Ok((fault, began))
+    }
+
+    fn seconds_to_standby(&self, host: Host, began: Instant) -> f64 {
+        while !self.scenario.passes(host, "standby") {
+            sleep(LOOK_EVERY);
+        }
+        began.elapsed().as_secs_f64()
+    }
+
+    fn restart(&self, host: Host) -> Result<f64> {
+        let (_, began) = self.start_cold(Target::Instance(host), Action::Kill)?;
+        Ok(self.seconds_to_standby(host, began))
+    }
+
+    /// How many forwards `picket forwards --csv` prints.
+    fn export(&self, since_s: u64) -> Result<u64> {
+        let testbed = &self.scenario.testbed;
+        let since = humantime::format_rfc3339(UNIX_EPOCH + Duration::from_secs(since_s));
+        let arguments = ["forwards", "--csv", "--since", &since.to_string()];
+        let mut export =
+            testbed.command(testbed.active(), &arguments).stdout(Stdio::piped()).spawn()?;
+        let rows = export.stdout.take().context("it is piped")?;
+        let lines = Command::new("wc").arg("-l").stdin(rows).output()?.stdout;
+        ensure!(export.wait()?.success(), "the export failed");
+        Ok(String::from_utf8(lines)?.trim().parse::<u64>()? - 1)
     }
 
     fn fee_report(&self) -> Result<()> {
@@ -213,20 +246,13 @@ impl Aged {
         Ok(peak_kb.unwrap_or_default() as f64 / 1e3)
     }
 
-    /// The seconds until it protects the node and until it is whole, and a payment's p99 meanwhile.
-    fn wipe(&self, host: Host) -> (f64, f64, f64) {
+    /// The seconds until it protects the node and until it is whole, and a forward's p99 meanwhile.
+    fn wipe(&self, host: Host) -> Result<(f64, f64, f64)> {
         let Self { scenario, .. } = self;
-        scenario.testbed.inject(&[Fault::new(Target::Host(host), Action::WipeDisk, 1.0)]);
-        let fault = || scenario.testbed.faults().remove(0);
-        let began = scenario.eventually("the host to start", || fault().ended);
-        let (whole, p99_ms) = self.p99_ms_during(|| {
-            while !scenario.passes(host, "standby") {
-                sleep(Duration::from_millis(100));
-            }
-            began.elapsed()
-        });
-        let protected = scenario.eventually("protection", || fault().protected) - began;
-        (protected.as_secs_f64(), whole.as_secs_f64(), p99_ms)
+        let (fault, began) = self.start_cold(Target::Host(host), Action::WipeDisk)?;
+        let (whole_s, p99_ms) = self.p99_ms_during(|| self.seconds_to_standby(host, began));
+        let protected = || scenario.testbed.faults()[fault].protected;
+        Ok(((scenario.eventually("protection", protected) - began).as_secs_f64(), whole_s, p99_ms))
     }
 
     /// Each peer pays the next meanwhile, one payment at a time.
@@ -235,7 +261,7 @@ impl Aged {
         let pay = |from| {
             let mut times = Vec::new();
             while times.is_empty() || !is_over.load(Relaxed) {
-                times.push(self.scenario.time_payment(from, (from + 1) % PEERS));
+                times.push(self.scenario.time_forward(from, (from + 1) % PEERS));
                 sleep(PAY_EVERY);
             }
             times

@@ -41,7 +41,7 @@ fn old_forwards_leave_once_all_three_hosts_have_archived_them() {
             answer.err().filter(|refusal| refusal.to_string().contains("forwards-000001.parquet"))
         });
         assert!(Host::ALL.into_iter().all(has_run), "the runs stay for a day");
-        scenario.time_payment(0, 1);
+        scenario.pay(0, 1, 1_000);
         assert_eq!(picket(scenario, "forwards").len(), 1);
         picket(scenario, "balance");
     });
