@@ -2,12 +2,14 @@
 
 use std::fs;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use picket_format::Level;
+use picket_history::run::TableId;
 use picket_lab::{Age, Scenario};
 use picket_testbed::{Action, Host, Layout, Target, isolated};
 use rand::seq::IndexedRandom;
+use strum::VariantArray;
 
 use crate::*;
 
@@ -17,6 +19,20 @@ fn cut_power(scenario: &Scenario, hosts: &[Host]) {
     println!("{host} loses power after {after_ms} ms");
     sleep(Duration::from_millis(after_ms));
     heal(scenario, strike(scenario, Target::Host(host), Action::PowerLoss));
+}
+
+/// Takes any host's power once it has made any number of that step's files. The conversion waits for it.
+fn cut_power_in_step(scenario: &Scenario, step: usize) {
+    let (host, tables) = (*Host::ALL.choose(&mut rand::rng()).unwrap(), TableId::VARIANTS.len());
+    let (files, began) = (step * tables + rand::random_range(1..=tables), Instant::now());
+    let folder = history(scenario, host).join("runs");
+    while names(&folder).len() < files {
+        assert!(began.elapsed() < Scenario::PATIENCE, "{host} does not convert");
+        sleep(Duration::from_millis(1));
+    }
+    let fault = strike(scenario, Target::Host(host), Action::PowerLoss);
+    println!("{host} lost power with {} files, for {files}", names(&folder).len());
+    heal(scenario, fault);
 }
 
 #[test]
@@ -33,7 +49,7 @@ fn a_host_that_was_wiped_after_the_conversion_punishes_older_htlcs_through_power
         scenario.eventually("the cheaters' segment", is_saved);
 
         scenario.eventually("level 2", || scenario.ask(Host::ALL[0], "upgrade finish").ok());
-        (0..3).for_each(|_| cut_power(scenario, &Host::ALL));
+        (0..3).for_each(|step| cut_power_in_step(scenario, step));
         await_metric(scenario, "history_folded_segments", segment as f64);
         await_status(scenario, Host::ALL[0], "It is safe");
 
