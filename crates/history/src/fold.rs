@@ -29,6 +29,9 @@ const MOST_GROWTH: u64 = 4;
 /// What a forward's three rows are allowed beyond its entry.
 const GROWTH_BYTES_PER_FORWARD: u64 = 24;
 
+/// A step sorts so many rows at a time. All of its rows at once would take 40 MB.
+const SORTED_ROWS: usize = 1 << 14;
+
 type FoldTables = fn(&mut Step) -> Result<(), Error>;
 
 /// Each adds one run to each of its tables.
@@ -67,9 +70,11 @@ impl<'a> Step<'a> {
         })
     }
 
-    /// The rows that those give in a table.
-    pub fn rows<T: run::Folded>(&self) -> Vec<T::Row> {
-        run::fold::<T>(self.read.iter().map(|segment| (segment.tip().number, segment.entries())))
+    /// The rows that those give in a table, one segment after another.
+    pub fn rows<T: run::Folded>(&self) -> impl Iterator<Item = T::Row> + use<'a, T> {
+        self.read
+            .iter()
+            .flat_map(|segment| run::fold::<T>([(segment.tip().number, segment.entries())]))
     }
 
     /// Those of its segments that are written off, with what the log knows of each.
@@ -101,9 +106,12 @@ impl<'a> Step<'a> {
     ) -> Result<(), Error> {
         let (first, last) = self.segments().into_inner();
         let mut blocks = WithFresh(Memory::default(), self.before.blocks());
-        let fresh = blocks.0.add::<T>(first, last, run::sorted::<T>(rows.into_iter().collect()));
+        let mut fresh = vec![blocks.0.add::<T>(first, last, [])];
+        for batch in &rows.into_iter().chunks(SORTED_ROWS) {
+            fresh.push(blocks.0.add::<T>(first, last, run::sorted::<T>(batch.collect())));
+        }
 
-        let inputs = Vec::from_iter(self.before.due_runs(T::ID).chain([&fresh]));
+        let inputs = Vec::from_iter(self.before.due_runs(T::ID).chain(&fresh));
         self.merge::<T>(&inputs, &blocks, keep)
     }
 
@@ -143,7 +151,7 @@ fn merged_segments(table: TableId, last: u64) -> u64 {
     }
 }
 
-/// The run of a step's own segments, which reaches the disk only as part of a merge, and all others.
+/// The runs of a step's own segments, which reach the disk only as part of a merge, and all others.
 struct WithFresh<'a>(Memory, &'a dyn Blocks);
 
 impl Blocks for WithFresh<'_> {

@@ -106,6 +106,7 @@ impl Memory {
     ) -> Run {
         let mut file = Vec::new();
         let run = super::write::<T>(first, last, rows, &mut file).expect("memory takes it");
+        file.shrink_to_fit();
         self.files.insert(run.root.hash, file);
         run
     }

@@ -11,7 +11,7 @@ use crate::{Entry, Error, Folded, Own, OwnKind, OwnPage, Part, Standing};
 
 pub(crate) fn fold(step: &mut Step) -> Result<(), Error> {
     step.add::<ByIndex>(step.rows::<ByIndex>())?;
-    let mut hashes = step.rows::<Hashes>();
+    let mut hashes = Vec::from_iter(step.rows::<Hashes>());
     for (segment, sealed) in step.written_off() {
         match sealed {
             Some(sealed) => hashes.extend(sealed.marks(segment).map(Hashed::Ended)),
