@@ -1,9 +1,10 @@
 //! `forwards`. A day can have 19 million, so they come in columns, and a row allocates nothing.
 
-use std::fmt::Write;
+use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::ops::Range;
-use std::time::{Duration, UNIX_EPOCH};
+use std::rc::Rc;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures_util::FutureExt;
@@ -16,6 +17,8 @@ use crate::proto::lnrpc::{ForwardColumns, ForwardingEvent, ForwardingHistoryRequ
 use crate::short_id;
 
 const FORWARDS_PER_PAGE: u32 = 100_000;
+/// The node reads two at a time, while a third is on its way.
+const PAGES_AHEAD: usize = 3;
 const COLUMNS: [&str; 7] =
     ["time", "from", "to", "amount_msat", "fee_msat", "from_alias", "to_alias"];
 
@@ -49,18 +52,22 @@ impl Forwards {
             let mut lnd = session.lnd.clone();
             tokio::spawn(async move { lnd.forwarding_history(request).boxed().await })
         };
-        let (mut offset, mut next) = (0, Some(fetch(0)));
-        while let Some(page) = next {
+        let (mut pages, mut texts) = (VecDeque::from([(0, fetch(0))]), Texts::default());
+        let mut offsets = (FORWARDS_PER_PAGE..u32::MAX).step_by(FORWARDS_PER_PAGE as usize);
+        while let Some((offset, page)) = pages.pop_front() {
             let page = page.await??.into_inner();
-            let is_full = page.last_offset_index - offset == FORWARDS_PER_PAGE;
-            offset = page.last_offset_index;
             ensure!(
-                offset < u32::MAX,
+                page.last_offset_index < u32::MAX,
                 "the period has over four billion forwards; ask for it in parts"
             );
-            next = is_full.then(|| fetch(offset));
+            if page.last_offset_index - offset == FORWARDS_PER_PAGE {
+                let ahead = offsets.by_ref().take(PAGES_AHEAD - pages.len());
+                pages.extend(ahead.map(|offset| (offset, fetch(offset))));
+            } else {
+                pages.clear();
+            }
             print_events(&mut rows, page.forwarding_events, &span)?;
-            print_columns(&mut rows, page.columns.unwrap_or_default(), &span)?;
+            print_columns(&mut rows, page.columns.unwrap_or_default(), &span, &mut texts)?;
         }
         Ok(rows.finish()?)
     }
@@ -86,30 +93,51 @@ fn print_events(
     })
 }
 
+/// What many rows share.
+#[derive(Default)]
+struct Texts {
+    /// The fields of a short id and its alias.
+    channels: HashMap<(u64, String), Rc<[String; 2]>>,
+    /// The latest time, and its second.
+    time: (String, Option<u64>),
+}
+
+impl Texts {
+    fn time(&mut self, unix_ms: u64, quote: &str) -> &str {
+        let (text, unix_s) = &mut self.time;
+        if unix_s.replace(unix_ms / 1_000) != *unix_s {
+            *text = format!("{quote}{}{quote}", timestamp(unix_ms));
+        }
+        text.truncate(text.len() - "000Z".len() - quote.len());
+        text.extend([100, 10, 1].map(|place| char::from(b'0' + (unix_ms / place % 10) as u8)));
+        text.extend(["Z", quote]);
+        text
+    }
+}
+
 fn print_columns(
     rows: &mut Rows<7>,
     page: ForwardColumns,
     span: &Range<Duration>,
+    texts: &mut Texts,
 ) -> io::Result<()> {
-    let channel = |(scid, alias)| [short_id::format(scid), alias].map(|it| rows.field(it.into()));
+    let fields = |(scid, alias): &(u64, String)| {
+        Rc::new([short_id::format(*scid), alias.clone()].map(|it| rows.field(it.into())))
+    };
+    let channel = |key| texts.channels.entry(key).or_insert_with_key(fields).clone();
     let channels = Vec::from_iter(izip!(page.chan_ids, page.peer_aliases).map(channel));
-    let (mut unix_ms, mut time, quote) = (0_u64, String::new(), rows.quote());
+    let (mut unix_ms, quote) = (0_u64, rows.quote());
     for (elapsed_ms, from, to, amount_msat, fee_msat) in
         izip!(page.elapsed_ms, page.incoming, page.outgoing, page.amt_out_msat, page.fee_msat)
     {
         unix_ms = unix_ms.wrapping_add_signed(elapsed_ms);
         let moment = Duration::from_millis(unix_ms);
         if span.contains(&moment) {
-            time.clear();
-            _ = write!(
-                time,
-                "{quote}{}{quote}",
-                humantime::format_rfc3339_millis(UNIX_EPOCH + moment)
-            );
-            let [[from, from_alias], [to, to_alias]] = [from, to].map(|it| &channels[it as usize]);
+            let time = texts.time(unix_ms, quote);
+            let [[from, from_alias], [to, to_alias]] = [from, to].map(|it| &*channels[it as usize]);
             let [mut amount, mut fee] = [itoa::Buffer::new(); 2];
             let (amount, fee) = (amount.format(amount_msat), fee.format(fee_msat));
-            rows.push_fields([&time, from, to, amount, fee, from_alias, to_alias])?;
+            rows.push_fields([time, from, to, amount, fee, from_alias, to_alias])?;
         }
     }
     Ok(())

@@ -1,9 +1,9 @@
 //! Settled forwards and the fees that they earned.
 
-use std::collections::HashMap;
 use std::time::Duration;
 
 use picket_history::{Forward, Selection};
+use rustc_hash::FxHashMap;
 use tonic::Status;
 
 use crate::active::Active;
@@ -45,7 +45,8 @@ fn alias(scid: u64, view: Option<&View>) -> String {
 }
 
 fn columns(forwards: &[Forward], view: Option<&View>) -> ForwardColumns {
-    let (mut columns, mut places, mut unix_ms) = (ForwardColumns::default(), HashMap::new(), 0);
+    let (mut columns, mut places, mut unix_ms) =
+        (ForwardColumns::default(), FxHashMap::default(), 0);
     for forward in forwards {
         let [incoming, outgoing] = [forward.incoming_scid, forward.outgoing_scid].map(|scid| {
             *places.entry(scid).or_insert_with(|| {
