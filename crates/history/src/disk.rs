@@ -103,13 +103,19 @@ impl Disk {
         &self,
         read: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        let hung = || io::Error::new(ErrorKind::TimedOut, "the disk does not answer");
-        if self.reads.has_waited(READ_WITHIN) {
-            return Err(hung());
-        }
+        self.ensure_answers()?;
         let (reads, (sender, answer)) = (self.reads.clone(), mpsc::channel());
         thread::Builder::new().spawn(move || sender.send(reads.during(read)))?;
         answer.recv_timeout(READ_WITHIN).map_err(|_| hung())?
+    }
+
+    /// The same on this thread, for a caller that nobody waits for without a deadline.
+    pub(crate) fn reading_here<T>(&self, read: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+        self.ensure_answers().and_then(|()| self.reads.during(read))
+    }
+
+    fn ensure_answers(&self) -> io::Result<()> {
+        if self.reads.has_waited(READ_WITHIN) { Err(hung()) } else { Ok(()) }
     }
 
     /// For what no query waits for. If it takes long, the disk [is hung](Self::is_hung).
@@ -189,6 +195,10 @@ impl Disk {
     pub(crate) fn path(&self, number: u64) -> PathBuf {
         self.folder.join(format!("{number:010}.segment"))
     }
+}
+
+fn hung() -> io::Error {
+    io::Error::new(ErrorKind::TimedOut, "the disk does not answer")
 }
 
 /// What that segment's file is called once it is set aside.

@@ -128,6 +128,11 @@ impl Shelf {
         self.disk.reading(move || read_range(&path, bytes))
     }
 
+    /// The same for another machine, which has its own deadline. A hung disk may keep this thread.
+    pub fn serve(&self, name: &str, bytes: Range<u64>) -> io::Result<Vec<u8>> {
+        self.disk.reading_here(|| read_range(&file_in(&self.folder(), name)?, bytes))
+    }
+
     fn put_in_place(&self, synced: &Path, run: &Run) -> io::Result<()> {
         self.disk.writing(|| {
             fs::create_dir_all(self.folder())?;

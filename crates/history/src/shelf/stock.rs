@@ -15,7 +15,7 @@ use crate::run::{Run, TableId};
 use crate::{Archive, Error, FOLD_SEGMENTS, History};
 
 /// After this long no further file is begun, so that the next turn goes by a newer manifest.
-const TURN: Duration = Duration::from_secs(5);
+const TURN: Duration = Duration::from_secs(20);
 
 /// How much of the runs a host holds. A file of the right name and size counts until a read fails.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -63,13 +63,13 @@ pub fn serve(instance: &Arc<Instance>) -> Result<()> {
         .route(
             "/history/{number}",
             get(async |State(node): Shared, Path(number)| {
-                history_file(|| node.history.archive.file(number))
+                history_file(move || node.history.archive.file(number)).await
             }),
         )
         .route(
             "/runs/{name}/{start}/{end}",
             get(async |State(node): Shared, Path::<(String, _, _)>((name, start, end))| {
-                history_file(|| node.history.archive.shelf().read(&name, start..end))
+                history_file(move || node.history.archive.shelf().serve(&name, start..end)).await
             }),
         )
         .route(
@@ -82,7 +82,7 @@ pub fn serve(instance: &Arc<Instance>) -> Result<()> {
         .route(
             "/foreign/{name}",
             get(async |State(node): Shared, Path::<String>(name)| {
-                history_file(|| node.history.archive.foreign_segment(&name))
+                history_file(move || node.history.archive.foreign_segment(&name)).await
             }),
         )
         .route(
@@ -102,10 +102,11 @@ pub fn serve(instance: &Arc<Instance>) -> Result<()> {
     Ok(())
 }
 
-fn history_file(
-    read: impl FnOnce() -> io::Result<Vec<u8>>,
+async fn history_file(
+    read: impl FnOnce() -> io::Result<Vec<u8>> + Send + 'static,
 ) -> Result<Vec<u8>, (StatusCode, String)> {
-    tokio::task::block_in_place(read).map_err(|error| match error.kind() {
+    let file = tokio::task::spawn_blocking(read).await.unwrap_or_else(|error| Err(error.into()));
+    file.map_err(|error| match error.kind() {
         io::ErrorKind::NotFound => (StatusCode::NOT_FOUND, error.to_string()),
         _ => (StatusCode::SERVICE_UNAVAILABLE, error.to_string()),
     })
