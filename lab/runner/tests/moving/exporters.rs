@@ -5,6 +5,7 @@ use std::path::Path;
 use std::process::Command;
 
 use bitcoin::hashes::{Hash, sha256};
+use bitcoin::secp256k1::SecretKey;
 use picket_channel::{Keys, Msat, Preimage, curve};
 use picket_import::fixture::{self, Record};
 use picket_import::proto::{Receipt, Request, SignedReceipt, Stage};
@@ -38,25 +39,31 @@ pub fn within(script: &str, exporter: &[String]) -> Vec<String> {
 }
 
 /// Gives out the fixture's `state`, such as `hub.old`, whose peers are all to be found at `peers`.
-/// It reports whatever mark it is asked for.
-pub fn stand_in(site: &Site, state: &'static str, peers: &Site) -> Vec<String> {
-    let [request, verb, answer] =
-        ["request", "verb", "answer"].map(|name| site.folder.path().join(name));
-    run("mkfifo", &[&verb, &answer]);
-    let script = format!("cat > {request:?}; printf $1 > {verb:?}; cat {answer:?}");
-    let (node, to) = (state.split('.').next().unwrap(), site.configs[0].destination().unwrap());
-    let (secret, mut digest) = (fixture::node_secret(node, &to), Vec::new());
-    let mut records = fixture::records(&format!("{state}.state"), &to);
+pub fn stand_in(site: &Site, state: &str, peers: &Site) -> Vec<String> {
+    let mut records = site.records(&format!("{state}.state"));
     for record in &mut records {
         if let Record::Peer(peer) = record {
             let addresses = peers.configs[0].peer_addresses();
             peer.addresses = addresses.iter().map(ToString::to_string).collect();
         }
     }
+    giving(site, site.records(&format!("{}.keys", state.trim_end_matches(".old"))), records)
+}
+
+/// Gives out these exports, and reports whatever mark it is asked for.
+pub fn giving(site: &Site, keys: Vec<Record>, state: Vec<Record>) -> Vec<String> {
+    let [request, verb, answer] =
+        ["request", "verb", "answer"].map(|name| site.folder.path().join(name));
+    run("mkfifo", &[&verb, &answer]);
+    let script = format!("cat > {request:?}; printf $1 > {verb:?}; cat {answer:?}");
+    let Record::NodeKey(node) = &keys[1] else { panic!("the node's key follows the header") };
+    let (secret, mut digest) = (SecretKey::from_slice(&node.secret).unwrap(), Vec::new());
+    let to = site.configs[0].destination().unwrap();
+    let [keys, state] = [keys, state].map(|it| fixture::seal(&fixture::sign(&it, &secret), &to));
     let mut serve = move |verb: &str, request: Request| {
         let stage = match verb {
-            "keys" => return fixture::export(&format!("{node}.keys"), &to),
-            "state" => return fixture::seal(&fixture::sign(&records, &secret), &to),
+            "keys" => return keys.clone(),
+            "state" => return state.clone(),
             "mark" => {
                 digest = request.digest;
                 Stage::Marked
@@ -82,8 +89,7 @@ pub fn stand_in(site: &Site, state: &'static str, peers: &Site) -> Vec<String> {
 
 /// A new invoice for a hash that LND has paid. The fixture's own have expired.
 pub fn paid_invoice(site: &Site) -> String {
-    let records = fixture::records("hub.state", &site.configs[0].destination().unwrap());
-    let preimage = records.into_iter().find_map(|record| match record {
+    let preimage = site.records("hub.state").into_iter().find_map(|record| match record {
         Record::Paid(paid) => Some(Preimage(paid.preimage.try_into().unwrap())),
         _ => None,
     });

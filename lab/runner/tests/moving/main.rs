@@ -7,12 +7,15 @@ use std::fs;
 
 use bitcoin::consensus::encode::deserialize_hex;
 use bitcoin::{Address, Amount, OutPoint, Transaction, TxOut};
+use picket_channel::Preimage;
 use picket_channel::commitment::ANCHOR;
+use picket_import::fixture::Record;
+use picket_import::proto::Paid;
 use picket_simchain::Client;
 use picket_testbed::isolated;
 use serde_json::Value;
 
-use crate::exporters::{real, stand_in, within};
+use crate::exporters::{giving, real, stand_in, within};
 use crate::site::{Site, eventually, prove, recorded, start_chain};
 
 const KILLED_BEFORE: &str = "kill -9 $PPID";
@@ -30,7 +33,7 @@ fn deposit(site: &Site, chain: &Client) {
 }
 
 /// Returns it live, with its channels' points.
-fn start_peer(name: &'static str, hub: &Site, chain: &Client) -> (Site, Vec<String>) {
+fn start_peer(name: &str, hub: &Site, chain: &Client) -> (Site, Vec<String>) {
     let peer = Site::new(2);
     let exporter = stand_in(&peer, name, hub);
     deposit(&peer, chain);
@@ -64,7 +67,7 @@ fn a_node_moves_in_through_a_kill_at_each_step_and_then_forwards_and_closes() {
         let (peer, points) = start_peer("b", &hub, &chain);
         deposit(&hub, &chain);
         hub.ask("import keys", lnd);
-        hub.refuses(&prove("hub"), lnd, "host-");
+        hub.refuses(&prove("hub"), lnd, "does not run with this imported.keys");
         hub.import_keys(lnd);
         hub.refuses("invoice 1000", &[], "still moving in");
         hub.refuses("import commit", lnd, "the move is awaiting");
@@ -214,5 +217,37 @@ fn a_lost_store_can_neither_strand_lnd_nor_free_it_and_a_host_needs_the_keys() {
             let has_refused = (0..3).any(|host| hub.log(host).contains("lacks the imported.keys"));
             has_refused.then_some(()).ok_or(String::new())
         });
+    });
+}
+
+#[test]
+fn a_past_that_outgrows_the_log_leaves_the_move_in_its_checkpoints() {
+    const PAYMENTS: u64 = 30_000;
+    let paid = |index: u64| {
+        let preimage = Preimage(std::array::from_fn(|at| index.to_le_bytes()[at % 8]));
+        let (hash, preimage) = (preimage.hash().0.into(), preimage.0.into());
+        let payment_request = "lnbcrt1".repeat(150);
+        Record::Paid(Paid {
+            index,
+            hash,
+            preimage,
+            amount_msat: 1,
+            payment_request,
+            ..Paid::default()
+        })
+    };
+    isolated(|| {
+        let (_server, mut hub) = (start_chain(), Site::new(1));
+        let mut state = hub.records("hub.state");
+        state.retain(|record| !matches!(record, Record::Paid(_)));
+        state.extend((1..=PAYMENTS).map(paid));
+        let lnd = &giving(&hub, hub.records("hub.keys"), state);
+        hub.import_keys(lnd);
+        hub.prove("hub", lnd);
+        let proved = hub.ask("import status", &[]);
+        assert_eq!(proved[0]["payments"], PAYMENTS);
+        hub.stop();
+        hub.start();
+        assert_eq!(hub.ask("import status", &[]), proved);
     });
 }

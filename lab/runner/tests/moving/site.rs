@@ -44,6 +44,10 @@ impl Site {
         let hosts = [1, 2, 3].map(|host| IpAddr::from([127, 0, number, host]));
         let args = init::Args::regtest(folder.path(), hosts, &rpc_url(CHAIN_ADDRESS));
         let configs = init::write(&init::Args { moving_in: true, ..args }).unwrap();
+        for Config { path, .. } in &configs {
+            let settings = fs::read_to_string(path).unwrap();
+            fs::write(path, settings.replace("#quota_mb = 2048", "quota_mb = 24")).unwrap();
+        }
         let mut this = Self { configs, folder, local: None };
         this.start_empty();
         this
@@ -101,7 +105,12 @@ impl Site {
 
     #[track_caller]
     pub fn refuses(&self, line: &str, exporter: &[String], reason: &str) {
-        let said = self.attempt(line, exporter).expect_err(line);
+        // The instances all start again when they are given keys.
+        let is_early = |said: &str| said.contains("no host answers") || said.contains("not answer");
+        let said = eventually(line, || match self.attempt(line, exporter).expect_err(line) {
+            said if is_early(&said) => Err(said),
+            said => Ok(said),
+        });
         assert!(said.contains(reason), "{line}: {said}");
     }
 
@@ -112,6 +121,11 @@ impl Site {
             let now = self.attempt("import status", &[])?.remove(0);
             (now["phase"] == phase && now["states"] == states).then_some(()).ok_or(now.to_string())
         });
+    }
+
+    /// One of the fixture's exports, addressed to this cluster.
+    pub fn records(&self, name: &str) -> Vec<fixture::Record> {
+        fixture::records(name, &self.configs[0].destination().unwrap())
     }
 
     pub fn import_keys(&self, exporter: &[String]) {
