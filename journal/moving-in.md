@@ -114,48 +114,21 @@ There are three kinds. `keys` has only Keys. `history` has Revoked and Paid, fro
 ## Exactly one acts
 
 The cluster is new, at level 2, and made by `picket init --moving-in`. Its *phase* is a record in the log. An *attempt* is a random number, drawn when a dry import passes.
+[The manual](../docs/concepts/moving.md) has the phases and their rules as built. [import-phases.md](import-phases.md) has how they differ from the first design, and what the model found.
 
-| Phase | LND's database | Picket may | Who can defend on chain |
-|---|---|---|---|
-| Awaiting | Unmarked. LND runs | Take history, and use its own wallet. It neither listens nor dials | LND |
-| Proved | Unmarked. LND is stopped | Also watch every funding | LND, by starting |
-| Trial | Marked | Also connect and reestablish. No signature, gossip or `error`, and no broadcast for a channel | Either, after one command |
-| Committing | Marked, then final | The same. It refuses to undo | Picket, by repeating the command |
-| Live | Final | Everything, each channel once it is released | Picket |
-| Void | Marked, then unmarked | As in Awaiting | LND, by repeating the command |
-
-A mark names the cluster and the attempt. A *receipt* is the node key's signature over those, whether the mark is final, a challenge that the active has just drawn, and the digest **as read again after the fence**.
-A *permit* follows from the seed, the attempt and its purpose, and the active gives it out only after the phase has committed. The mark holds the hashes of the permits to finish and to undo. These guard against mistakes, and not against someone who holds the keys.
-
-| Command | Steps, each safe to repeat after a kill |
-|---|---|
-| `picket import prove` | Makes all proofs, compares with the census, and requires no obstacle, room under the ceiling, whole history, and the keys on all three hosts. Stages the channels over many records, and one last record adopts them: Proved |
-| `picket import try` | The exporter checks the digest, and marks. A receipt with the proved digest: Trial. With another digest, only undo is left |
-| `picket import commit` | Committing. With that permit the exporter makes the mark final. A final receipt: Live |
-| `picket import undo` | A fresh receipt shows that no mark is final. Void drops the channels and refuses the attempt for ever. With that permit the exporter notes the undo in the mark, lifts the fences, and deletes the tombstone |
-
-`picket import` runs the exporter as a child, so the operator carries no receipts by hand.
-
-- Picket signs only after a final mark, and nothing removes one. LND runs only without a mark. Making it final and beginning its removal exclude each other, in one row of one database.
-- A store that is put back could forget Live or Void. So a takeover in doubt turns Trial and Committing into Proved, and a fresh receipt tells which way the move went. A final one leads to Live with every channel in doubt, as after any old store.
-- If Picket is lost for good during Trial, nothing gives out a permit. The way out is `picket recover`. A flag that forces the undo was rejected: it is what a tired operator would use.
-- Proof 2 holds at a tip that the adopting record names, and the chain service scans from there. Before Live a spent funding pages the operator, who has the channel's delay to finish either way. `commit` must go through in that case too.
+A mark names the cluster, the attempt and the proved digest. It is complete only if the channels have that digest **as read again after the fence**. A *receipt* is the node key's signature over the mark and a challenge.
+A *permit* follows from the seed, the attempt and its purpose, and `picket import` uses it only after the phase has committed. The mark holds the hashes of the permits to finish and to undo. These guard against mistakes, and not against someone who holds the keys.
 
 **An old copy** can be exported and marked while the real database stays free. So the census, which is otherwise read-only, has a last run that leaves a random token in LND as a cancelled invoice. The export must hold it,
-and no channel may be older than that census saw it. The exporter also refuses while LND's API answers. A copy taken after the token remains possible, so in Trial Picket **hears the peer first**: it sends `channel_reestablish` only once the peer's agrees.
-Today's `name_channel` speaks first, and an old state would make the peer close. One peer that proves us behind blocks `commit`, and does not halt the node.
+and no channel may be older than that census saw it. The exporter also refuses while LND's API answers. A copy taken after the token remains possible, which is what the trial is for.
 **Nothing can stop a backup of LND that is restored later.** The runbook must have those destroyed.
-
-**Doubt is not probation.** `peer_agreed` lifts doubt at the first reestablish, which is before any update could show a wrong limit. So in Trial agreement is only noted, and each imported channel has a flag of its own.
-While it is set, a `Violation::Fail` hangs up, as for a resumed session, and a peer's `error` closes nothing. It ends once an HTLC has settled each way, or by command. An HTLC's deadline still closes a channel that is out of doubt, or probation would lose that HTLC.
-A peer may repeat updates that LND never took. Trial ignores them, and Live begins by reconnecting. `commit --only` releases a few channels first.
 
 ## What is stored
 
 **Keys.** The `keys` export is itself the file `imported.keys`, beside the seed, so the log and `channels.json` still hold no channel's secrets. A later one may only add channels. `Config::keys` loads it, and `Keys::node_secret` and `Keys::channel` look there first.
 Takeovers, verifiers, the chain and `picket recover` all get their keys by that call. An imported `ChannelKey` is a keyed hash of the funding outpoint, so it is the same in every attempt.
 
-`Keys::channel` derives something for any key, so a host without the file would sign wrongly. The log therefore holds the node's id and the file's hash, and such a host does not take over.
+`Keys::channel` derives something for any key, so a host without the file would sign wrongly. The attempt therefore holds a digest of the keys, and from the commit on such a host exits as it reads the log.
 Putting the hash into `cluster.id` was rejected: a channel opened while the history is being copied would need a new cluster.
 
 **Penalty data and paid hashes.**
@@ -169,10 +142,10 @@ Putting the hash into `cluster.id` was rejected: a channel opened while the hist
 Speed does not decide it, as the history goes ahead. Folding did 603 MB in 165 s in the one conversion that was measured, which would be some 80,000 rows a second at 45 bytes an entry. One thread read LND's states no faster.
 
 Rows are `Entry::RetiredHtlc`, and payments are `Entry::Own` with no booking. Each record also moves that channel's cursor, so a kill neither skips nor repeats, and `prove` requires every cursor to equal its count of revocations.
-An HTLC that spans two ranges gets two rows. Proof 7 is made for every state as it comes. The importer waits whenever folding lags. The rows stay true after an undo, so they stay, and **Void must not log `Entry::Closed`**, which would prune them.
+An HTLC that spans two ranges gets two rows. Proof 7 is made for every state as it comes. The importer waits while three segments are unsaved, or the log needs a checkpoint. The rows stay true after an undo, so they stay, and **Void must not log `Entry::Closed`**, which would prune them.
 Payments that LND has deleted cannot be known, and open invoices cannot be paid. The census says both.
 
-**The rest,** all at level 2: an `Item` for the phase, one for cursors and one for a staged channel, each also in checkpoints; `LinkField`s for probation and further aliases; and an opening line in the books for each balance, at Live.
+**The rest,** all at level 2: `Item::Move` for the phase, the cursors and the staged channels, also in checkpoints; a `LinkField` for probation; the fundings' places in the chain's state; and an opening line in the books for each balance, at Live. A channel keeps one alias, and `prove` names those that had more.
 `Channel::shutdown` must use `terms.local.upfront_script`, and take a peer's promised script that is not segwit. Delays and limits stay as agreed, and an expiry delta below Picket's least is raised and reported.
 
 ## The sealed seed
