@@ -111,6 +111,10 @@ pub async fn undo(session: &mut Session, exporter: &Exporter) -> Result<()> {
         let (_, after) = exporter.receipt(&session.config, UNDO, request)?;
         ensure!(after.stage() == Stage::Unmarked, "the mark is still there; run this again");
     }
-    eprintln!("Start LND now, and send its reserve for fees back with `picket wallet withdraw`.");
+    if matches!(seen.phase, Phase::Refuted(_)) {
+        eprintln!("A peer has proved this database old. If it is a copy, never start LND on it.");
+    } else {
+        eprintln!("Start LND now, and give it back its reserve with `picket wallet send`.");
+    }
     Ok(())
 }
