@@ -35,6 +35,18 @@ It has 321,166 states, and takes two seconds. Each of eleven rules breaks a prop
 
 The model has one database. An old copy of it is beyond it, and is left to the token, the trial and doubt.
 
+## Time
+
+`experiments/import-size.patch` moves 4,000 copies of one channel, with 100 revoked states each, into three hosts on one machine. They had 16 cores, a shared disk, and the simulated chain.
+A stand-in gave out the export at once, so these are Picket's share alone, with no peer to reconnect. Run it with `cargo test --release -p picket-lab --test moving size:: -- --nocapture`.
+
+| Step | Three runs, s |
+|---|---|
+| `prove`, with all 400,000 revoked states | 10.3, 10.2, 12.3 |
+| `try` | 0.12, 0.11, 0.10 |
+| `undo` | 0.06, 0.07, 0.08 |
+| `commit`, until a successor is live | 0.47, 0.36, 0.36 |
+
 ## Wrong guesses, and other finds
 
 - A payment counted as paid only if one of its attempts had the preimage. An imported one has no attempts, so its invoice would have been paid again. The status now decides.

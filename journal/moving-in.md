@@ -181,10 +181,10 @@ Piece 0 lands first. After it the three engineers share no file. Paths are under
 | E5. The whole move | All | `lab/interop/moving.py`, `docs/operating/moving-in.md` | 200 channels to LND, Core Lightning and ldk-node: time offline, undo, second import, takeovers, closes, an old cheat |
 | **Importer** | | | |
 | I1. The model | | `lab/sim/tests/moving_model.rs` | With kills and a store put back, never two act, and one always can. Each rule fails it when left out |
-| I2. Phases and staging | I1 | `router/src/{moving,state,record}.rs`, `router/src/stored`, `router/src/shard/checkpoint.rs` | Golden bytes. A takeover or a trim after each record leaves all channels or none |
-| I3. Trial and probation | I2 | `router/src/shard/{probation,messages,quarrels,doubt,closing,announcing}.rs`, `node/src/takeover.rs` | In Trial only an agreeing reestablish leaves. No field that the proofs miss closes a channel |
-| I4. History, chain and books | I2 | `node/src/duties/importing.rs`, `chain/src/{fundings.rs,books,service}` | A cheat from before the import is punished whole, also after an undo, and if it was mined in Trial |
-| I5. The commands | I3, K2, E2 | `api/src/{moving.rs,cli/moving.rs}`, `node/src/api/moving.rs`, `lab/runner/tests/moving` | The fixture on a cluster, with a kill at each step. An old export and an old receipt are refused |
+| I2. Phases and staging | I1 | `router/src/moving` | Golden bytes. An image after each step, and a trim of the log |
+| I3. Trial and probation | I2 | `router/src/shard/{trial,probation}.rs`, `node/src/moving.rs` | In Trial nothing leaves. A broken rule closes no channel on probation |
+| I4. History, chain and books | I2 | `router/src/moving/past.rs`, `chain/src/service/arrivals.rs` | A cheat from before the import is punished whole, also after an undo, and if it was mined in Trial |
+| I5. The commands | I3, K2, E2 | `api/src/{moving.rs,cli/moving}`, `node/src/importing.rs`, `lab/runner/tests/moving` | The fixture on a cluster, with a kill at each step. An old export and an old receipt are refused |
 | **Keys** | | | |
 | K1. Imported keys and channels | | `channel/src/keys.rs`, `channel/src/channel/{imported,closing}.rs`, `channel/src/revocations.rs` | A channel rebuilt from its parts pays, and closes to its promised script |
 | K2. Reader and proofs | 0, K1 | `import/src/{read,proofs,revoked,census}.rs` | Each field of the fixture is damaged in turn, and those unnoticed are a fixed list. A benchmark of 4,000 channels |
