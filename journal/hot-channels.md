@@ -109,3 +109,13 @@ nothing. The kernel's automatic grouping gave each shell an equal share whatever
 We tried 100 ms in place of 150, for more margin in `capacity.toml`. One run each gave a p99 of 158 and 223 ms,
 and 1.77 and 1.70 ms of CPU an attempt. But the run at 150 ms shared its machine with other work, and on a quiet
 one it takes 165 to 171 ms. That shows no clear gain, so 150 ms stays.
+
+## Cramped channels
+
+On the shipped limits `capacity.toml` had a p99 of 2.4 s, and no limit refused anything. A trace of the slow forwards showed a few hot channels: waits for the room for small HTLCs on
+the way in, and for one of 30 slots on the way out. Rests make each HTLC stay longer, so they lower what a limit lets through. The same held one channel's 483 slots to 1,200 a second.
+
+A channel with half of its slots taken, 40 HTLCs or a line now pays nothing for the commitment itself, and nothing for four HTLCs to each update. With no charge at all, a peer could hold
+483 HTLCs and have us sign them without pause.
+
+With 2,000 a second into one channel, one run each, the time through the node went from 99 / 397 ms to 28 / 134. It costs about 5% more CPU under load.

@@ -106,6 +106,24 @@ At 1,800 offered, 1,306 completed, and channels took 2.7 / 8.6 s. `backlog.toml`
 
 Not built: keeping back the largest senders' revocations. It slows a sender only once its slots are full, which takes a hub's channel over 3 s, and it stops our own forwards over that channel for as long.
 
+## With errands
+
+The 59 to 66 s in [admission](admission.md#at-full-size) came from three instances on the same two cores. With two for each, `03f8ff0` completed 2,053 of 2,800 a second, and 99% of channels took 4.2 s, in one run.
+
+[Errands](errands.md) moved overload further out, so we tried other windows at 3,150 a second on one core for each instance and 1,800 channels. One run each, ahead of other work.
+
+| The window narrows from a lag of | Completed a second | Channels after a crash, p50 / p99 |
+|---|---|---|
+| 80 ms | 1,191 | 10.8 / 18.3 s |
+| **250 ms, as before** | 2,068 | 3.8 / 15.5 s |
+| 700 ms | 1,747 | 6.7 / 18.9 s |
+| 1,200 ms | 1,387 | 11.9 / 26.8 s |
+
+We had guessed that shedding sooner would shorten the line. It stayed at 0.4 to 1 s, because taking an offer in and failing it costs over half of a forward. The load ended 13 s after the crash, so
+every p99 here says only that the last channels waited for that. A payment that comes over a busy channel is refused most of the time, and each try takes over a second.
+
+At 7,000 a second on ten busy cores the lab's peers were the bottleneck. The node's line was empty, so it shed nothing, and 84,000 HTLCs gathered on one worker.
+
 ## Long holds on hot channels: unsolved
 
 With near peers and holds of 1 to 60 s, the peers check 33 of our signatures for each attempt, against 6 on the usual mix.
