@@ -119,6 +119,7 @@ impl Keeper {
                 self.log(journal, record, Progress::default().into());
             }
             Some(Some((items, decision))) => {
+                // No shard notes these as changed, so this needs the epoch's first checkpoint to be whole.
                 for item in items {
                     record.push(&item);
                     state.apply(item);
