@@ -5,10 +5,11 @@ usage: run.py LAB PICKET CASE...
 
 rate:N[:DOWN]  N a second for 24 s, on two cores for each host, with so many standbys killed
 overload:N     the same for 50 s, and the active is killed after 35
+lifted:N       as `rate` with the limits lifted, since 0.6.0 cannot name the wallet for a peak
 hot:N          N dust payments a second into one channel, on all cores, with the limits lifted
 capacity       the file itself, on all cores
 
-All but `hot` have the shipped limits.
+The others have the shipped limits.
 """
 
 import json
@@ -41,10 +42,11 @@ FIGURES = {
 def workload(kind: str, rate: int = 0, down: int = 0) -> str:
     if kind == "capacity":
         return "default_limits = true\n" + SOURCE
-    seconds = {"rate": 24, "overload": 50, "hot": 14}[kind]
+    seconds = {"rate": 24, "lifted": 24, "overload": 50, "hot": 14}[kind]
     text = f'name = "{kind}"\nabout = "{rate} a second"\ntier = "headroom"\nseed = 23\n'
     text += f"duration_s = {seconds}\ndrain_s = {90 if kind == 'overload' else 30}\n"
-    text += "" if kind == "hot" else "default_limits = true\n[hosts]\ncores = 2\n"
+    text += "" if kind in ("hot", "lifted") else "default_limits = true\n"
+    text += "" if kind == "hot" else "[hosts]\ncores = 2\n"
     text += PEERS + f"[[phases]]\nuntil_s = 4\nrate_per_s = 400\nramp_to_per_s = {rate}\n"
     text += f"[[phases]]\nuntil_s = {seconds}\nrate_per_s = {rate}\n"
     text += HOT if kind == "hot" else MIX
