@@ -21,6 +21,7 @@
 //! |---|---|
 //! | Every write compares the head | `protocol/fence.rs` |
 //! | An unanswered write is sent again, unchanged | `protocol/hedge.rs` |
+//! | Writes overlap, and commit in order | `protocol/pipeline.rs`, `protocol/holder/writing.rs` |
 //! | A read or a watch is a hint | `protocol/tail.rs` |
 //! | A standby resumes only from the latest state | `protocol/standby/swap.rs` |
 //! | The holder's deadline, and a standby's wait | `protocol/lease.rs`, `protocol/silence.rs` |

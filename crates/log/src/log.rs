@@ -131,6 +131,17 @@ impl Log {
         self.with_queue(|queue| queue.push(record))
     }
 
+    /// As [`append`](Self::append), and no later batch is sent until the one that ends this record has committed.
+    /// So if it commits ahead of a notice of doubt, it is in the last batch that does.
+    pub fn append_barrier(&self, record: &[u8]) -> Position {
+        let record = record.into();
+        self.with_queue(|queue| {
+            queue.push(record);
+            queue.add_barrier();
+            queue.tail()
+        })
+    }
+
     /// Sends what was appended now, because output waits for it.
     pub fn hurry(&self) {
         if self.with_queue(Queue::hurry) {

@@ -143,4 +143,7 @@ pub struct Report {
     /// lost others, and before this process began.
     #[serde(default)]
     pub saw_one_write: bool,
+    /// How many it has seen after the second. As many may have been under way together with the first.
+    #[serde(default)]
+    pub later_writes: usize,
 }

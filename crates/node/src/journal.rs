@@ -29,19 +29,20 @@ impl Journal {
     }
 
     /// Appends a shard's record, which holds `entries` among its items.
-    pub fn append_turn(&self, record: &[u8], entries: Vec<Entry>) -> Position {
+    pub fn append_turn(&self, record: &[u8], entries: Vec<Entry>, is_barrier: bool) -> Position {
+        let append = if is_barrier { Log::append_barrier } else { Log::append };
         if entries.is_empty() {
-            return self.log.append(record);
+            return append(&self.log, record);
         }
         let mut history = self.history.state.lock();
         entries.into_iter().for_each(|entry| History::apply(&mut history, Change::Add(entry)));
-        self.log.append(record)
+        append(&self.log, record)
     }
 
     /// Appends `record` with `entries` added to it.
     pub fn append_with(&self, mut record: Record, entries: Vec<Entry>) {
         entries.iter().for_each(|entry| record.push(&Item::History(Change::Add(entry.clone()))));
-        self.append_turn(record.bytes(), entries);
+        self.append_turn(record.bytes(), entries, false);
     }
 
     /// Appends one item that its caller has applied.

@@ -98,9 +98,9 @@ impl Worker {
             let is_loaded = self.shard.is_loaded();
             let stir =
                 |stirred: &mut dyn Iterator<Item = _>| self.endpoint.stir(stirred.map(conn_id));
-            let output = self.shard.stir_and_finish_turn(stir, |record, history, will_sign| {
-                self.logged = self.active.journal.append_turn(record, history);
-                if will_sign && !is_loaded {
+            let output = self.shard.stir_and_finish_turn(stir, |record, history, how| {
+                self.logged = self.active.journal.append_turn(record, history, how.is_barrier);
+                if how.will_sign && !is_loaded {
                     self.active.journal.log.hurry();
                 }
             });

@@ -45,8 +45,8 @@ pub use replica::{Many, Replica};
 pub use resume::Share;
 pub use settings::{Backlog, Now, Settings, Store};
 pub use shard::{
-    Applicant, HtlcEvent, HtlcStep, InDoubt, Legs, OpenRequest, PolicyChange, SCREENING_WITHIN,
-    Shard, Stats, Stock, Testimony,
+    Applicant, HtlcEvent, HtlcStep, InDoubt, Legs, Logging, OpenRequest, PolicyChange,
+    SCREENING_WITHIN, Shard, Stats, Stock, Testimony,
 };
 pub use stale::Stale;
 pub use state::{Link, State};

@@ -121,6 +121,8 @@ pub struct Record {
     bytes: Vec<u8>,
     level: Option<ClusterLevel>,
     changed: Vec<ChannelKey>,
+    /// Whether it closes a channel.
+    pub(crate) closes: bool,
 }
 
 impl Record {
@@ -152,6 +154,7 @@ impl Record {
     pub fn push(&mut self, item: &Item) {
         self.begin();
         self.changed.extend(item.channel().filter(|key| self.changed.last() != Some(key)));
+        self.closes |= matches!(item, Item::Channel(_, Event::Closed(_)));
         stored::write(item, self.level(), &mut self.bytes);
     }
 
@@ -173,11 +176,7 @@ impl Record {
 
     /// Returns the record so far, and begins the next.
     pub(crate) fn take(&mut self) -> Self {
-        Self {
-            bytes: std::mem::take(&mut self.bytes),
-            level: None,
-            changed: std::mem::take(&mut self.changed),
-        }
+        std::mem::replace(self, Self { level: self.level.clone(), ..Self::default() })
     }
 
     /// The items of a record from the log.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::{DefaultHasher, Hash, Hasher};
 
+use picket_format::Level;
 use picket_log::protocol::{Reader, Txn};
 use picket_log::{Cause, Epoch, Head, Log, Observed, Sequence, keys};
 
@@ -11,6 +12,11 @@ use crate::apps::App;
 use crate::schedule::Schedule;
 
 pub const KEY: [u8; 32] = [7; 32];
+
+/// Some of each holder's appends stand for force closes.
+pub fn is_barrier(append: u64) -> bool {
+    append.is_multiple_of(10)
+}
 
 pub struct Audit<A: App> {
     pub head: Option<Head>,
@@ -26,6 +32,10 @@ struct Tenure {
     began_with: Vec<u8>,
     uncommitted: VecDeque<Vec<u8>>,
     committed_count: u64,
+    /// For each batch, the last that had committed when it was first sent.
+    sent_after: BTreeMap<Sequence, Sequence>,
+    /// The batch that ended the last barrier.
+    barrier: Sequence,
 }
 
 impl<A: App> Audit<A> {
@@ -47,8 +57,27 @@ impl<A: App> Audit<A> {
 
     /// Has `log` begin a partial checkpoint, which is an append too.
     pub fn begin_partial(&mut self, log: &Log, outdated: &[u8]) -> picket_log::Checkpoint {
-        self.appended(log.epoch(), outdated);
-        log.begin_partial_checkpoint(outdated)
+        let count = self.appended(log.epoch(), outdated);
+        let checkpoint = log.begin_partial_checkpoint(outdated);
+        if is_barrier(count) {
+            log.end_batch();
+        }
+        checkpoint
+    }
+
+    /// A write leaves its holder. At level 1 it must follow a head that has committed.
+    pub fn sent(&mut self, txn: &Txn, schedule: &mut Schedule) -> Result<(), Violation> {
+        let expected = txn.expected_head.as_deref().and_then(Head::parse);
+        let Some((expected, stored)) = expected.zip(self.head.as_ref()) else { return Ok(()) };
+        let tenure = self.epochs.get_mut(&expected.epoch).expect("a holder's epoch was committed");
+        for batch in txn.puts.iter().filter_map(|(key, _)| keys::sequence_of(key)) {
+            tenure.sent_after.entry(batch).or_insert(stored.sequence);
+        }
+        if expected.is_after(stored) {
+            schedule.coverage.note("writes sent before the last had committed");
+            return (stored.level >= Level::TWO).then_some(()).ok_or(Violation::Overlapped);
+        }
+        Ok(())
     }
 
     /// The log must be each holder's appends, in order, up to some point.
@@ -67,15 +96,23 @@ impl<A: App> Audit<A> {
     }
 
     fn handle_batch(&mut self, value: &[u8]) -> Result<(), Violation> {
+        if let Some(tenure) = self.epochs.get(&self.epoch())
+            && tenure.sent_after.get(&self.reader.next).is_some_and(|it| *it < tenure.barrier)
+        {
+            return Err(Violation::Overlapped);
+        }
         let mut records = VecDeque::new();
         self.reader.read(value, &mut records).map_err(Violation::BrokenLog)?;
         for record in records {
-            let Observed::Record { epoch, bytes, .. } = record else { continue };
+            let Observed::Record { epoch, bytes, sequence } = record else { continue };
             let tenure = self.epochs.get_mut(&epoch).expect("a batch's epoch was committed");
             if tenure.uncommitted.pop_front().as_ref() != Some(&bytes) {
                 return Err(Violation::BrokenLog("a record is not the next one appended".into()));
             }
             tenure.committed_count += 1;
+            if is_barrier(tenure.committed_count) {
+                tenure.barrier = sequence;
+            }
             A::apply(&mut self.state, &bytes);
         }
         Ok(())

@@ -83,6 +83,8 @@ pub enum Violation {
     UsedOldStore,
     /// An epoch began without doubt, although only disks spoke for the store.
     Undoubted,
+    /// A write was sent before the last had committed, at level 1 or past a barrier.
+    Overlapped,
     /// An epoch began although the cluster was stopped.
     RanWhileStopped,
     /// An instance failed, halted or reported a fork without cause.

@@ -12,7 +12,7 @@ use picket_log::{
 
 use crate::Violation;
 use crate::apps::{App, Input, PEERS};
-use crate::audit::Audit;
+use crate::audit::{Audit, is_barrier};
 use crate::kernel::FakeKernel;
 use crate::links::{LinkId, Links};
 use crate::schedule::{ProcessId, Schedule, Stimulus};
@@ -71,7 +71,8 @@ pub struct Io<'a, A: App> {
 impl<A: App> Io<'_, A> {
     pub fn append(&mut self, record: &[u8]) -> Stamp {
         let appends = self.audit.appended(self.log.epoch(), record);
-        Stamp { position: self.log.append(record), appends }
+        let append = if is_barrier(appends) { Log::append_barrier } else { Log::append };
+        Stamp { position: append(self.log, record), appends }
     }
 
     /// A peer has proved the state stale. That is right only for a superseded instance, which can

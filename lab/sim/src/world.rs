@@ -528,6 +528,9 @@ impl<A: App> World<A> {
         let process = host.process.as_mut().expect("it is alive");
         let (id, leaves) = (process.id, host.mute_until.max(self.schedule.now));
         for call in process.advance() {
+            if let (Request::Write(txn), Some(_)) = (&call.request, process.active()) {
+                self.audit.sent(txn, &mut self.schedule)?;
+            }
             let arrives = leaves + (self.schedule.soon(0..=2) - self.schedule.now);
             let event = match call {
                 Call { id: call, request: Request::Report } => {

@@ -28,6 +28,8 @@ enum Flaw {
     ReleaseBeforeSocketsClose,
     DeadlineFromAnswer,
     LeaseShorterThanDeadline,
+    LeaseShorterThanOneInFlight,
+    ReleaseBehindAWrite,
     DatedWithoutTheHoldersClock,
     ReleaseBeforeParking,
     PermitWithoutDeadline,
@@ -45,6 +47,8 @@ struct Cluster {
     /// How far the ticks between two heads are counted. With zero, no head is dated back.
     longest_gap: u8,
     most_writes: usize,
+    /// How many of a holder's may be in flight.
+    depth: usize,
     has_relay: bool,
 }
 
@@ -72,8 +76,8 @@ struct Instance {
     /// The ticks since it last saw or sent a head.
     idle: u8,
     is_open: bool,
-    /// The head that is in flight, and the ticks left of the deadline that it would give.
-    write: Option<(Head, u8)>,
+    /// Each head that is in flight, and the ticks left of the deadline that it would give.
+    in_flight: Vec<(Head, u8)>,
     /// The log behind output that has passed the gate's check and has not been sent.
     in_hand: Option<Vec<usize>>,
     /// It died with its gate open in this epoch, and its sockets are not closed yet. The packet
@@ -169,7 +173,7 @@ impl Cluster {
         if !instance.is_dead {
             instance.idle = self.longest_gap.min(instance.idle + 1);
         }
-        if let Some((_, ticks)) = &mut instance.write {
+        for (_, ticks) in &mut instance.in_flight {
             *ticks = ticks.saturating_sub(1);
         }
         if instance.is_open && instance.ticks == 0 && !self.has(Flaw::NoKernelTimer) {
@@ -213,12 +217,16 @@ impl Cluster {
     /// `None` if the step is not possible.
     fn step(&self, state: &mut State, id: usize, step: Step) -> Option<()> {
         let (stored, mut me) = (state.head().clone(), state.instances[id].clone());
-        let may_write = me.write.is_none() && state.writes.len() < self.most_writes;
+        let (tip, asked) = me.in_flight.last().cloned().unwrap_or((me.head.clone(), me.ticks));
+        let is_within = state.writes.len() < self.most_writes;
+        let may_write = is_within && me.in_flight.is_empty();
+        let may_overlap = is_within && me.in_flight.len() < self.depth && tip.lease > 0;
         let is_loan_over = state.loans[id].is_over();
-        let renewed = Head { renewals: me.head.renewals + 1, gap: me.idle, ..me.head.clone() };
+        let renewed = Head { renewals: tip.renewals + 1, gap: me.idle, ..tip.clone() };
         let mut write = |me: &mut Instance, next: Head, ticks: u8| {
-            state.writes.insert((me.head.clone(), next.clone()));
-            (me.write, me.idle) = (Some((next, ticks)), 0);
+            state.writes.insert((tip.clone(), next.clone()));
+            me.in_flight.push((next, ticks));
+            me.idle = 0;
         };
         match step {
             Step::ParentReleases
@@ -235,7 +243,7 @@ impl Cluster {
             Step::CloseSockets if me.remains.is_some() => (me.remains, me.ticks) = (None, 0),
             _ if me.is_dead => return None,
             Step::Die => me = me.killed(),
-            Step::See(head) if !me.is_holder && me.write.is_none() && head != me.head => {
+            Step::See(head) if !me.is_holder && me.in_flight.is_empty() && head != me.head => {
                 let is_next = (head.epoch, head.holder, head.renewals)
                     == (me.head.epoch, me.head.holder, me.head.renewals + 1);
                 let gap = if self.has(Flaw::DatedWithoutTheHoldersClock) { 0 } else { head.gap };
@@ -250,8 +258,10 @@ impl Cluster {
                     LEASES[0],
                 );
             }
-            Step::Append { lease, with_record } if me.is_holder && may_write => {
-                let ticks = lease.max(me.ticks);
+            Step::Append { lease, with_record } if me.is_holder && may_overlap => {
+                let covered =
+                    if self.has(Flaw::LeaseShorterThanOneInFlight) { me.ticks } else { asked };
+                let ticks = lease.max(covered);
                 let lease = if self.has(Flaw::LeaseShorterThanDeadline) { lease } else { ticks };
                 let mut next = Head { lease, ..renewed };
                 next.log.extend(with_record.then_some(id));
@@ -259,13 +269,13 @@ impl Cluster {
             }
             Step::HandOver
                 if me.is_holder
-                    && may_write
+                    && (may_write || may_overlap && self.has(Flaw::ReleaseBehindAWrite))
                     && (is_loan_over || self.has(Flaw::HandOverBeforeRecall))
                     && (!me.is_open || self.has(Flaw::ReleaseBeforeParking)) =>
             {
                 write(&mut me, Head { lease: 0, ..renewed }, 0);
             }
-            Step::LearnOutcome => match me.write.take()? {
+            Step::LearnOutcome if !me.in_flight.is_empty() => match me.in_flight.remove(0) {
                 (next, ticks) if state.heads.contains(&next) && next.lease > 0 => {
                     me.ticks = if self.has(Flaw::DeadlineFromAnswer) { next.lease } else { ticks };
                     (me.head, me.is_holder) = (next, true);
@@ -279,7 +289,7 @@ impl Cluster {
             Step::Check
                 if me.is_holder && (me.is_open && me.ticks > 0 || self.has(Flaw::NoSendCheck)) =>
             {
-                let early = me.write.as_ref().filter(|_| self.has(Flaw::ReleaseBeforeCommit));
+                let early = me.in_flight.last().filter(|_| self.has(Flaw::ReleaseBeforeCommit));
                 me.in_hand = Some(early.map_or(&me.head, |(next, _)| next).log.clone());
             }
             Step::Send => {
@@ -375,7 +385,7 @@ const BOTH_WRITE: &str = "a successor continues the log";
 
 fn cluster(flaw: Option<Flaw>, lying_clocks: bool) -> Cluster {
     let most_writes = std::env::var("MODEL_WRITES").map_or(4, |count| count.parse().unwrap());
-    Cluster { flaw, lying_clocks, longest_gap: 0, most_writes, has_relay: false }
+    Cluster { flaw, lying_clocks, longest_gap: 0, most_writes, depth: 3, has_relay: false }
 }
 
 /// Dating multiplies the states, so it gets one write less.
@@ -459,5 +469,7 @@ fn silence_needs_every_rule_of_the_lease() {
     assert!(breaks(Flaw::ReleaseBeforeSocketsClose, SUPERSEDED_IS_SILENT));
     assert!(breaks(Flaw::DeadlineFromAnswer, SUPERSEDED_IS_SILENT));
     assert!(breaks(Flaw::LeaseShorterThanDeadline, SUPERSEDED_IS_SILENT));
+    assert!(breaks(Flaw::LeaseShorterThanOneInFlight, SUPERSEDED_IS_SILENT));
+    assert!(breaks(Flaw::ReleaseBehindAWrite, SUPERSEDED_IS_SILENT));
     assert!(breaks(Flaw::ReleaseBeforeParking, SUPERSEDED_IS_SILENT));
 }

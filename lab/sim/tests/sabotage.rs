@@ -31,6 +31,17 @@ fn output_released_before_its_commit_is_seen() {
 }
 
 #[test]
+fn writes_that_overlap_at_level_one_or_past_a_barrier_are_seen() {
+    assert_caught("overlap_at_level_one", "counters", "Overlapped");
+    assert_caught("no_barrier", "counters", "Overlapped");
+}
+
+#[test]
+fn a_holder_that_takes_an_early_write_for_a_fork_is_seen() {
+    assert_caught("no_write_is_early", "counters", "FalseAlarm");
+}
+
+#[test]
 fn resuming_one_batch_behind_is_seen() {
     assert_caught("resume_behind", "counters", "StaleResume");
 }

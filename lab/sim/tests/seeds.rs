@@ -27,6 +27,7 @@ fn the_log_keeps_its_promises_and_the_runs_reach_its_rare_branches() {
         "takeovers from an ineligible holder",
         "watches that dropped events",
         "writes refused by the fence",
+        "writes sent before the last had committed",
         "writes that arrived late or again",
     ] {
         assert!(coverage.counts.contains_key(branch), "no run reached: {branch}");

@@ -1,4 +1,4 @@
-//! How much one write carries. Only one is in flight, so this bounds the rate on a distant store.
+//! How much the writes in flight carry together. This bounds the rate on a distant store.
 
 use std::time::Duration;
 

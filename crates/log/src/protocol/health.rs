@@ -18,7 +18,7 @@ const UNEVEN_HALF_LIFE: Duration = Duration::from_secs(4);
 const LARGEST_SURPRISE: Duration = Duration::from_millis(500);
 
 /// From here on commits gather updates by themselves.
-const SLOW_COMMIT: Duration = Duration::from_millis(117);
+pub(super) const SLOW_COMMIT: Duration = Duration::from_millis(117);
 /// The commit with which a store turns slow is late, so the standbys probe until the next one shows
 /// them a longer lease. So many writes then wait for a sync of those probes as well as their own.
 const CROWDED_WRITES: u32 = 2;
@@ -54,6 +54,12 @@ impl Health {
             let turns_slow = !was_slow && (SLOW_COMMIT..=LONGEST_SYNC).contains(&took);
             self.crowded_writes = if turns_slow { CROWDED_WRITES } else { 0 };
         }
+    }
+
+    /// Whether a write that was sent at `sent` has waited behind the last commit, and that was slow. The
+    /// two show one stall, and not a store that keeps being slow.
+    pub fn has_counted_stall_of(&self, sent: Time) -> bool {
+        sent < self.last_at && self.last_took >= SLOW_COMMIT
     }
 
     /// What the next term must outlast: its own commit and the next, with one more to spare.

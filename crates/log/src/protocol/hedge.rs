@@ -33,6 +33,8 @@ pub(super) struct HedgedWrite {
     txn: Arc<Txn>,
     probe: Option<Arc<Txn>>,
     first_copy: CallId,
+    /// The latest copy that was sent in order with the writes around it.
+    copy_in_turn: CallId,
     last_copy: CallId,
     copies: BTreeSet<CallId>,
     probes: BTreeSet<CallId>,
@@ -62,6 +64,7 @@ impl HedgedWrite {
             txn,
             probe,
             first_copy,
+            copy_in_turn: first_copy,
             last_copy: first_copy,
             copies: [first_copy].into(),
             probes: BTreeSet::new(),
@@ -76,6 +79,24 @@ impl HedgedWrite {
     pub fn not_before(mut self, time: Time) -> Self {
         self.next_round = self.next_round.max(time);
         self
+    }
+
+    /// The write before it has just committed, so the store works.
+    pub fn wait_afresh(&mut self, now: Time) {
+        self.next_round = self.next_round.max(now + self.resend);
+    }
+
+    pub fn send_in_turn(&mut self, member: usize, outbox: &mut Outbox) {
+        self.send_copy(member, outbox);
+        self.copy_in_turn = self.last_copy;
+    }
+
+    pub fn is_in_turn(&self, call: CallId) -> bool {
+        call == self.copy_in_turn
+    }
+
+    pub fn awaits(&self, call: CallId) -> bool {
+        self.copies.contains(&call) || self.probes.contains(&call)
     }
 
     pub fn size_bytes(&self) -> usize {

@@ -77,13 +77,13 @@ impl Lease {
         self.keeper.gate().state()
     }
 
-    /// The term for a head that is first sent now. It never ends before the current one, which
-    /// the holder may still be acting on when a standby sees the new head.
-    pub fn next_term(&self, now: Time) -> Term {
+    /// The term for a head that is first sent now. It never ends before that of the head which it replaces,
+    /// since the holder may be acting on that one when a standby sees the new head.
+    pub fn next_term(&self, now: Time, in_flight: Option<Term>) -> Term {
         let length = self.timings.lease_for(self.health.term() + self.answering());
         let length =
             if now < self.wary_until { length.max(self.timings.wary_lease) } else { length };
-        Term::new(now, self.deadline.max(now + length))
+        Term::new(now, in_flight.map_or(self.deadline, |it| it.deadline).max(now + length))
     }
 
     /// The time that the latest commit shows a slow store to need, and zero on a healthy one.
@@ -104,14 +104,21 @@ impl Lease {
         sent + spare.min(self.pace() * 5 / 4 + self.answering())
     }
 
+    /// What the next commit probably takes.
+    pub fn commit_time(&self) -> Duration {
+        self.health.likely()
+    }
+
     pub fn is_store_slow(&self) -> bool {
         self.health.is_slow()
     }
 
     /// Takes up the term of a head that has committed. A late commit leaves the gate shut.
     pub fn renew(&mut self, now: Time, first_sent: Time, term: Term) {
-        self.note_if_late(now, first_sent);
-        self.health.committed(now, first_sent);
+        if !self.health.has_counted_stall_of(first_sent) {
+            self.note_if_late(now, first_sent);
+            self.health.committed(now, first_sent);
+        }
         self.deadline = term.deadline;
         if !self.is_running_out(now) {
             if let Some(since) = self.parked_since.take() {
@@ -183,7 +190,7 @@ mod tests {
 
     /// Commits one write, and returns its length and whether the gate is then open.
     fn write(lease: &mut Lease, sent_ms: u64, answered_ms: u64) -> (u32, bool) {
-        let term = lease.next_term(at(sent_ms));
+        let term = lease.next_term(at(sent_ms), None);
         lease.advance(at(answered_ms));
         lease.renew(at(answered_ms), at(sent_ms), term);
         (term.length_ms, lease.state() == GateState::Open)

@@ -128,11 +128,13 @@ impl Others {
 
     /// Whether no epoch has followed that of `head`, if every host has had a question since `time`.
     /// Whoever won one would know of it, or would have restarted since. It could then have seen only the
-    /// write that was under way, since each is sent after the last has committed, and so after the notice.
-    pub fn rule_out_successor(&self, time: Time, head: &Head) -> Option<bool> {
+    /// writes that were under way, since the next is sent after one of those has committed, and so after the notice.
+    /// `behind` says how many were in flight when `head` was sent.
+    pub fn rule_out_successor(&self, time: Time, head: &Head, behind: usize) -> Option<bool> {
         let follows = |it: &Report| {
             it.witness
                 && !it.saw_one_write
+                && it.later_writes >= behind
                 && it.mark.is_some_and(|mark| mark.holder == head.holder)
         };
         (self.hosts.iter().all(|host| host.answered >= Some(time)))

@@ -1,4 +1,4 @@
-//! Group commit: records gather in one stream while the batch before them is in flight.
+//! Group commit: records gather in one stream until the holder sends the next batch.
 //!
 //! Each record is its length and its bytes. A batch may end anywhere in the stream, and always
 //! ends at a checkpoint's mark. A [`Position`] is an offset in the stream.
@@ -8,6 +8,7 @@ use std::sync::Weak;
 
 use bytes::BytesMut;
 use picket_format::Level;
+use picket_sabotage::sabotaged;
 
 use super::Room;
 use super::series::{Extent, Series};
@@ -24,8 +25,10 @@ pub(super) const QUICK_LOG_BYTES: u64 = 96 << 20;
 #[derive(Default)]
 pub(crate) struct Queue {
     pub hurried: bool,
-    /// A write is in flight, and the holder looks at the queue when it ends.
-    pub is_writing: bool,
+    /// The holder can send nothing now, and looks at the queue when it can.
+    pub is_blocked: bool,
+    /// The end of the last batch that has committed.
+    pub stored: Position,
     pub is_store_slow: bool,
     /// The most that the next batch may hold, once the holder has said.
     pub batch_bytes: Option<usize>,
@@ -44,7 +47,8 @@ pub(crate) struct Queue {
     pub wanted_level: Level,
     stream: Stream,
     taken: Position,
-    last_taken_bytes: usize,
+    /// The ends of records that must commit before a later batch is sent.
+    barriers: VecDeque<Position>,
     marks: VecDeque<(Position, Extent)>,
     /// Of the latest checkpoint, until the batch that finishes it is taken.
     unfinished: Option<Position>,
@@ -123,7 +127,7 @@ impl Queue {
 
     /// Asks for what waits to be sent at once. True if the holder must be woken to see that.
     pub fn hurry(&mut self) -> bool {
-        self.has_work() && !std::mem::replace(&mut self.hurried, true) && !self.is_writing
+        self.has_work() && !std::mem::replace(&mut self.hurried, true) && !self.is_blocked
     }
 
     pub fn wants_checkpoint(&self) -> bool {
@@ -153,8 +157,8 @@ impl Queue {
     }
 
     /// At most what has been appended and is not yet in the store's size.
-    fn unstored_bytes(&self) -> u64 {
-        (self.waiting_bytes() + if self.is_writing { self.last_taken_bytes } else { 0 }) as u64
+    pub fn unstored_bytes(&self) -> u64 {
+        self.tail().0 - self.stored.0
     }
 
     pub fn is_pressed_for_room(&self) -> bool {
@@ -222,7 +226,19 @@ impl Queue {
         *self.unfinished.insert(mark)
     }
 
+    pub fn add_barrier(&mut self) {
+        self.barriers.retain(|it| *it > self.stored);
+        self.barriers.push_back(self.tail());
+    }
+
+    /// Whether a batch that has been taken must commit before another is sent.
+    pub fn is_at_barrier(&self) -> bool {
+        self.barriers.iter().any(|it| self.stored < *it && *it <= self.taken)
+            && !sabotaged("no_barrier")
+    }
+
     pub fn end_batch(&mut self) {
+        self.add_barrier();
         if !self.stream.is_empty() && self.ends.back() != Some(&self.tail()) {
             self.ends.push_back(self.tail());
         }
@@ -239,7 +255,7 @@ impl Queue {
         let to = next_mark.min(Position(from.0 + limit_bytes as u64));
         let to = self.ends.pop_front_if(|end| *end <= to).unwrap_or(to);
         let bytes = self.stream.split_to((to.0 - from.0) as usize);
-        (self.taken, self.last_taken_bytes) = (to, bytes.len());
+        self.taken = to;
         self.hurried &= !self.stream.is_empty();
         let finishes = self.finish.take_if(|finish| finish.mark <= from && finish.end <= to);
         if let Some(finish) = finishes
@@ -326,7 +342,6 @@ mod tests {
         queue.push(Packed::Short(&vec![0; 1_000_000]));
         assert!(!queue.is_pressed_for_room());
         queue.take(500_000);
-        queue.is_writing = true;
         queue.push(Packed::Short(&vec![0; 50_000]));
         assert!(queue.is_pressed_for_room());
     }
@@ -365,7 +380,7 @@ mod tests {
         queue.push(Packed::Short(b"first"));
         assert!(queue.hurry() && !queue.hurry());
         queue.take(100);
-        queue.is_writing = true;
+        queue.is_blocked = true;
         queue.push(Packed::Short(b"second"));
         assert!(!queue.hurry() && queue.hurried);
     }

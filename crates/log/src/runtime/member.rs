@@ -243,7 +243,13 @@ async fn hold(
         if let Some(ended) = holder.ended() {
             return ended.clone();
         }
-        if let Some((call, answer)) = driver.next().await {
+        let next = match holder.next_due() {
+            Some(due) => tokio::time::timeout(due.since(Time::now()), driver.next())
+                .await
+                .unwrap_or_default(),
+            None => driver.next().await,
+        };
+        if let Some((call, answer)) = next {
             holder.handle_answer(Time::now(), call, answer);
         }
     }

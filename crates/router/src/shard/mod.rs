@@ -65,6 +65,7 @@ use self::relaying::Relaying;
 pub use self::screening::{Applicant, SCREENING_WITHIN};
 pub use self::trial::Testimony;
 use self::trial::Trial;
+pub use self::turn::Logging;
 use self::turn::Turn;
 use self::unread::Unread;
 use crate::admission::Admission;

@@ -22,13 +22,20 @@ pub(super) struct Turn {
     pub(super) output: Output,
 }
 
+/// How a turn's record is to be logged.
+#[derive(Clone, Copy, Debug)]
+pub struct Logging {
+    /// Whether signatures follow. They are made after the append, so if that starts the commit, the two overlap.
+    pub will_sign: bool,
+    /// Whether no later batch may be sent until it has committed. [`State::doubt`](crate::State::doubt)
+    /// counts on that for every close, or it would let a revoked commitment out.
+    pub is_barrier: bool,
+}
+
 impl Shard {
     /// Signs what is owed (behind a backlog, a part of it), gives `append` the turn's record and the history
     /// entries within it (unless there is no record), and returns what follows from that record.
-    ///
-    /// `append` is also told whether signatures follow. They are made after it returns, so if it
-    /// starts the commit, the two overlap.
-    pub fn finish_turn(&mut self, append: impl FnOnce(&[u8], Vec<Entry>, bool)) -> Output {
+    pub fn finish_turn(&mut self, append: impl FnOnce(&[u8], Vec<Entry>, Logging)) -> Output {
         self.stir_and_finish_turn(|_| (), append)
     }
 
@@ -37,7 +44,7 @@ impl Shard {
     pub fn stir_and_finish_turn(
         &mut self,
         stir: impl FnOnce(&mut dyn Iterator<Item = Connection>),
-        append: impl FnOnce(&[u8], Vec<Entry>, bool),
+        append: impl FnOnce(&[u8], Vec<Entry>, Logging),
     ) -> Output {
         self.serve_line();
         self.serve_gossip();
@@ -46,10 +53,10 @@ impl Shard {
         self.turn.changed.clear();
         let record = self.turn.record.take();
         if !record.bytes().is_empty() {
-            let (history, will_sign) =
-                (mem::take(&mut self.turn.history), !self.turn.signings.is_empty());
-            self.directory
-                .log_changes(self.id, &record, || append(record.bytes(), history, will_sign));
+            let history = mem::take(&mut self.turn.history);
+            let how =
+                Logging { will_sign: !self.turn.signings.is_empty(), is_barrier: record.closes };
+            self.directory.log_changes(self.id, &record, || append(record.bytes(), history, how));
         }
         self.finish_signings();
         self.serve_onion_messages();

@@ -39,8 +39,8 @@ pub struct Standby {
     doubting_since: Option<Time>,
     /// What the first of our writes to be answered found: the head as this process joined.
     joined_at: Option<Option<Head>>,
-    /// Whether the head has moved again since this process became a witness.
-    saw_second_write: bool,
+    /// How often the head has moved again since this process became a witness.
+    further_writes: usize,
     /// The member that last answered a write.
     member: usize,
     started: Option<Time>,
@@ -65,7 +65,7 @@ impl Standby {
             probes: Probes::default(),
             doubting_since: None,
             joined_at: None,
-            saw_second_write: false,
+            further_writes: 0,
             member: 0,
             started: None,
             quorum_seen: None,
@@ -208,7 +208,7 @@ impl Standby {
             (self.quorum_seen, self.found_full) = (Some(now), false);
         }
         let moves = head.as_ref().zip(self.newest.as_ref()).is_some_and(|(to, at)| to.is_after(at));
-        self.saw_second_write |= moves && self.is_witness();
+        self.further_writes += usize::from(moves && self.is_witness());
         self.found_doubt = false;
         (self.newest, self.probes, self.doubting_since) = (head, Probes::default(), None);
     }
@@ -325,7 +325,7 @@ impl Standby {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::*;
     use crate::protocol::TICK;
     use crate::{Gate, HolderId, Report, Timings, keys};
@@ -351,15 +351,16 @@ mod tests {
         Standby::new(config, Remembered::default())
     }
 
-    /// Whether a holder takes a notice away on the word of a standby whose probes found these heads.
-    fn dispels(renewals_ms: &[u64]) -> bool {
+    /// Whether a holder takes a notice away on the word of a standby whose probes found so many heads,
+    /// if its last write was sent `behind` so many.
+    fn dispels(heads: usize, behind: usize) -> bool {
         let (mut standby, mut now) = (standby(), Time::default());
-        for renewed_ms in renewals_ms {
+        for count in 1..=heads as u64 {
             now = now + Duration::from_secs(1);
             standby.advance(now);
             let mut calls = std::iter::from_fn(|| standby.poll_call());
             let probe = calls.find(|call| matches!(call.request, Request::Write(_))).unwrap();
-            let refusal = Answer::Refused { head: Some(head(*renewed_ms).into()) };
+            let refusal = Answer::Refused { head: Some(head(30 * count).into()) };
             standby.handle_answer(now, probe.id, refusal).unwrap();
         }
         let head = standby.newest.clone().unwrap();
@@ -367,24 +368,35 @@ mod tests {
         let (mut others, mut outbox) = (Others::new(1), Outbox::default());
         others.advance(now, now, &mut outbox);
         others.handle(outbox.pop().unwrap().id, &Answer::Report(report), &outbox);
-        others.rule_out_successor(now, &head).unwrap()
+        others.rule_out_successor(now, &head, behind).unwrap()
     }
 
     #[test]
     fn one_write_does_not_show_that_a_process_ran_before_the_store_lost_others() {
-        assert!(!dispels(&[30]));
-        assert!(!dispels(&[30, 60]), "the write that was under way dispels the doubt");
-        assert!(dispels(&[30, 60, 90]));
+        assert!(!dispels(1, 0));
+        assert!(!dispels(2, 0), "the write that was under way dispels the doubt");
+        assert!(dispels(3, 0));
+    }
+
+    #[test]
+    fn nor_does_a_whole_pipeline_of_them() {
+        assert!(!dispels(7, 5), "the writes that were under way dispel the doubt");
+        assert!(dispels(8, 5));
+    }
+
+    /// The first of a new store, at time zero.
+    pub fn holder(other_hosts: usize) -> (crate::protocol::Holder, crate::Log) {
+        let (mut standby, now) = (standby(), Time::default());
+        standby.others = Others::new(other_hosts);
+        standby.send_swap(now);
+        let swap = standby.poll_call().unwrap();
+        standby.handle_answer(now, swap.id, Answer::Committed).unwrap();
+        standby.into_holder(now, Gate::detached().1, std::sync::Arc::new(|| {}))
     }
 
     /// Whether a holder that meets a notice after so many renewals hands over, with no other host against it.
     fn hands_over(renewals: usize) -> bool {
-        let (mut standby, mut now) = (standby(), Time::default());
-        standby.send_swap(now);
-        let swap = standby.poll_call().unwrap();
-        standby.handle_answer(now, swap.id, Answer::Committed).unwrap();
-        let (mut holder, _log) =
-            standby.into_holder(now, Gate::detached().1, std::sync::Arc::new(|| {}));
+        let ((mut holder, _log), mut now) = (holder(0), Time::default());
         // The write after the notice sets it apart, and the next shows what the holder has decided.
         let mut answers = std::iter::repeat_n(Answer::Committed, renewals)
             .chain([Answer::Occupied(keys::DOUBT.into()), Answer::Committed]);

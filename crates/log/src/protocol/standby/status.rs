@@ -56,7 +56,8 @@ impl Standby {
             halt: self.remembered.halt.clone(),
             ready: self.eligible && status.is_hot(),
             witness: self.is_witness(),
-            saw_one_write: self.is_witness() && !self.saw_second_write,
+            saw_one_write: self.is_witness() && self.further_writes == 0,
+            later_writes: self.further_writes.saturating_sub(1),
         }
     }
 }

@@ -1,5 +1,10 @@
-//! The holder keeps one write in flight. Each commits a batch, renews the lease, or both.
+//! The holder of an epoch. Each of its writes commits a batch, renews the lease, or both.
 
+#[cfg(test)]
+mod tests;
+mod writing;
+
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use picket_sabotage::sabotaged;
@@ -9,6 +14,7 @@ use super::batcher::{Batcher, Sealed};
 use super::hedge::{HedgedWrite, Outcome};
 use super::lease::{Lease, Term};
 use super::others::Others;
+use super::pipeline::{InFlight, Pipeline, Progress};
 use super::queue::Leave;
 use super::reader::Found;
 use super::{
@@ -16,16 +22,11 @@ use super::{
 };
 use crate::{
     Callback, Cause, Counters, Ended, GateState, Gatekeeper, Halt, Head, Log, Mark, Offline,
-    Report, Role, Status, Takeovers, Time, keys,
+    Report, Role, Status, Takeovers, Time,
 };
 
-/// How long records that nobody hurries wait for company.
-const LINGER: Duration = Duration::from_millis(15);
 /// How long a holder that is leaving tries to say so. Its lease runs out anyway.
 const LEAVE_PATIENCE: Duration = Duration::from_secs(2);
-
-/// How often a batch is offered again to a store that had no room for it.
-const FULL_RETRY: Duration = Duration::from_millis(500);
 
 /// What a standby brings along from its swap.
 pub(super) struct Won {
@@ -53,12 +54,20 @@ pub struct Holder {
     last_sent: Time,
     /// The member that gets the first copy of each write.
     member: usize,
-    in_flight: Option<InFlight>,
-    /// A write whose batch found no room, while a renewal of the same head is in flight in its
-    /// place. A copy of it may still commit first.
-    displaced: Option<InFlight>,
-    /// The next batch, if it has found no room, and when to offer it again.
-    turned_down: Option<(Sealed, Time)>,
+    /// The batches that have not committed, in order. Each is sealed only once, since its sequence is its nonce.
+    sealed: VecDeque<Sealed>,
+    pipeline: Pipeline,
+    /// How many writes were in flight when the last that has committed was sent.
+    committed_behind: usize,
+    /// Whether a write has committed since the last was sent.
+    has_progressed: bool,
+    /// When another write may follow those in flight, if only time stands in its way.
+    next_due: Option<Time>,
+    /// The writes from one whose batch found no room, while a renewal of the same head is in flight in their
+    /// place. Copies of them may still commit first.
+    displaced: Pipeline,
+    /// When to offer the next batch again, if it has found no room.
+    retry_at: Option<Time>,
     was_short_of_room: bool,
     eligible: bool,
     leaving: Option<(Leave, Time)>,
@@ -72,20 +81,14 @@ pub struct Holder {
 
 /// The store may have lost a write. It still has this holder's last, but a whole later epoch may be gone.
 enum Doubt {
-    /// The write that sets the store's notice apart, and the batch that was turned down.
-    Noticed(Box<HedgedWrite>, Option<Sealed>),
-    /// Since when the other hosts are asked, and that batch.
-    Asking(Time, Option<Sealed>),
+    /// The write that sets the store's notice apart.
+    Noticed(Box<HedgedWrite>),
+    /// Since when the other hosts are asked.
+    Asking(Time),
     /// The next write takes that notice away.
     Dispelled,
     /// The holder leaves, and nothing that it has queued may commit.
     Stands,
-}
-
-struct InFlight {
-    write: HedgedWrite,
-    term: Term,
-    batch: Option<Sealed>,
 }
 
 impl Holder {
@@ -129,9 +132,13 @@ impl Holder {
             began: won.began,
             last_sent: won.began,
             member: won.member,
-            in_flight: None,
-            displaced: None,
-            turned_down: None,
+            sealed: VecDeque::new(),
+            pipeline: Pipeline::default(),
+            committed_behind: 0,
+            has_progressed: false,
+            next_due: None,
+            displaced: Pipeline::default(),
+            retry_at: None,
             was_short_of_room: false,
             eligible: true,
             leaving: None,
@@ -147,6 +154,11 @@ impl Holder {
     /// The next call to make.
     pub fn poll_call(&mut self) -> Option<Call> {
         self.outbox.pop()
+    }
+
+    /// When `advance` should next be called, if that is before the next [`TICK`].
+    pub fn next_due(&self) -> Option<Time> {
+        self.next_due
     }
 
     /// Why the epoch is over, if it is. The gate is then shut for good.
@@ -193,7 +205,7 @@ impl Holder {
     fn note_fullness(&self) {
         self.log.with_queue(|queue| {
             queue.is_full &= queue.room.is_some_and(|room| !room.fits(0));
-            queue.is_full |= self.turned_down.is_some();
+            queue.is_full |= self.retry_at.is_some();
         });
     }
 
@@ -204,41 +216,41 @@ impl Holder {
     /// Takes in the answer to a call.
     pub fn handle_answer(&mut self, now: Time, call: CallId, answer: Answer) {
         self.others.handle(call, &answer, &self.outbox);
-        if let Some(Doubt::Noticed(write, batch)) = &mut self.doubt {
+        if let Some(Doubt::Noticed(write)) = &mut self.doubt {
             match write.handle(call, &answer, &mut self.outbox) {
                 None => {}
                 Some(Outcome::Lost(head)) => self.lose_to(head),
                 // A copy is turned down only after another has committed.
-                Some(_) => self.doubt = Some(Doubt::Asking(now, batch.take())),
+                Some(_) => self.doubt = Some(Doubt::Asking(now)),
             }
         }
-        let Some(in_flight) = &mut self.in_flight else { return };
-        match in_flight.write.handle(call, &answer, &mut self.outbox) {
-            None => {}
-            Some(Outcome::Committed) => {
-                self.member = call.to;
-                self.handle_commit(now);
-            }
-            Some(Outcome::Lost(Some(head)))
-                if self.displaced.as_ref().is_some_and(|other| other.write.next == head) =>
-            {
-                self.in_flight = self.displaced.take();
+        let progress = self.pipeline.handle(call, &answer, &mut self.member, &mut self.outbox);
+        let committed = match progress {
+            None => return,
+            Some(Progress::Doubted) => return self.weigh_doubt(now, call.to),
+            Some(Progress::Committed(writes)) => writes,
+            Some(Progress::Lost(head)) => {
+                let Some(writes) = self.displaced.commit_to(head.as_ref(), true) else {
+                    return self.lose_to(head);
+                };
+                self.pipeline = std::mem::take(&mut self.displaced);
                 self.batcher.trim_afresh();
-                self.handle_commit(now);
+                writes
             }
-            Some(Outcome::Lost(head)) => self.lose_to(head),
-            Some(Outcome::Doubted) => {
-                let batch = self.in_flight.take().and_then(|in_flight| in_flight.batch);
-                self.doubt_round += 1;
-                let head = self.head().clone();
-                let txn = Txn::weigh_doubt(&head, self.doubt_round);
-                let heads = (Some(&head), head.clone());
-                let write =
-                    HedgedWrite::send(now, heads, txn, call.to, &self.config, &mut self.outbox);
-                (self.displaced, self.doubt) = (None, Some(Doubt::Noticed(write.into(), batch)));
-                self.batcher.trim_afresh();
-            }
-        }
+        };
+        committed.into_iter().for_each(|write| self.handle_commit(now, write));
+    }
+
+    /// None of the writes in flight can commit any more, since the notice stays until there is another head.
+    fn weigh_doubt(&mut self, now: Time, member: usize) {
+        self.doubt_round += 1;
+        let head = self.head().clone();
+        let txn = Txn::weigh_doubt(&head, self.doubt_round);
+        let heads = (Some(&head), head.clone());
+        let write = HedgedWrite::send(now, heads, txn, member, &self.config, &mut self.outbox);
+        (self.pipeline, self.displaced) = Default::default();
+        self.doubt = Some(Doubt::Noticed(write.into()));
+        self.batcher.trim_afresh();
     }
 
     fn lose_to(&mut self, head: Option<Head>) {
@@ -246,14 +258,14 @@ impl Holder {
         self.end(later.map_or(Ended::Forked, Ended::Superseded));
     }
 
-    fn handle_commit(&mut self, now: Time) {
-        let InFlight { write, term, batch } = self.in_flight.take().expect("one was in flight");
-        self.displaced = None;
+    fn handle_commit(&mut self, now: Time, InFlight { write, term, behind, .. }: InFlight) {
+        let batch = self.sealed.pop_front_if(|batch| batch.sequence == write.next.sequence);
+        (self.displaced, self.has_progressed) = (Pipeline::default(), true);
         self.doubt.take_if(|doubt| matches!(doubt, Doubt::Dispelled));
-        self.turned_down.take_if(|_| batch.is_some());
+        self.retry_at.take_if(|_| batch.is_some());
         let committed = self.log.gate().committed();
         self.log.with_queue(|queue| {
-            queue.is_writing = false;
+            queue.stored = batch.as_ref().map_or(queue.stored, |batch| batch.position);
             queue.is_full &= batch.is_none() || committed < queue.vital_to;
             queue.room.iter_mut().for_each(|room| room.size_bytes += write.size_bytes() as u64);
         });
@@ -264,7 +276,7 @@ impl Holder {
         self.counters.commit_time_us += took.as_micros() as u64;
         self.counters.written_bytes += bytes as u64;
         self.batch_size.committed(bytes, took);
-        self.committed.head = Some(write.next.clone());
+        (self.committed.head, self.committed_behind) = (Some(write.next.clone()), behind);
         self.log.level().raise_to(write.next.level);
 
         // A host that was out of reach at the takeover may know better than the store.
@@ -303,10 +315,10 @@ impl Holder {
         if may_write {
             self.make_way_for_renewal(now);
         }
-        match &mut self.in_flight {
-            Some(in_flight) => in_flight.write.advance(now, &mut self.outbox),
-            None if may_write => self.write_if_due(now),
-            None => {}
+        self.pipeline.advance(now, self.member, &mut self.outbox);
+        self.next_due = None;
+        if may_write {
+            self.write_if_due(now);
         }
     }
 
@@ -316,26 +328,9 @@ impl Holder {
         self.leaving.is_some() && self.log.gate().lent_until().is_some_and(|it| now < it + margin)
     }
 
-    /// A batch that finds no room must not cost the lease. A tick passes first, so that the renewal's
-    /// head differs from the last one.
-    fn make_way_for_renewal(&mut self, now: Time) {
-        let is_stuck = |InFlight { write, batch, .. }: &mut InFlight| {
-            batch.is_some()
-                && write.obstacle == Some(Offline::StoreFull)
-                && now.since(write.first_sent) >= TICK
-        };
-        if let Some(stuck) = self.in_flight.take_if(is_stuck) {
-            self.turned_down = stuck.batch.clone().map(|batch| (batch, now + FULL_RETRY));
-            self.displaced = Some(stuck);
-            self.note_fullness();
-            self.batcher.trim_afresh();
-            self.write(now, None);
-        }
-    }
-
     fn heed_others(&mut self, now: Time) {
         let fresh_from = match self.doubt {
-            Some(Doubt::Asking(since, _)) => since,
+            Some(Doubt::Asking(since)) => since,
             _ => Time::default(),
         };
         self.others.advance(now, fresh_from, &mut self.outbox);
@@ -345,19 +340,20 @@ impl Holder {
     }
 
     fn settle_doubt(&mut self, now: Time) {
-        if let Some(Doubt::Noticed(write, _)) = &mut self.doubt {
+        if let Some(Doubt::Noticed(write)) = &mut self.doubt {
             write.advance(now, &mut self.outbox);
         }
-        let Some(Doubt::Asking(since, batch)) = &self.doubt else { return };
+        let Some(Doubt::Asking(since)) = &self.doubt else { return };
         // Its swap may have committed ahead of the notice, so this process may have begun after the loss.
         let has_run_throughout = self.counters.commits > 0;
-        let are_ruled_out = self.others.rule_out_successor(*since, self.head());
+        let are_ruled_out =
+            self.others.rule_out_successor(*since, self.head(), self.committed_behind);
         match are_ruled_out.map(|by_others| by_others && has_run_throughout) {
             None => {}
             // The head must differ from the last one.
             Some(true) if now.since(self.last_sent) < TICK => {}
             Some(true) => {
-                let batch = batch.clone();
+                let batch = self.sealed.front().filter(|_| self.retry_at.is_none()).cloned();
                 self.doubt = Some(Doubt::Dispelled);
                 self.write(now, batch);
             }
@@ -385,93 +381,10 @@ impl Holder {
         self.log.with_queue(|queue| queue.leave.clone())
     }
 
-    fn write_if_due(&mut self, now: Time) {
-        match self.doubt {
-            Some(Doubt::Noticed(..) | Doubt::Asking(..)) => return,
-            // What was decided on a state that may be old must not commit with the halt.
-            _ if self.wanted_halt().is_some() => return self.write(now, None),
-            Some(Doubt::Stands) => return self.write(now, None),
-            Some(Doubt::Dispelled) | None => {}
-        }
-        let idle = now.since(self.last_sent);
-        let must_write = idle >= self.config.timings.renew || self.leaving.is_some();
-        let is_slow = self.lease.is_store_slow();
-        let limit_bytes = self.batch_size.limit_bytes(is_slow);
-        let is_full = self.log.with_queue(|queue| {
-            (queue.is_store_slow, queue.batch_bytes) = (is_slow, Some(limit_bytes));
-            queue.waiting_bytes() >= self.batch_size.full_bytes(is_slow)
-        });
-        // On a slow store, answers to what was just released would miss this write by a moment, and
-        // wait for two. A quarter of a commit, and more after a large batch, lets them join it.
-        if now < self.lease.unhurried_until(self.last_sent) && !is_full && self.leaving.is_none() {
-            return;
-        }
-        if let Some((batch, retry_at)) = &self.turned_down {
-            if must_write {
-                // A parked holder has no time to lose: the standbys' probes have room.
-                let is_due = now >= *retry_at && self.lease.state() == GateState::Open;
-                self.write(now, is_due.then(|| batch.clone()));
-            }
-            return;
-        }
-        let was_congested = self.log.is_congested();
-        let piece = self.log.with_queue(|queue| {
-            let is_due = must_write || idle >= LINGER || queue.hurried || is_full;
-            (is_due && queue.has_work()).then(|| queue.take(limit_bytes))
-        });
-        if piece.is_none() && !must_write {
-            return;
-        }
-        let head = self.head().clone();
-        let batch = piece.map(|piece| self.batcher.seal(&piece, head));
-        self.write(now, batch);
-        if was_congested && !self.log.is_congested() {
-            self.lease.keeper.wake_all();
-        }
-    }
-
-    fn write(&mut self, now: Time, batch: Option<Sealed>) {
-        self.lease.batch_bytes = batch.as_ref().map_or(0, Sealed::size_bytes);
-        let term = self.lease.next_term(now);
-        let mut next = Head {
-            level: self.log.with_queue(|queue| queue.wanted_level).max(self.head().level),
-            lease_ms: term.length_ms,
-            renewed_ms: now.since(self.began).as_millis() as u64,
-            released: self.leaving.as_ref().map(|(leave, _)| leave.release.clone()),
-            ..self.head().clone()
-        };
-        if let Some(batch) = &batch {
-            (next.sequence, next.start, next.hash) = (batch.sequence, batch.start, batch.hash);
-        }
-        let halt = self.wanted_halt().map(|halt| halt.to_pair(false));
-        let puts = batch.iter().map(Sealed::pair).chain(halt).collect();
-        let mut txn = Txn::swap(Some(self.head()), &next, puts);
-        match self.doubt {
-            None => {
-                txn.forbid_doubt();
-                let trimmed = self.batcher.trim(self.head().start);
-                txn.delete = trimmed.or_else(|| Some(keys::only(keys::GAP)));
-            }
-            Some(Doubt::Dispelled) => txn.dispel_doubt(self.doubt_round),
-            Some(Doubt::Noticed(..) | Doubt::Asking(..) | Doubt::Stands) => {}
-        }
-        let (room, vital_to) = self.log.with_queue(|queue| {
-            (queue.size, queue.is_writing) = (self.batcher.size(), true);
-            (queue.room, queue.vital_to)
-        });
-        let (bytes, is_vital) = (txn.size_bytes() as u64, self.log.gate().committed() < vital_to);
-        let fits = |room: Room| room.fits(bytes) || is_vital && room.fits_vital(bytes);
-        txn.may_use_reserve = batch.is_none() || room.is_some_and(fits);
-        let heads = (self.committed.head.as_ref(), next);
-        let write = HedgedWrite::send(now, heads, txn, self.member, &self.config, &mut self.outbox)
-            .not_before(self.lease.unhurried_until(now));
-        (self.in_flight, self.last_sent) = (Some(InFlight { write, term, batch }), now);
-    }
-
     fn end(&mut self, ended: Ended) {
         self.leaving = self.leave().map(|leave| (leave, Time::default()));
         self.lease.keeper.go_offline();
-        (self.in_flight, self.displaced, self.doubt) = (None, None, None);
+        (self.pipeline, self.displaced, self.doubt) = Default::default();
         self.ended = Some(self.halt().map_or(ended, |halt| Ended::Halted(halt.reason)));
     }
 
@@ -508,8 +421,7 @@ impl Holder {
     /// This instance's view of the cluster.
     pub fn status(&self) -> Status {
         let gate = self.lease.state();
-        let obstacle =
-            self.in_flight.as_ref().and_then(|in_flight| in_flight.write.obstacle.clone());
+        let obstacle = self.pipeline.oldest().and_then(|write| write.obstacle.clone());
         let is_full = self.log.with_queue(|queue| queue.is_full);
         let obstacle = obstacle.or(is_full.then_some(Offline::StoreFull));
         let offline = (self.halt().map(|halt| Offline::Halted(halt.reason)))
@@ -542,6 +454,7 @@ impl Holder {
             ready: false,
             witness: true,
             saw_one_write: false,
+            later_writes: 0,
         }
     }
 }
