@@ -72,38 +72,3 @@ impl Findings {
         ends.try_for_each(|(path, end)| File::options().write(true).open(path)?.set_len(end))
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use std::sync::{Arc, mpsc};
-    use std::thread;
-    use std::time::Duration;
-
-    use picket_consensus::Write;
-
-    use crate::disk::log::Log;
-    use crate::disk::view::View;
-
-    #[test]
-    #[should_panic(expected = "known bug core 12")]
-    fn appends_go_on_while_the_whole_log_is_opened() {
-        let (root, view) = (tempfile::tempdir().unwrap(), View::default());
-        let (log, findings) =
-            (&Log::open(root.path(), View::default(), 0).unwrap(), view.findings.clone());
-        let (sender, appended) = mpsc::channel();
-        let has_appended = thread::scope(|scope| {
-            // This stands for a slow disk.
-            let _stall = findings.failed_read.lock();
-            scope.spawn(|| log.reopen(view).unwrap());
-            while Arc::strong_count(&findings) < 3 {
-                thread::yield_now();
-            }
-            let (number, entries, hard) = Default::default();
-            scope.spawn(move || {
-                sender.send(log.append(&[Write { number, image: None, entries, hard }]))
-            });
-            appended.recv_timeout(Duration::from_secs(1)).is_ok()
-        });
-        assert!(has_appended, "known bug core 12");
-    }
-}

@@ -48,7 +48,7 @@ pub(super) fn open_tail(
         let cut = scan.cuts.get(cuts - 1).cloned();
         let is_whole = cut.is_none();
         // Whatever is wrong shows again when more is read.
-        let view = View { cut, is_brief: true, ..View::default() };
+        let view = View { cut, ..View::default() };
         if let Ok(log) = Log::open(&folder.log(), view, had)
             && let Ok(Some(stored)) = log.load_tail(header.at)
         {
@@ -76,11 +76,12 @@ impl Disk {
         // A leader's image may have replaced ours meanwhile.
         let _saved = self.saved.lock();
         let image = image::load(&self.folder)?;
-        self.log.reopen(View { cut: cut_before_image(&scan), ..View::default() })?;
-        if !self.log.follows(image.at())? {
-            self.log.reopen(View::default())?;
-        }
-        let entries = self.log.load_between(image.at(), through)?;
+        let load = |log: &Log| log.load_between(image.at(), through);
+        let load_if_in_view = |log: &Log| log.follows(image.at()).then(|| load(log)).transpose();
+        let entries = match self.log.read_from(cut_before_image(&scan), load_if_in_view)? {
+            Some(entries) => entries,
+            None => self.log.read_from(None, load)?,
+        };
         Ok((image, entries))
     }
 

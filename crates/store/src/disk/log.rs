@@ -9,16 +9,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
-use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
 use picket_consensus::{Damage, Entry, HardState, Image, LogId, Stored, Write};
 use raft::prelude::Entry as StoredEntry;
 use raft_engine::internals::LogQueue;
 use raft_engine::{Command, Config, Engine, Error, LogBatch, MessageExt, ReadableSize};
 use serde::{Deserialize, Serialize};
 
-use super::Trouble;
-use super::scan::files_in;
+use super::scan::{Cut, files_in};
 use super::view::View;
+use super::{Trouble, unless_missing};
 use crate::sealed;
 
 /// The extensions of raft-engine's files. It always has one of each.
@@ -52,8 +51,7 @@ impl MessageExt for Indexed {
 
 pub(super) struct Log {
     folder: PathBuf,
-    /// There is none after a failure to open it again.
-    engine: RwLock<Option<Engine<View>>>,
+    engine: Engine<View>,
     appends: AtomicU64,
     last_quick_append: AtomicU64,
 }
@@ -73,26 +71,37 @@ impl Log {
     pub fn open(folder: &Path, view: View, had: u64) -> Result<Self, Trouble> {
         let engine = open_engine(folder, view, had)?;
         let appends = state(&engine)?.appends;
-        let (folder, engine) = (folder.to_owned(), Some(engine).into());
+        let folder = folder.to_owned();
         Ok(Self { folder, engine, appends: appends.into(), last_quick_append: appends.into() })
     }
 
-    /// Shows more of the same files. Appends wait meanwhile.
-    pub fn reopen(&self, view: View) -> Result<(), Trouble> {
-        let mut slot = self.engine.write();
-        *slot = None;
-        *slot = Some(open_engine(&self.folder, view, self.appends())?);
-        Ok(())
+    /// Has `read` look at the same files from an earlier `cut` on, while appends go on. raft-engine locks a folder, so
+    /// the second engine gets one of empty files with the same names.
+    pub fn read_from<T>(
+        &self,
+        cut: Option<Cut>,
+        read: impl FnOnce(&Self) -> Result<T, Trouble>,
+    ) -> Result<T, Trouble> {
+        let (names, had) = (self.folder.with_extension("names"), self.appends());
+        unless_missing(fs::remove_dir_all(&names))?;
+        fs::create_dir(&names)?;
+        for entry in fs::read_dir(&self.folder)? {
+            fs::File::create(names.join(entry?.file_name()))?;
+        }
+        let view = View { cut, borrowed: Some(self.folder.clone()), ..View::default() };
+        let found = read(&Self::open(&names, view, had)?)?;
+        fs::remove_dir_all(&names)?;
+        Ok(found)
     }
 
     /// The hard state, and the entries that follow the image.
     pub fn load(&self, image: Image) -> Result<Stored, Trouble> {
-        self.load_span(image, self.span()?)
+        self.load_span(image, self.span())
     }
 
     /// The same, but only up to the first entry that is damaged. It also says how.
     pub fn load_sound_part(&self, image: Image) -> Result<(Stored, Option<Trouble>), Trouble> {
-        let (span, next) = (self.span()?, image.at().index + 1);
+        let (span, next) = (self.span(), image.at().index + 1);
         let mut indexes = span.into_iter().flat_map(|(first, last)| first.max(next)..=last);
         let (bad, damage) = indexes.find_map(|at| Some((at, self.fetch(at..=at).err()?))).unzip();
         let span = span.map(|(first, last)| (first, bad.map_or(last, |bad| bad - 1)));
@@ -100,7 +109,7 @@ impl Log {
     }
 
     fn load_span(&self, image: Image, span: Option<(u64, u64)>) -> Result<Stored, Trouble> {
-        let (hard, at) = (state(&*self.engine()?)?.hard, image.at());
+        let (hard, at) = (state(&self.engine)?.hard, image.at());
         let mut stored = Stored { hard, image, ..Stored::default() };
         let Some((first, last)) = span else { return Ok(stored) };
         if first > at.index + 1 {
@@ -121,8 +130,8 @@ impl Log {
     /// The hard state and the entries that are in view, if a write among them is committed. A log that is
     /// committed as far as the image is one that leads to it.
     pub fn load_tail(&self, image: LogId) -> Result<Option<Stored>, Trouble> {
-        let hard = state(&*self.engine()?)?.hard;
-        let span = self.span()?.map(|(first, last)| (first.max(image.index), last));
+        let hard = state(&self.engine)?.hard;
+        let span = self.span().map(|(first, last)| (first.max(image.index), last));
         let Some((from, last)) = span.filter(|(from, last)| *from <= hard.commit.min(*last)) else {
             return Ok(None);
         };
@@ -130,8 +139,8 @@ impl Log {
     }
 
     /// Whether all entries after `image` are in view.
-    pub fn follows(&self, image: LogId) -> Result<bool, Trouble> {
-        Ok(self.span()?.is_none_or(|(first, _)| first <= image.index + 1))
+    pub fn follows(&self, image: LogId) -> bool {
+        self.span().is_none_or(|(first, _)| first <= image.index + 1)
     }
 
     /// The committed entries after `image`, as far as `through`.
@@ -142,23 +151,17 @@ impl Log {
         }
     }
 
-    fn span(&self) -> Result<Option<(u64, u64)>, Trouble> {
-        let engine = self.engine()?;
-        Ok(engine.first_index(GROUP).zip(engine.last_index(GROUP)))
+    fn span(&self) -> Option<(u64, u64)> {
+        self.engine.first_index(GROUP).zip(self.engine.last_index(GROUP))
     }
 
     fn fetch(&self, indexes: RangeInclusive<u64>) -> Result<Vec<Entry>, Trouble> {
         let (from, to, mut stored) = (*indexes.start(), indexes.end() + 1, Vec::new());
-        match self.engine()?.fetch_entries_to::<Indexed>(GROUP, from, to, None, &mut stored) {
+        match self.engine.fetch_entries_to::<Indexed>(GROUP, from, to, None, &mut stored) {
             Ok(_) => Ok(stored.iter().map(Entry::from).collect()),
             Err(Error::Io(error)) => Err(Trouble::reading("raft/log", error)),
             Err(error) => Err(unreadable(&error)),
         }
-    }
-
-    fn engine(&self) -> io::Result<MappedRwLockReadGuard<'_, Engine<View>>> {
-        RwLockReadGuard::try_map(self.engine.read(), Option::as_ref)
-            .map_err(|_| io::Error::other("raft/log could not be opened again"))
     }
 
     /// Appends and syncs. Any image that the writes bring must have been saved.
@@ -179,7 +182,7 @@ impl Log {
     fn commit(&self, mut batch: LogBatch, hard: HardState) -> Result<(), Trouble> {
         let (began, appends) = (Instant::now(), self.appends() + 1);
         batch.put(GROUP, STATE.to_vec(), sealed::encode(&State { hard, appends }))?;
-        let engine = self.engine()?;
+        let engine = &self.engine;
         engine.write(&mut batch, true)?;
         self.appends.store(appends, Relaxed);
         if began.elapsed() < QUICK_SYNC {
@@ -190,9 +193,13 @@ impl Log {
 
     /// Frees the entries before the image's last, which stays to show that the rest follow from it.
     pub fn trim(&self, image: LogId, free_bytes: u64) -> Result<(), Trouble> {
+        // raft-engine takes the files that are out of view for empty ones.
+        if !self.follows(image) {
+            return Ok(());
+        }
         let mut batch = LogBatch::default();
         batch.add_command(GROUP, Command::Compact { index: image.index });
-        let engine = self.engine()?;
+        let engine = &self.engine;
         engine.write(&mut batch, false)?;
         let (oldest, newest) = engine.file_span(LogQueue::Append);
         let is_quick = self.last_quick_append.load(Relaxed) + RECENT_APPENDS > self.appends();
@@ -207,18 +214,19 @@ impl Log {
         self.appends.load(Relaxed)
     }
 
-    pub fn newest_file(&self) -> io::Result<PathBuf> {
-        let (_, newest) = self.engine()?.file_span(LogQueue::Append);
-        Ok(self.folder.join(format!("{newest:016}.raftlog")))
+    pub fn newest_file(&self) -> PathBuf {
+        let (_, newest) = self.engine.file_span(LogQueue::Append);
+        self.folder.join(format!("{newest:016}.raftlog"))
     }
 }
 
 /// Cuts a torn write off the newest file. A log that is damaged or out of reach is left as it is.
 fn open_engine(folder: &Path, view: View, had: u64) -> Result<Engine<View>, Trouble> {
     let out_of_reach = |error| Trouble::reading("raft/log", error);
+    let is_own = view.borrowed.is_none();
     // A full disk can leave the next file made but not begun, and it must not pass for the newest.
     for path in files_in(folder, "raftlog").map_err(out_of_reach)? {
-        if path.metadata().map_err(out_of_reach)?.len() == 0 {
+        if is_own && path.metadata().map_err(out_of_reach)?.len() == 0 {
             fs::remove_file(path)?;
         }
     }
@@ -239,11 +247,14 @@ fn open_engine(folder: &Path, view: View, had: u64) -> Result<Engine<View>, Trou
             Error::Io(error) => out_of_reach(error),
             error => error.into(),
         })?;
-    let had = had.max(findings.appends_synced().map_err(out_of_reach)?);
+    // What lies beyond a borrowed log's end was appended while it was read.
+    let had = if is_own { had.max(findings.appends_synced().map_err(out_of_reach)?) } else { had };
     if let lost @ 1.. = had.saturating_sub(state(&engine)?.appends) {
         return Err(Trouble::Damaged(format!("raft/log has lost its last {lost} writes")));
     }
-    findings.cut_off_ends()?;
+    if is_own {
+        findings.cut_off_ends()?;
+    }
     Ok(engine)
 }
 
@@ -284,7 +295,7 @@ mod tests {
                 log.last_quick_append.store(0, Relaxed);
                 log.trim(id, free_bytes).unwrap();
             }
-            assert_eq!(log.engine().unwrap().file_span(LogQueue::Append), files);
+            assert_eq!(log.engine.file_span(LogQueue::Append), files);
         }
     }
 }

@@ -3,6 +3,7 @@
 //! ```text
 //! store/raft/image    all keys and values as of one entry, and whose they are
 //! store/raft/log/     the entries since, and the vote
+//! store/raft/log.names/  empty files, for a moment after a slow start
 //! store/raft/synced   how many writes the log had a moment ago
 //! store/damaged/N/    each `raft/` that was set aside, with its `reason`
 //! ```

@@ -31,9 +31,8 @@ const LARGE_BYTES: usize = 1 << 20;
 #[derive(Default)]
 pub(super) struct View {
     pub cut: Option<Cut>,
-    /// The engine will be closed before it begins another file. Cutting off the newest one's unused
-    /// end is then not worth a sync, because the next start would do it again.
-    pub is_brief: bool,
+    /// Another engine's folder, whose files are shown in place of this one's, and only read.
+    pub borrowed: Option<PathBuf>,
     pub findings: Arc<Findings>,
 }
 
@@ -43,8 +42,7 @@ pub(super) struct File {
     /// How much is left out after the header.
     hidden_bytes: usize,
     is_newest: bool,
-    is_brief: bool,
-    is_written: AtomicBool,
+    is_borrowed: bool,
     is_slow: AtomicBool,
     findings: Arc<Findings>,
 }
@@ -63,8 +61,7 @@ impl View {
             path: path.to_owned(),
             hidden_bytes: (from as usize).saturating_sub(HEADER_BYTES),
             is_newest,
-            is_brief: self.is_brief,
-            is_written: false.into(),
+            is_borrowed: self.borrowed.is_some(),
             is_slow: self.cut.is_some().into(),
             findings: self.findings.clone(),
         }
@@ -89,7 +86,9 @@ impl FileSystem for View {
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<File> {
         let (path, is_newest) = (path.as_ref(), permission == Permission::ReadWrite);
-        let whole = fs::File::options().read(true).write(is_newest).open(path)?;
+        let borrowed = self.borrowed.as_ref().zip(path.file_name()).map(|(it, name)| it.join(name));
+        let (path, writes) = (borrowed.as_deref().unwrap_or(path), is_newest && borrowed.is_none());
+        let whole = fs::File::options().read(true).write(writes).open(path)?;
         let from = match &self.cut {
             Some(cut) if path == cut.file => cut.offset,
             Some(cut) if path < cut.file && path.extension() == cut.file.extension() => {
@@ -152,7 +151,7 @@ impl Handle for File {
 
     fn sync(&self) -> io::Result<()> {
         self.findings.check_syncs()?;
-        if self.is_written.swap(false, Relaxed) || !self.is_brief {
+        if !self.is_borrowed {
             let began = Instant::now();
             self.findings.note_sync(self.whole.sync_data())?;
             self.is_slow.store(began.elapsed() >= QUICK_SYNC, Relaxed);
@@ -181,7 +180,6 @@ impl Write for Cursor {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.file.findings.check_syncs()?;
         let (place, length) = self.place(bytes.len());
-        self.file.is_written.store(true, Relaxed);
         self.file.whole.write_all_at(&bytes[..length], place)?;
         self.offset += length;
         let gains =

@@ -56,12 +56,12 @@ impl Watch {
             File::options().write(true).create(true).truncate(false).open(&count_path)?;
         let count = log.appends();
         count_file.write_all_at(&sealed::encode(&count), 0)?;
-        Ok(Self { count_path, count_file, count, newest: Pinned::new(log.newest_file()?)? })
+        Ok(Self { count_path, count_file, count, newest: Pinned::new(log.newest_file())? })
     }
 
     pub fn check(&mut self, log: &Log) -> Result<(), Trouble> {
-        if self.newest.path != log.newest_file()? {
-            self.newest = Pinned::new(log.newest_file()?)?;
+        if self.newest.path != log.newest_file() {
+            self.newest = Pinned::new(log.newest_file())?;
         }
         // A copy over the top of the files leaves their numbers, but not the count.
         let found = unless_missing(File::open(&self.count_path))?;

@@ -22,7 +22,7 @@ fn a_start_writes_the_last_append_again_and_no_other() {
         let entries = vec![Entry { id: LogId { term: 1, index }, data: vec![1; BYTES].into() }];
         disk.write(&[Write { entries, ..write(1, []) }]).unwrap();
     }
-    let file = disk.log.newest_file().unwrap();
+    let file = disk.log.newest_file();
     drop(disk);
     let sound = fs::read(&file).unwrap();
     fs::write(&file, [&sound[..], &vec![0; 2 << 20]].concat()).unwrap();
@@ -50,7 +50,7 @@ fn a_hole_before_sound_appends_is_damage_and_the_file_stays_whole() {
         if is_counted {
             disk.check().unwrap();
         }
-        let file = disk.log.newest_file().unwrap();
+        let file = disk.log.newest_file();
         drop(disk);
         let sound = fs::read(&file).unwrap();
         let second = scan::appends_in(&sound).next().unwrap().0;
@@ -81,7 +81,7 @@ fn a_read_error_is_not_damage() {
 #[test]
 fn a_read_error_in_a_replay_voids_it_and_cuts_nothing_off() {
     let (root, disk) = filled();
-    let file = disk.log.newest_file().unwrap();
+    let file = disk.log.newest_file();
     drop(disk);
     let torn = [fs::read(&file).unwrap(), vec![1; 100]].concat();
     fs::write(&file, &torn).unwrap();
@@ -98,7 +98,7 @@ fn of_raft_engines_panics_only_a_gap_is_damage() {
     assert!(matches!(log::trouble_of_panic(&no_thread), Trouble::Io(_)));
 
     let (root, disk) = filled();
-    let file = disk.log.newest_file().unwrap();
+    let file = disk.log.newest_file();
     drop(disk);
     let bytes = fs::read(&file).unwrap();
     let ends: Vec<_> = scan::appends_in(&bytes).map(|(end, _)| end).collect();

@@ -113,7 +113,7 @@ fn saved_images_free_the_log() {
 fn a_torn_append_costs_only_itself() {
     let (root, disk) = filled();
     disk.check().unwrap();
-    let file = disk.log.newest_file().unwrap();
+    let file = disk.log.newest_file();
     drop(disk);
     let synced = fs::read(&file).unwrap().len();
     open(&root).unwrap().0.write(&[write(1, [5])]).unwrap();
@@ -131,11 +131,11 @@ fn a_torn_append_costs_only_itself() {
 #[test]
 fn a_flipped_bit_anywhere_is_named_or_changes_nothing() {
     let (root, disk) = filled();
-    let older = disk.log.newest_file().unwrap();
+    let older = disk.log.newest_file();
     disk.save(&image(2)).unwrap();
     disk.write(&[write(1, [5])]).unwrap();
     disk.check().unwrap();
-    let files = [folder(&root).image(), older, disk.log.newest_file().unwrap()];
+    let files = [folder(&root).image(), older, disk.log.newest_file()];
     drop(disk);
     let sound = reopened(&root).unwrap();
     for file in files {
@@ -154,8 +154,7 @@ fn a_flipped_bit_anywhere_is_named_or_changes_nothing() {
 #[test]
 fn a_log_file_that_a_full_disk_left_empty_is_no_damage() {
     let (root, disk) = filled();
-    let (file, mut bytes) =
-        (disk.log.newest_file().unwrap(), fs::read(disk.log.newest_file().unwrap()).unwrap());
+    let (file, mut bytes) = (disk.log.newest_file(), fs::read(disk.log.newest_file()).unwrap());
     drop(disk);
     bytes.extend([0; 100]);
     fs::write(&file, bytes).unwrap();

@@ -56,9 +56,23 @@ fn the_end_and_the_rest_are_the_whole_wherever_a_file_begins() {
 }
 
 #[test]
+fn appends_go_on_while_the_whole_log_is_open() {
+    let root = long(61);
+    let (disk, ..) = open_tail(&root);
+    let append_and_read = |whole: &Log| {
+        disk.write(&[large(1, LAST + 1)])?;
+        whole.load_between(image(60).at(), image(LAST).at())
+    };
+    assert_eq!(disk.log.read_from(None, append_and_read).unwrap().len(), 60);
+    disk.write(&[large(1, LAST + 2)]).unwrap();
+    drop(disk);
+    assert_eq!(open(&root).unwrap().1.entries.len(), 62);
+}
+
+#[test]
 fn a_torn_append_costs_only_itself() {
     let root = long(61);
-    let file = open(&root).unwrap().0.log.newest_file().unwrap();
+    let file = open(&root).unwrap().0.log.newest_file();
     let synced = fs::read(&file).unwrap();
     open(&root).unwrap().0.write(&[large(1, LAST + 1)]).unwrap();
     let whole = fs::read(&file).unwrap();
