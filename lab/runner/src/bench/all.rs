@@ -34,7 +34,8 @@ const ZONES: [&str; 8] = [
     "zones-own-loss",
     "two-at-once",
 ];
-const OTHERS: [&str; 6] = ["crash", "handover", "refusing-peers", "fleet", "soak", "aged"];
+const OTHERS: [&str; 8] =
+    ["regions", "nearby", "crash", "handover", "refusing-peers", "fleet", "soak", "aged"];
 
 /// The workloads that have a target for speed or size.
 pub fn speed_workloads() -> Vec<&'static str> {

@@ -15,8 +15,13 @@ type Sent = (CallId, Head, Head);
 
 impl Rig {
     fn new() -> Self {
-        let (holder, log) = standby::tests::holder(1);
-        Self { holder, log, now: Time::default(), later_writes: 0 }
+        Self::with_commits_of(10)
+    }
+
+    fn with_commits_of(ms: u64) -> Self {
+        let now = Time::default() + Duration::from_millis(ms);
+        let (holder, log) = standby::tests::holder(now, 1);
+        Self { holder, log, now, later_writes: 0 }
     }
 
     fn wait(&mut self, ms: u64) -> Vec<Sent> {
@@ -127,16 +132,14 @@ fn a_lease_that_shortens_still_covers_that_of_a_write_in_flight() {
     let mut rig = Rig::new();
     rig.holder.lease.wary_until = rig.now + Duration::from_millis(3);
     let ends_ms = rig.append(2).into_iter().map(|it| it.2.renewed_ms + u64::from(it.2.lease_ms));
-    assert_eq!(Vec::from_iter(ends_ms), [302, 302]);
+    assert_eq!(Vec::from_iter(ends_ms), [312, 312]);
 }
 
 #[test]
-fn a_slow_store_gets_one_write_at_a_time_and_a_thin_link_one_batch_of_bytes() {
-    let mut rig = Rig::new();
-    let first = rig.append(1);
-    rig.wait(300);
-    rig.answer(&first[0], Answer::Committed);
-    assert_eq!(rig.append(300).len(), 1);
+fn a_near_or_slow_store_gets_one_write_at_a_time_and_a_thin_link_one_batch_of_bytes() {
+    for commit_ms in [2, 300] {
+        assert_eq!(Rig::with_commits_of(commit_ms).append(300).len(), 1);
+    }
 
     let mut rig = Rig::new();
     rig.log.append(&[0; 997]);

@@ -15,6 +15,8 @@ const LINGER: Duration = Duration::from_millis(15);
 const FULL_RETRY: Duration = Duration::from_millis(500);
 /// Writes that overlap are at least this far apart, since each costs every member and standby some work.
 const SHORTEST_GAP: Duration = Duration::from_millis(1);
+/// A commit that is quicker is nearly all sync, and a second write would only wait for a second sync.
+const NEAR_COMMIT: Duration = Duration::from_millis(3);
 
 impl Holder {
     /// A batch that finds no room must not cost the lease. A tick passes first, so that the renewal's
@@ -39,8 +41,9 @@ impl Holder {
         let Some(oldest) = self.pipeline.oldest() else { return Some(now) };
         let (depth, is_slow) = (depth(self.head().level), self.lease.is_store_slow());
         let is_ordinary = self.doubt.is_none() && self.leaving.is_none() && self.retry_at.is_none();
-        // On a slow disk a second write would only wait for a second sync.
-        let is_flowing = !is_slow && now.since(oldest.first_sent) < SLOW_COMMIT;
+        // A slow store is taken for a slow disk, which gains no more than a near one.
+        let is_distant = self.lease.commit_time() >= NEAR_COMMIT && !is_slow;
+        let is_flowing = is_distant && now.since(oldest.first_sent) < SLOW_COMMIT;
         // More than one batch's bytes would queue up on a thin link, ahead of the lease's renewals.
         let limit_bytes = self.batch_size.limit_bytes(is_slow) as u64;
         let may_overlap = self.pipeline.len() < depth

@@ -384,11 +384,11 @@ pub(super) mod tests {
         assert!(dispels(8, 5));
     }
 
-    /// The first of a new store, at time zero.
-    pub fn holder(other_hosts: usize) -> (crate::protocol::Holder, crate::Log) {
-        let (mut standby, now) = (standby(), Time::default());
+    /// The first of a new store, whose swap was sent at time zero and answered `now`.
+    pub fn holder(now: Time, other_hosts: usize) -> (crate::protocol::Holder, crate::Log) {
+        let mut standby = standby();
         standby.others = Others::new(other_hosts);
-        standby.send_swap(now);
+        standby.send_swap(Time::default());
         let swap = standby.poll_call().unwrap();
         standby.handle_answer(now, swap.id, Answer::Committed).unwrap();
         standby.into_holder(now, Gate::detached().1, std::sync::Arc::new(|| {}))
@@ -396,7 +396,7 @@ pub(super) mod tests {
 
     /// Whether a holder that meets a notice after so many renewals hands over, with no other host against it.
     fn hands_over(renewals: usize) -> bool {
-        let ((mut holder, _log), mut now) = (holder(0), Time::default());
+        let ((mut holder, _log), mut now) = (holder(Time::default(), 0), Time::default());
         // The write after the notice sets it apart, and the next shows what the holder has decided.
         let mut answers = std::iter::repeat_n(Answer::Committed, renewals)
             .chain([Answer::Occupied(keys::DOUBT.into()), Answer::Committed]);
