@@ -6,7 +6,7 @@ Each step of a payment waits for a quorum, so commits are on every payment's pat
 count against 3 KB a forward. The starting trials on etcd 3.4.23 set the terms: a fenced append of
 2 KB takes 1.6 ms and one of 256 KB 4.1 ms; concurrent requests on one connection are reordered half
 the time; a write sent to a follower as the leader dies hangs 5 to 7 s, and one committed 5 s after
-its client gave up. So we keep one write in flight, and never abandon it.
+its client gave up. So we keep one write in flight, and never abandon it. (On our own store, [writes later came to overlap](overlapping-writes.md).)
 
 ## What we measured
 

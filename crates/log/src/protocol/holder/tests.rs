@@ -155,7 +155,9 @@ fn a_notice_is_dispelled_only_by_a_host_that_saw_more_than_was_in_flight_and_no_
         rig.answer(&sent[3], Answer::Occupied(keys::DOUBT.into()));
         let again = rig.wait(0);
         rig.answer(&again[0], Answer::Occupied(keys::DOUBT.into()));
-        let next = [0, 1, 5, 2].map(|ms| rig.wait(ms)).concat();
+        let mut next = [0, 1, 5, 2].map(|ms| rig.wait(ms)).concat();
+        rig.answer(&next[0], Answer::Committed);
+        next.extend(rig.wait(0));
         let batches = Vec::from_iter(next.iter().map(|it| (it.2.hash, it.2.released.is_some())));
         match later_writes {
             1 => assert_eq!(batches, [(sent[2].2.hash, true)]),

@@ -168,7 +168,7 @@ fn a_newer_folder_that_is_copied_over_an_older_one_opens() {
     let ((root, disk), old) = (filled(), tempfile::tempdir().unwrap());
     copy_folder(root.path(), old.path());
     disk.write(&[write(1, 5..=9)]).unwrap();
-    disk.log.trim(LogId::default(), 0).unwrap();
+    disk.log.trim(image(1).at(), 0).unwrap();
     disk.write(&[write(1, 10..=12)]).unwrap();
     disk.save(&image(11)).unwrap();
     disk.log.trim(image(11).at(), 0).unwrap();
