@@ -59,8 +59,8 @@ pub struct Holder {
     pipeline: Pipeline,
     /// How many writes were in flight when the last that has committed was sent.
     committed_behind: usize,
-    /// Whether a write has committed since the last was sent.
-    has_progressed: bool,
+    /// Whether the store counted as slow when the last write was sent.
+    was_slow: bool,
     /// When another write may follow those in flight, if only time stands in its way.
     next_due: Option<Time>,
     /// The writes from one whose batch found no room, while a renewal of the same head is in flight in their
@@ -135,7 +135,7 @@ impl Holder {
             sealed: VecDeque::new(),
             pipeline: Pipeline::default(),
             committed_behind: 0,
-            has_progressed: false,
+            was_slow: false,
             next_due: None,
             displaced: Pipeline::default(),
             retry_at: None,
@@ -260,7 +260,7 @@ impl Holder {
 
     fn handle_commit(&mut self, now: Time, InFlight { write, term, behind, .. }: InFlight) {
         let batch = self.sealed.pop_front_if(|batch| batch.sequence == write.next.sequence);
-        (self.displaced, self.has_progressed) = (Pipeline::default(), true);
+        self.displaced = Pipeline::default();
         self.doubt.take_if(|doubt| matches!(doubt, Doubt::Dispelled));
         self.retry_at.take_if(|_| batch.is_some());
         let committed = self.log.gate().committed();

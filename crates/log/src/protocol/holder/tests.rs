@@ -165,3 +165,16 @@ fn a_notice_is_dispelled_only_by_a_host_that_saw_more_than_was_in_flight_and_no_
         }
     }
 }
+
+#[test]
+fn a_store_that_turns_slow_gets_one_longer_lease_behind_what_is_in_flight_and_no_more() {
+    let mut rig = Rig::new();
+    let sent = rig.append(3);
+    let leases_ms = sent.iter().map(|write| {
+        rig.wait(300);
+        rig.answer(write, Answer::Committed);
+        let sent_ms = rig.now.since(Time::default()).as_millis() as u64;
+        rig.wait(200).iter().find(|it| it.2.renewed_ms > sent_ms).map(|it| it.2.lease_ms)
+    });
+    assert_eq!(Vec::from_iter(leases_ms), [Some(5 * 304 + 60), None, None]);
+}

@@ -44,11 +44,13 @@ impl Holder {
         // A slow store is taken for a slow disk, which gains no more than a near one.
         let is_distant = self.lease.commit_time() >= NEAR_COMMIT && !is_slow;
         let is_flowing = is_distant && now.since(oldest.first_sent) < SLOW_COMMIT;
+        // The lease that covers it must not wait for all that were sent with a short one.
+        let has_turned_slow = is_slow && !self.was_slow;
         // More than one batch's bytes would queue up on a thin link, ahead of the lease's renewals.
         let limit_bytes = self.batch_size.limit_bytes(is_slow) as u64;
         let may_overlap = self.pipeline.len() < depth
             && is_ordinary
-            && (is_flowing || self.has_progressed)
+            && (is_flowing || has_turned_slow)
             && self.log.with_queue(|it| !it.is_at_barrier() && it.unstored_bytes() <= limit_bytes);
         // Spread evenly, so that one burst does not take the whole depth.
         let gap = self.lease.commit_time().min(SLOW_COMMIT) * 5 / 4 / depth as u32;
@@ -159,7 +161,7 @@ impl Holder {
         let write = HedgedWrite::send(now, heads, txn, self.member, &self.config, &mut self.outbox)
             .not_before(self.lease.unhurried_until(now));
         self.pipeline.push(write, term);
-        (self.last_sent, self.has_progressed) = (now, false);
+        (self.last_sent, self.was_slow) = (now, self.lease.is_store_slow());
         self.check_blocked(now);
     }
 }
