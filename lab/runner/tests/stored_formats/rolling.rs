@@ -10,7 +10,7 @@ use picket_config::Config;
 use picket_format::Level;
 use picket_lab::{Scenario, Setup, executable};
 use picket_log::{Head, keys};
-use picket_peers::{Outcome, PaymentId};
+use picket_peers::{Event, Outcome, PaymentId};
 use picket_testbed::{Action, Fault, Host, Service, Target, isolated};
 
 use crate::life::{QUESTIONS, do_one_of_each};
@@ -216,6 +216,33 @@ fn a_cluster_rolls_forward_and_back_and_is_raised_with_a_kill_at_each_step() {
                 .then_some(())
         });
         scenario.pay(2, 0, 1_000);
+        scenario.assert_safe();
+    });
+}
+
+#[test]
+#[ignore = "needs picket-0.6.0"]
+fn after_the_raise_each_connection_is_replaced_once_even_by_a_successor() {
+    isolated(|| {
+        let scratch = tempfile::tempdir().unwrap();
+        let folder = scratch.path().join("cluster");
+        let scenario = start_on_the_last_release(&folder);
+        Host::ALL.into_iter().for_each(|host| restart_as(&scenario, host, TODAY));
+        let pay_all = || (0..5).for_each(|peer| scenario.pay(peer, (peer + 1) % 5, 1_000));
+        pay_all();
+        let before = scenario.history().len();
+        let reconnected = || {
+            let since = scenario.history().split_off(before).into_iter();
+            let connected = since.filter(|seen| matches!(seen.event, Event::Connected { .. }));
+            let mut peers = Vec::from_iter(connected.map(|seen| seen.peer.0));
+            peers.sort();
+            peers
+        };
+        scenario.eventually("the raise", || ask(&folder, "upgrade finish").ok());
+        scenario.take_over();
+        scenario.eventually("new connections", || (reconnected().len() >= 5).then_some(()));
+        pay_all();
+        assert_eq!(reconnected(), [0, 1, 2, 3, 4]);
         scenario.assert_safe();
     });
 }
