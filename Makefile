@@ -5,7 +5,7 @@ SHELL := bash
 .NOTPARALLEL:
 .PHONY: build deb demo quick test check interop protocol-tests simulate bench lint tools test-tools
 .PHONY: build-test-node build-test-lab build-test-sim build-test-releases build-ldk-peer
-.PHONY: exporter exporter-messages
+.PHONY: exporter exporter-messages fuzz build-test-fuzz
 
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 BIN := $(TARGET)/release
@@ -87,6 +87,23 @@ check: build
 	python3 lab/check run $(TARGET)/check/$(shell date +%FT%H%M%S) --programs $(BIN) \
 		--seed $(SEED) --seconds $(DURATION) $(FROM:%=--upgrade-from %) $(if $(ARBITERS),--arbiters) \
 		$(if $(CHANGES),--changes)
+
+# libFuzzer on the parsers, from a fresh corpus, so that a seed repeats a run.
+# `$(FUZZER) FILE` replays an input that failed.
+RUNS := 100000000
+HOST = $(shell rustc --print host-tuple)
+FUZZER = $(TARGET)/fuzz/$(HOST)/release/picket-fuzz
+COVERAGE := level=4 inline-8bit-counters pc-table trace-compares
+fuzz: build-test-fuzz
+	rm -rf $(TARGET)/fuzz/corpus && mkdir $(TARGET)/fuzz/corpus
+	$(FUZZER) -seed=$(SEED) -runs=$(RUNS) -timeout=60 -verbosity=0 \
+		-print_funcs=0 -print_final_stats=1 -artifact_prefix=$(TARGET)/fuzz/ $(TARGET)/fuzz/corpus
+
+# Naming the target keeps the instrumentation out of build scripts.
+build-test-fuzz: tools
+	RUSTFLAGS='-Cpasses=sancov-module $(COVERAGE:%=-Cllvm-args=-sanitizer-coverage-%)' \
+		cargo build --locked --release -p picket-fuzz --features libfuzzer-sys \
+		--config profile.release.opt-level=1 --target $(HOST) --target-dir $(TARGET)/fuzz
 
 # Other Lightning programs as peers. One whose path is not given is reported as not run.
 BITCOIND := $(TARGET)/tools/bin/bitcoind

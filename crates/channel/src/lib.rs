@@ -66,6 +66,7 @@ pub use message::{
     warning,
 };
 pub use onion::Onion;
+pub use onion::untrusted::read_untrusted;
 pub use opening::{Opening, Progress, Proposal};
 pub use payer::{Fault, Hop, Path, Sealed};
 pub use revocations::Revocations;

@@ -3,6 +3,8 @@
 //! LDK's `peel_payment_onion` keeps the shared secret to itself when it refuses a payload, and
 //! without that secret the payer cannot be told why.
 
+pub(crate) mod untrusted;
+
 use std::fmt;
 use std::sync::Arc;
 
