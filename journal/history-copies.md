@@ -51,9 +51,10 @@ That needs no step back in the log, and a penalty does not wait for three weeks 
 
 The lab folds with the node's own code, and logs the result in an epoch of its own, so the node has no way in for a made-up past. One thread took 68 s for 10 million attempts,
 and all tables at once 78 s for 20 million, at a load of about 100 on 32 cores. With 500,000 closes in place of 50,000 that took 230 s, at a load of 140 to 180. Both the load and [pruning](history-tables.md#penalties) were to blame.
-Folding eras side by side would be quicker, but would not give the runs that a node has.
+That was still 3.7 s a million on an idle machine, since each step waited for the one before. Eras are now folded side by side, and joined. The guess that this would not give
+a node's runs was wrong: only a step that merges earlier eras must wait for them, and a test compares the manifests. Histories of 300, 100 and 30 million, built at once, each fitted into a run of 13 minutes with their measurements.
 
-`picket-lab bench age --attempts 20000000`, once, at that load:
+`picket-lab bench age --attempts 20000000`, once, at that load. Its starts are lower bounds, since its clock began after the node had:
 
 | | No history | 2 million attempts, 50,000 closes | 20 million, 500,000 closes | Wanted |
 |---|---|---|---|---|
@@ -67,9 +68,40 @@ Folding eras side by side would be quicker, but would not give the runs that a n
 `aged.toml` passed at a quarter of its peers, with 12.5 million attempts. With all its peers and 50 million it was invalid: the lab started 15% of the payments late, and the outage's p99 was 28 s.
 No safety count rose, each host was back within 4 s, and the active took 279 MB.
 
+## Later runs
+
+Three runs of `c1483603` on an idle machine of 32 cores, beside `aged.toml` on one disk. Starts are left out, for that fault of the clock. The p99 is a payer's whole wait.
+
+| | No history | 12 million | 120 million |
+|---|---|---|---|
+| A blank machine votes and can take over, s | 0.36; 0.32; 0.42 | 0.38; 0.34; 0.39 | 0.35; 0.39; 0.35 |
+| Finding a cheat's HTLCs, s | 0 | 0.09; 0.10; 0.13 | 0.05; 0.04; 0.03 |
+| One channel's last day, s | 0.01; 0.02; 0.02 | 0.10; 0.10; 0.13 | 0.15; 0.09; 0.08 |
+| The active's memory, MB | 65; 65; 65 | 86; 87; 87 | 92; 88; 90 |
+| The copy's share of its links, % | | 50; 60; 61 | 68; 80; 76 |
+| The p99's rise, % | | 79; 36; 8 | 41; 69; 118 |
+
+`aged.toml` took 314, 272 and 268 MB, and so failed once. Its outage's p99 was 2.80, 2.82 and 2.96 s.
+
+Everything below is from single runs at a load of 60 to 150 on 32 cores. With the clock mended and before the last three changes, 36 million attempts gave a start in 0.80 s,
+an export in 12.4 s and 56% of the links. The p99 through the node was 615 ms before the copy and 81 during it, which shows the noise.
+
+| Change | Why | What it gave |
+|---|---|---|
+| A fold sorts 16,384 rows at a time | Sampling each instance showed one spike, at the fold | The spike fell from 51 to 68 MB to 20 to 28, and the active's peak in `aged.toml` from 307 to 286 |
+| Pieces are served from pooled threads | Each started a thread, and moved a worker of the runtime | No gain shown |
+| A turn of copying takes 20 s, not 5 | The link idled for 0.25 s at each end | No gain shown |
+| An export fetches three pages at once, and formats each second and channel once | One page at a time left one of two query threads idle | No gain shown: 12.4 and 12.1 s |
+
+A wrong guess was that syncing 8 MB at a time holds up the store. Beside a writer of 235 MB/s, a small sync's p99 was 4 to 9 ms whether that wrote 256 kB or 8 MB at a time, and 8 to 10 ms with no writer.
+No thread was near a full core during a copy. The window stayed at about 10 pieces, where 6 fill the link, but late wake-ups doubled a piece's time.
+
+`aged.toml` then failed for a new reason. A host that started again peaked at 354 MB, where it had taken 186. Between those builds the log had grown from 3.5 to 5.6 kB an attempt, which is the likely cause.
+
+Three runs of 30 and 300 million attempts and of `aged.toml` did end on an idle machine, but their script was cut off by its time limit before it printed anything.
+
 ## What remains
 
-- **The copy's two targets are not shown.** On two links of 50 Mbit/s it used 81%. On two of 1 Gbit/s it used 12 to 20%, while the threads that carry the lab's packets waited for a core.
-  A payment's p99 before and during a copy was 87 and 124 ms, 399 and 184, 158 and 322, and 131 and 453. It needs a quiet machine, as do `aged.toml` and 300 million attempts.
+- **The table at 300 million attempts, `aged.toml`, the export's target and the copy's two are not shown.** They need a quiet machine. On two links of 50 Mbit/s the copy used 81%.
 - Nothing reads the arbiters' files back, so damage there is found only when a host needs that block. The other arbiter has it too.
 - A blank host still fetches unconverted segments one at a time.

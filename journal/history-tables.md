@@ -43,7 +43,7 @@ The active's CPU includes its other work, about 0.3 of a core.
 
 The wrong guess was that the command's CSV writer was the cost. LND's event has twelve fields and two strings, and costs both ends. In columns, each channel and alias is sent and escaped once a page, and
 the command's CPU for a row fell from 1.3 to 0.24 µs. They are a flag on LND's call, so the command also works with an active of 0.6.0.
-Each page still waits for a commit, and only one is fetched at a time.
+Each page still waits for a commit. [Three are now fetched at a time](history-copies.md#later-runs).
 
 ## Sixteen queries
 
