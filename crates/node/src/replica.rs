@@ -109,12 +109,24 @@ impl picket_log::Replica for Replica {
             Observed::Record { sequence, bytes, .. } => Some((Some(*sequence), bytes)),
             Observed::Reset | Observed::Head(_) => None,
         }));
-        let decode = |(batch, bytes)| Record::decode(bytes).map(|items| (batch, items));
-        let decoded: Result<Vec<_>, _> = match records.iter().map(|(_, it)| it.len()).sum() {
-            ..SIDE_BY_SIDE_FROM_BYTES => records.into_iter().map(decode).collect(),
-            _ => records.into_par_iter().map(decode).collect(),
-        };
-        self.apply_decoded(decoded?)
+        let decode = |&(batch, bytes): &_| Record::decode(bytes).map(|items| (batch, items));
+        if records.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() < SIDE_BY_SIDE_FROM_BYTES {
+            return self.apply_decoded(records.iter().map(decode).collect::<Result<Vec<_>, _>>()?);
+        }
+        let mut decoded = records.par_iter().map(decode).collect::<Result<Vec<_>, _>>()?;
+        // The connections' records are many, and bear on nothing else.
+        let is_route = |item: &mut Item| matches!(item, Item::Endpoints(_));
+        let live = decoded.par_iter_mut().filter(|(batch, _)| batch.is_some());
+        let of_routes = live.flat_map_iter(|(_, items)| items.extract_if(.., is_route));
+        let bytes = |item| if let Item::Endpoints(bytes) = item { Some(bytes) } else { None };
+        let of_routes: Vec<_> = of_routes.filter_map(bytes).collect();
+        let mut routes = std::mem::take(&mut self.routes);
+        let (applied, routed) = rayon::join(
+            || self.apply_decoded(decoded),
+            || of_routes.into_iter().try_for_each(|bytes| routes.apply(&bytes)),
+        );
+        self.routes = routes;
+        applied.and(routed.map_err(Into::into))
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, iter, thread};
 
 use anyhow::Result;
@@ -15,6 +15,9 @@ use crate::{ChannelList, FILE_NAME, Listed};
 
 /// The least time between two writes, so that many openings share one.
 const PAUSE: Duration = Duration::from_secs(2);
+
+/// About what the log of so much of the file takes to load.
+const WAIT_PER_MB: Duration = Duration::from_millis(25);
 
 /// Is shown the log's items, and adds what is new to the file. It removes a channel only on proof that
 /// its close is final, so a store that has lost its data cannot empty the list.
@@ -102,8 +105,16 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 fn keep(path: PathBuf, cluster: &str, inbox: Receiver<News>, fault: &Fault) {
     let stamp = || fs::metadata(&path).ok().map(|file| (file.len(), file.modified().ok()));
     let (mut list, mut seen) = (ChannelList::default(), stamp());
+    // A large file is read after the log, whose channels would otherwise wait in memory beside it.
+    let read_at =
+        Instant::now() + WAIT_PER_MB * seen.map_or(0, |(bytes, _)| (bytes >> 20).min(1_000)) as u32;
+    while let Some(left) = read_at.checked_duration_since(Instant::now())
+        && let Ok(news) = inbox.recv_timeout(left)
+    {
+        learn(&mut list, news);
+    }
     let mut unsaved = !load(&mut list, &path, cluster);
-    // One that an earlier release wrote has no checksums.
+    // It may lack those, and one that an earlier release wrote has no checksums.
     unsaved |= list.is_saved_in(&path, cluster).is_ok_and(|is_saved| !is_saved);
     loop {
         let first = match inbox.recv_timeout(if unsaved { Duration::ZERO } else { PAUSE }) {
@@ -116,11 +127,7 @@ fn keep(path: PathBuf, cluster: &str, inbox: Receiver<News>, fault: &Fault) {
             unsaved = true;
         }
         for news in first.into_iter().chain(iter::from_fn(|| inbox.try_recv().ok())) {
-            unsaved |= match news {
-                News::Channel(key, listed) => list.add(key, *listed),
-                News::Addresses(id, now) => list.addresses.insert(id, now.clone()) != Some(now),
-                News::Closed(keys) => list.remove(&keys),
-            };
+            unsaved |= learn(&mut list, news);
         }
         if unsaved {
             let failure = list
@@ -133,6 +140,15 @@ fn keep(path: PathBuf, cluster: &str, inbox: Receiver<News>, fault: &Fault) {
             *lock(fault) = failure;
             thread::sleep(PAUSE);
         }
+    }
+}
+
+/// Returns whether that has changed the list.
+fn learn(list: &mut ChannelList, news: News) -> bool {
+    match news {
+        News::Channel(key, listed) => list.add(key, *listed),
+        News::Addresses(id, now) => list.addresses.insert(id, now.clone()) != Some(now),
+        News::Closed(keys) => list.remove(&keys),
     }
 }
 

@@ -8,6 +8,7 @@ use bitcoin::secp256k1::PublicKey;
 use parking_lot::{Mutex, RwLock};
 use picket_channel::{Channel, ChannelKey, NodeId, PaymentHash, Preimage, ShortChannelId, Source};
 use picket_gossip::Catalog;
+use smallvec::SmallVec;
 
 use crate::admission::{Allowance, Burdens};
 use crate::changes::Changes;
@@ -15,6 +16,9 @@ use crate::{Link, Replays, own};
 
 /// The index of a shard and of its worker.
 pub type ShardId = usize;
+
+/// The node chooses its channels' keys, so no peer can make them collide.
+type ByKey<T> = foldhash::HashMap<ChannelKey, T>;
 
 /// The only thing that shards share. A standby keeps its own up to date.
 #[derive(Debug)]
@@ -44,15 +48,15 @@ pub struct Directory {
 
 #[derive(Debug)]
 struct Entries {
-    owners: HashMap<ChannelKey, ShardId>,
-    peers: HashMap<ChannelKey, NodeId>,
+    owners: ByKey<ShardId>,
+    peers: ByKey<NodeId>,
     by_peer: BTreeSet<(NodeId, ChannelKey)>,
     /// A reorganisation can give a closed channel's short id to another.
-    names: HashMap<ShortChannelId, Vec<ChannelKey>>,
+    names: HashMap<ShortChannelId, SmallVec<[ChannelKey; 1]>>,
     /// Channels that payers may know only by their alias, with that.
     alias_only: HashMap<ChannelKey, ShortChannelId>,
-    scids: HashMap<ChannelKey, ShortChannelId>,
-    open: HashSet<ChannelKey>,
+    scids: ByKey<ShortChannelId>,
+    open: foldhash::HashSet<ChannelKey>,
     /// Channels whose funding output is gone, whether or not their shards may close them.
     unfunded: HashSet<ChannelKey>,
     /// Channels whose state may be old.
@@ -63,7 +67,8 @@ struct Entries {
 impl Default for Entries {
     /// The node's own payments come from a channel that never closes.
     fn default() -> Self {
-        let (owners, open) = ([(Source::OWN, own::HOME)].into(), [Source::OWN].into());
+        let (owners, open) =
+            (ByKey::from_iter([(Source::OWN, own::HOME)]), [Source::OWN].into_iter().collect());
         let (peers, by_peer, names, alias_only, scids, unfunded, doubted) = Default::default();
         Self { owners, peers, by_peer, names, alias_only, scids, open, unfunded, doubted }
     }

@@ -124,6 +124,11 @@ impl Tail {
         self.verified.is_some()
     }
 
+    /// Whether it has yet to hear from the store, or to reach a head that the store has.
+    pub fn is_loading(&self) -> bool {
+        self.reader.is_none() || self.description.head.is_some() && !self.has_loaded()
+    }
+
     /// The last batch read.
     pub fn sequence(&self) -> Sequence {
         Sequence(self.reader.as_ref().map_or(0, |reader| reader.next.0.saturating_sub(1)))

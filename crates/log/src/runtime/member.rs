@@ -27,8 +27,11 @@ const SAVE_MARK_WITHIN: Duration = Duration::from_secs(5);
 /// The thread that follows or writes the log publishes its view at every tick.
 const VIEW_COUNTS_FOR: Duration = Duration::from_secs(2);
 
+/// How far a load's fetching may run ahead of its applying.
+const PAGES_AHEAD: usize = 4;
+
 /// The application's state, built from committed records.
-pub trait Replica {
+pub trait Replica: Send {
     /// Forgets everything. The records that follow begin at a checkpoint's mark, or at the
     /// beginning of the log.
     fn reset(&mut self);
@@ -154,6 +157,14 @@ impl Member {
     pub fn follow(self, replica: &mut dyn Replica) -> Result<Log, Error> {
         let Self { filter, mut standby, mut driver, clients, handle, runtime } = self;
         let keeper = Gatekeeper::new(Box::new(KernelTimer::new()?.with(filter)));
+        thread::scope(|scope| {
+            let (pages, fetched) = mpsc::sync_channel(PAGES_AHEAD);
+            let applier =
+                scope.spawn(|| fetched.into_iter().try_for_each(|it| replica.apply_all(it)));
+            let loaded = runtime.block_on(load(&mut standby, &mut driver, &handle, pages));
+            let applied = applier.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+            applied.map_err(Error::Replica).and(loaded)
+        })?;
         runtime.block_on(stand_by(&mut standby, &mut driver, &handle, replica))?;
         driver.stop_watching();
 
@@ -188,6 +199,41 @@ impl Member {
     }
 }
 
+/// Fetches the log as far as a head, while another thread applies it. No standby can win before that.
+async fn load(
+    standby: &mut Standby,
+    driver: &mut Driver,
+    handle: &Handle,
+    pages: mpsc::SyncSender<Vec<Observed>>,
+) -> Result<(), Error> {
+    while standby.is_loading() {
+        advance(standby, driver, handle);
+        handle.publish(View::of_standby(standby));
+        let observed = observe(standby, driver).await?;
+        if !observed.is_empty() && pages.send(observed).is_err() {
+            break;
+        }
+    }
+    Ok(())
+}
+
+fn advance(standby: &mut Standby, driver: &mut Driver, handle: &Handle) {
+    standby.set_eligible(handle.0.eligible.load(SeqCst));
+    standby.spare_link(handle.0.spares_link.load(SeqCst));
+    standby.advance(Time::now());
+    while let Some(call) = standby.poll_call() {
+        driver.make(call);
+    }
+}
+
+/// Waits for an answer or a tick.
+async fn observe(standby: &mut Standby, driver: &mut Driver) -> Result<Vec<Observed>, Error> {
+    if let Some((call, answer)) = driver.next().await {
+        standby.handle_answer(Time::now(), call, answer)?;
+    }
+    Ok(std::iter::from_fn(|| standby.poll_observed()).collect())
+}
+
 async fn stand_by(
     standby: &mut Standby,
     driver: &mut Driver,
@@ -196,13 +242,8 @@ async fn stand_by(
 ) -> Result<(), Error> {
     let mut stopped_at = None;
     while !standby.has_won() {
-        standby.set_eligible(handle.0.eligible.load(SeqCst));
-        standby.spare_link(handle.0.spares_link.load(SeqCst));
         standby.judge_proof(|evidence| replica.lacks(evidence));
-        standby.advance(Time::now());
-        while let Some(call) = standby.poll_call() {
-            driver.make(call);
-        }
+        advance(standby, driver, handle);
         let view = View::of_standby(standby);
         if view.status.role == Role::Standby {
             replica.tick();
@@ -212,11 +253,7 @@ async fn stand_by(
             replica.stopped();
         }
         handle.publish(view);
-        if let Some((call, answer)) = driver.next().await {
-            standby.handle_answer(Time::now(), call, answer)?;
-        }
-        let observed = std::iter::from_fn(|| standby.poll_observed());
-        replica.apply_all(observed.collect()).map_err(Error::Replica)?;
+        replica.apply_all(observe(standby, driver).await?).map_err(Error::Replica)?;
     }
     Ok(())
 }

@@ -46,7 +46,8 @@ impl Part {
     /// Returns the onions that came, each with the place of its item.
     pub(super) fn apply_queue(&mut self) -> Vec<(usize, Onion)> {
         let mut onions = Vec::new();
-        for (order, item) in mem::take(&mut self.queue) {
+        let next = Vec::with_capacity(self.queue.len());
+        for (order, item) in mem::replace(&mut self.queue, next) {
             self.touched.extend(item.channel());
             if let Item::Removed(key) = item {
                 self.unindex(key);

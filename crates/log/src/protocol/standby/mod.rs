@@ -76,6 +76,12 @@ impl Standby {
         }
     }
 
+    /// Whether it has yet to reach any head of a log that may exist. Until then it makes no use of
+    /// the application's state, which may lag behind [`poll_observed`](Self::poll_observed).
+    pub fn is_loading(&self) -> bool {
+        self.tail.is_loading()
+    }
+
     /// The next call to make.
     pub fn poll_call(&mut self) -> Option<Call> {
         self.outbox.pop()
