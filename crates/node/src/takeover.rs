@@ -151,8 +151,11 @@ impl Standing {
         instance.spawn("chain", move |instance| {
             // The service must know every channel before it looks at a block, and what their HTLCs
             // cost before it pays anything. It has asked that already, so the answers come first.
-            instance.runtime.block_on(active.workers.ask_each(|_| ()));
-            service.run(watchlist);
+            let answers =
+                instance.runtime.spawn(async move { active.workers.ask_each(|_| ()).await });
+            service.run(watchlist, || {
+                _ = instance.runtime.block_on(answers).expect("it never panics")
+            });
         });
         instance.spawn("vigil", move |instance| duties::vigil::keep(instance, &screen));
         duties::shared::found(instance, instance.active.wait());

@@ -143,10 +143,10 @@ impl Service {
 
     /// Serves until [`Handle::stop`].
     ///
-    /// **Every channel must have been introduced with [`ToChain::introduce`] before this is
-    /// called, or be in the `watchlist`.** The service forgets the others, and would not notice a peer cheating on one.
+    /// **Every channel must have been introduced with [`ToChain::introduce`] before `await_shards`
+    /// returns, or be in the `watchlist`.** The service forgets the others, and would not notice a peer cheating on one.
     /// The node must also have answered the [`Node::htlc_fees`] that [`Service::new`] asked.
-    pub fn run(self, watchlist: Watchlist) {
+    pub fn run(self, watchlist: Watchlist, await_shards: impl FnOnce()) {
         let Service { options: Options { network, seed, keys, .. }, handle, landmark, inbox } =
             self;
         let Handle { needs, commands, journal, sources, pulse, .. } = handle;
@@ -186,6 +186,7 @@ impl Service {
             pulse,
             is_stopped: false,
         };
+        await_shards();
         running.serve();
     }
 }

@@ -239,7 +239,7 @@ impl Host {
         busy.flat_map(ToChain::introduce).for_each(|message| handle.send(message));
         handle.checkpoint();
         *self.ties.are_shards_busy.lock() = self.has_busy_shards;
-        self.running = Some((handle, std::thread::spawn(|| service.run(watchlist))));
+        self.running = Some((handle, std::thread::spawn(|| service.run(watchlist, || ()))));
     }
 
     /// As [`Host::take_over`], by an instance that has read nothing before a new checkpoint.
