@@ -16,7 +16,13 @@ SERVICES = ("store", "node")
 
 class Cluster(Hub):
     def __init__(
-        self, program: Path, folder: Path, floats: bool, resumes: bool, routed: bool = False
+        self,
+        program: Path,
+        folder: Path,
+        floats: bool,
+        resumes: bool,
+        routed: bool = False,
+        moving_in: bool = False,
     ) -> None:
         self.program, self.resumes = program, resumes
         self.version = run(program, "--version").strip()
@@ -27,6 +33,7 @@ class Cluster(Hub):
             *("--hosts", ",".join(addresses), "--chain"),
             f"http://{bitcoind.USER}:{bitcoind.PASSWORD}@{bitcoind.ADDRESS}:{bitcoind.PORT}",
             *(["--entry=routed", f"--entry-address={ROUTED}"] if routed else [segment]),
+            *["--moving-in"] * moving_in,
         )
         kind = Zone if routed else Machine
         self.hosts = [kind(f"host-{n}", n, folder / f"host-{n}") for n in (1, 2, 3)]
@@ -39,8 +46,10 @@ class Cluster(Hub):
             run(*host.inside(program, "store", "init", "--config", config))
             self.boot(host)
         self.wait_until_whole()
-        self.id = self.ask("id")[0]["node_id"]
-        until("the settings", lambda: self.ask("settings", "set", "fees.rate_ppm=0"))
+        # LND brings its own id and fees.
+        if not moving_in:
+            self.id = self.ask("id")[0]["node_id"]
+            until("the settings", lambda: self.ask("settings", "set", "fees.rate_ppm=0"))
 
     def boot(self, host: Machine) -> None:
         for service in SERVICES:

@@ -16,6 +16,7 @@ from eclair import Eclair
 from fixture import Fixture
 from flows import Flows
 from hub import Hub
+from incumbent import Incumbent
 from ldk import LdkNode
 from lnd import Lnd
 from machines import Failure, Machine, until
@@ -163,7 +164,9 @@ def moving(setup: Setup, _: str) -> Iterator[bool]:
     }
     chain = setup.chain()
     peers = start_peers(kinds, setup.race.pairs, chain, setup.out)
-    move = Move(setup.programs, chain, peers, setup.out, setup.database)
+    picket = Cluster(setup.programs["picket"], setup.out / "picket", True, True, moving_in=True)
+    old = Incumbent(setup.programs, chain, peers, setup.out, setup.database)
+    move = Move(old, Network(chain, picket, peers))
     for what, step in move.all(setup.race.channels, setup.takeovers, setup.seed).items():
         yield judge(what, step)
 

@@ -24,7 +24,7 @@ var picketFeatures = []lnwire.FeatureBit{
 	lnwire.DataLossProtectOptional, lnwire.UpfrontShutdownScriptOptional, lnwire.GossipQueriesOptional,
 	lnwire.TLVOnionPayloadOptional, lnwire.StaticRemoteKeyOptional, lnwire.PaymentAddrOptional, lnwire.MPPOptional,
 	lnwire.WumboChannelsOptional, lnwire.AnchorsZeroFeeHtlcTxOptional, lnwire.ShutdownAnySegwitOptional,
-	lnwire.ExplicitChannelTypeOptional, lnwire.ScidAliasOptional,
+	lnwire.ExplicitChannelTypeOptional, lnwire.ScidAliasOptional, lnwire.RouteBlindingOptional, lnwire.OnionMessagesOptional,
 }
 
 // The census, for the operator.
