@@ -79,16 +79,18 @@ class Flows:
 
     def hold(self, ways: list[tuple[Peer, Peer]]) -> list[Held]:
         """Returns none if the program cannot hold an HTLC."""
-        held = []
+        held: list[Held] = []
         for payer, payee in ways:
             preimage = os.urandom(32)
             try:
                 invoice = payee.hold(HTLC_SAT * 1000, preimage)
             except NotImplementedError:
                 return []
+            # A payer with several channels may send several parts.
+            before = {peer: peer.htlcs() if held else 0 for peer in self.peers}
             held.append(Held(payee, preimage, self.payers.submit(payer.pay, invoice)))
             for peer in self.peers:
-                until("the HTLC", lambda p=peer: p.htlcs() == len(held))  # type: ignore[misc]
+                until("the HTLC", lambda p=peer: p.htlcs() > before[p])  # type: ignore[misc]
         # No program says when both of its commitments have the last one.
         time.sleep(3)
         return held

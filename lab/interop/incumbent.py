@@ -16,7 +16,8 @@ ROUNDS = 20
 BATCH = 40
 SMALL_SAT = 400_000
 FORWARDING_S = 30
-OPTIONS = ("--bitcoin.feerate=0", "--numgraphsyncpeers=64")
+# With no fee, the audit need not know into how many parts a payer split its payment.
+OPTIONS = ("--bitcoin.basefee=0", "--bitcoin.feerate=0", "--numgraphsyncpeers=64")
 
 
 class Incumbent:
@@ -73,7 +74,7 @@ class Incumbent:
         load = Load(self.peers, lanes=2, pause_s=0.1)
         time.sleep(FORWARDING_S)
         load.stop()
-        load.audit()
+        load.audit(fee_sat=0)
         return f"{sum(bool(it.is_paid) for it in load.payments)} of {len(load.payments)} payments"
 
     def use_each_channel(self) -> str:

@@ -97,7 +97,13 @@ class Load:
         for thread in self.threads:
             thread.join(max(0, deadline - time.monotonic()))
 
-    def audit(self) -> list[int]:
+    def agree(self, gains: list[int], due: list[int]) -> bool:
+        """A payment may be split among a peer's channels, whose balances are then rounded down."""
+        counts = (len(peer.channels()) for peer in self.peers)
+        slack_sat = [count if count > 1 else 0 for count in counts]
+        return all(abs(a - b) <= most for a, b, most in zip(gains, due, slack_sat, strict=True))
+
+    def audit(self, fee_sat: int = FEE_SAT) -> list[int]:
         """Returns what each peer gained, once payers, payees and balances all agree."""
         stuck = sum(thread.is_alive() for thread in self.threads)
         expect(not stuck, f"{stuck} payments are stuck")
@@ -111,8 +117,11 @@ class Load:
             said = f"{payment.payer.name} and {payment.payee.name} differ on {payment.invoice.hash}"
             expect(payment.is_paid == was_paid, said)
             if was_paid:
-                due[payment.payer] -= payment.amount_sat + FEE_SAT
+                due[payment.payer] -= payment.amount_sat + fee_sat
                 due[payment.payee] += payment.amount_sat
         gains = [now - then for now, then in zip(after, self.before, strict=True)]
-        expect(gains == list(due.values()), f"the peers gained {gains}, not {list(due.values())}")
+        expect(
+            self.agree(gains, list(due.values())),
+            f"the peers gained {gains}, not {list(due.values())}",
+        )
         return gains

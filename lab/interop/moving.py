@@ -56,7 +56,7 @@ class Move:
             "an old copy is refused": self.old_copy,
             "the move": self.move,
             "Picket pays over each channel": self.use_each_channel,
-            "takeovers": lambda: take_over(self.network, takeovers, seed)[0],
+            "takeovers": lambda: take_over(self.network, takeovers, seed, fee_sat=0)[0],
             "closes by each side": self.closes,
             "states from before the move are punished": self.cheats,
         }

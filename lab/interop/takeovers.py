@@ -8,7 +8,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from cluster import SERVICES, Cluster
-from load import Load
+from load import FEE_SAT, Load
 from machines import Machine, expect, run, send, until
 from network import Network, together
 from peer import Peer
@@ -83,7 +83,9 @@ def connection(peer: Peer) -> set[tuple[str, str]]:
     return peer.machine.connections("peer")
 
 
-def take_over(network: Network[Cluster], count: int, seed: int) -> list[str]:
+def take_over(
+    network: Network[Cluster], count: int, seed: int, fee_sat: int = FEE_SAT
+) -> list[str]:
     """Fails on a closed channel, a lost or refused payment or a wrong balance. Returns figures."""
     picket, peers = network.hub, network.peers
     channels = [channel for peer in peers for channel in peer.channels()]
@@ -137,9 +139,9 @@ def take_over(network: Network[Cluster], count: int, seed: int) -> list[str]:
             expect(not closed, f"{closed} closed after a {fault}")
     finally:
         load.stop()
-    gains = load.audit()
+    gains = load.audit(fee_sat)
     losses = [then - now for then, now in zip(before, our_balances(), strict=True)]
-    expect(losses == gains, f"the peers gained {gains}, and our sides lost {losses}")
+    expect(load.agree(gains, losses), f"the peers gained {gains}, and our sides lost {losses}")
     together(lambda p: until(f"{p.name}'s channel", lambda: p.channels()[0].is_active), peers)
     expect(any(kept.values()) == picket.resumes, f"{kept.total()} connections were kept")
     slips = picket.logged("disconnecting a peer")
