@@ -12,7 +12,7 @@ import failures
 import mempool
 import own
 from cluster import Cluster
-from machines import SUBNET, expect, run, until
+from machines import FLOATING, expect, until
 from network import Network, wait_for_routes
 from peer import Channel, Peer
 
@@ -89,8 +89,8 @@ class Flows:
             # A payer with several channels may send several parts.
             before = {peer: peer.htlcs() if held else 0 for peer in self.peers}
             held.append(Held(payee, preimage, self.payers.submit(payer.pay, invoice)))
-            for peer in self.peers:
-                until("the HTLC", lambda p=peer: p.htlcs() > before[p])  # type: ignore[misc]
+            for peer, count in before.items():
+                until("the HTLC", lambda p=peer, n=count: p.htlcs() > n)  # type: ignore[misc]
         # No program says when both of its commitments have the last one.
         time.sleep(3)
         return held
@@ -184,7 +184,7 @@ class Flows:
         until("the HTLCs to end", lambda: a.htlcs() == 0)
         due = self.wealth() + sum(it.balance_sat for it in a.channels() if it.point in points)
         a.stop()
-        run(*a.machine.inside("nft", f"add rule ip f i ip saddr {SUBNET}.100 drop"))
+        a.machine.ignore(FLOATING)
         a.folder.rename(a.folder.with_suffix(".honest"))
         a.folder.with_suffix(".old").rename(a.folder)
         a.start()

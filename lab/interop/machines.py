@@ -99,6 +99,10 @@ class Machine:
         """It replaces any other rules."""
         run(*self.inside("nft", f"flush ruleset; {FIREWALL}"))
 
+    def ignore(self, address: str) -> None:
+        """Drops what comes from there, until the firewall is raised again."""
+        run(*self.inside("nft", f"add rule ip f i ip saddr {address} drop"))
+
     def start(self, program: str, *command: str | Path) -> None:
         with (self.folder / f"{program}.log").open("a") as log:
             self.programs[program] = subprocess.Popen(

@@ -12,7 +12,7 @@ from cluster import Cluster
 from flows import FEES_SAT, Flows
 from incumbent import Incumbent
 from load import Load
-from machines import Failure, expect, run, until
+from machines import FLOATING, Failure, expect, run, until
 from network import Network, together
 from peer import Channel, Peer
 from takeovers import strike, take_over
@@ -198,8 +198,12 @@ class Move:
                 spare = [channel for channel in peer.channels() if channel.point not in revoked]
                 spare.sort(key=lambda channel: -channel.balance_sat)
                 for channel, (way, kind) in zip(spare, ways.items(), strict=False):
+                    # Core Lightning uses force only if it gets no answer.
+                    if kind == "remote_force_close":
+                        peer.machine.ignore(FLOATING)
                     flows.close(peer, channel, *way)
                     flows.wait_for_spends([channel])
+                    peer.machine.raise_firewall()
                     closing[channel.point] = channel, kind
         for channel, kind in closing.values():
             first.settle_on_chain([channel], kind, 0)
