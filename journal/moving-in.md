@@ -1,6 +1,6 @@
 # Moving in from LND
 
-This is a design. Only the trial in `experiments/lnd-export` has been built, and no Rust has read an export yet.
+This is the design, and the trial that came before it. [lnd-exporter.md](lnd-exporter.md) has what changed as the exporter was built, and the runs with real programs.
 
 ## The problem
 
@@ -13,14 +13,7 @@ starts from an old state, that channel is lost.
 A hub between two LNDs opens channels both ways, forwards, pays, and closes one. The exporter reads it through LND 0.21.2's packages. `prove.py` then makes the proofs
 from the export and BOLT 3 alone, with Picket's fields (gross balance, compact revocations, retired HTLCs) and none of LND's code.
 
-```sh
-cd experiments/lnd-export
-go build -tags kvdb_etcd,kvdb_postgres,kvdb_sqlite -o /tmp/bin/ . github.com/lightningnetwork/lnd/cmd/lnd
-PATH=/tmp/bin:$PATH unshare -n ./trial.sh postgres /tmp/trial
-```
-
-It needs root, bitcoind, lncli, jq, Python's coincurve, the backend's server, and in `$LND` a build with `invoicesrpc` for the peers. LND is an ordinary
-module dependency, with its replacement of protobuf repeated. `results.txt` has the last run. SQLite and Postgres each ran with and without native SQL.
+The trial was `experiments/lnd-export`, which commit 24bb3054 still has. The exporter and the importer's proofs have replaced it. SQLite and Postgres each ran with and without native SQL.
 
 | | bbolt | SQLite | Postgres | etcd |
 |---|---|---|---|---|
@@ -119,7 +112,7 @@ The cluster is new, at level 2, and made by `picket init --moving-in`. Its *phas
 A mark names the cluster, the attempt and the proved digest. It is complete only if the channels have that digest **as read again after the fence**. A *receipt* is the node key's signature over the mark and a challenge.
 A *permit* follows from the seed, the attempt and its purpose, and `picket import` uses it only after the phase has committed. The mark holds the hashes of the permits to finish and to undo. These guard against mistakes, and not against someone who holds the keys.
 
-**An old copy** can be exported and marked while the real database stays free. So the census, which is otherwise read-only, has a last run that leaves a random token in LND as a cancelled invoice. The export must hold it,
+**An old copy** can be exported and marked while the real database stays free. So a step of its own, the *stamp*, leaves the last census's random token in LND as an invoice. The export must hold it,
 and no channel may be older than that census saw it. The exporter also refuses while LND's API answers. A copy taken after the token remains possible, which is what the trial is for.
 **Nothing can stop a backup of LND that is restored later.** The runbook must have those destroyed.
 

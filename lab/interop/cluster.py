@@ -1,7 +1,9 @@
 """A Picket cluster, set up by the install guide and run through its command line."""
 
 import json
+import os
 import re
+import shutil
 from pathlib import Path
 
 import bitcoind
@@ -33,8 +35,12 @@ class Cluster(Hub):
             *("--hosts", ",".join(addresses), "--chain"),
             f"http://{bitcoind.USER}:{bitcoind.PASSWORD}@{bitcoind.ADDRESS}:{bitcoind.PORT}",
             *(["--entry=routed", f"--entry-address={ROUTED}"] if routed else [segment]),
-            *["--moving-in"] * moving_in,
+            *["--moving-in", "--seal"] * moving_in,
         )
+        if moving_in:
+            # As systemd gives it, to the services and to the commands.
+            shutil.copy(folder / "unseal.key", folder / "picket.unseal")
+            os.environ["CREDENTIALS_DIRECTORY"] = str(folder)
         kind = Zone if routed else Machine
         self.hosts = [kind(f"host-{n}", n, folder / f"host-{n}") for n in (1, 2, 3)]
         zones = [host for host in self.hosts if isinstance(host, Zone)]
@@ -58,6 +64,13 @@ class Cluster(Hub):
     def ask(self, *words: str | int) -> list[Json]:
         config = self.hosts[0].folder / "picket.toml"
         return list(json.loads(run(self.program, *map(str, words), "--json", "--config", config)))
+
+    def check_copy(self) -> None:
+        """Of the sealed seed and the imported keys."""
+        host = self.hosts[0].folder
+        safe = shutil.copytree(host, host.with_name("safe"), ignore=shutil.ignore_patterns("data"))
+        files = ("--config", safe / "picket.toml", "--key", host.with_name("recovery.key"))
+        self.ask("settings", "set", run(self.program, "seed", "check", *files).split()[-1])
 
     def active(self) -> Machine:
         def look() -> Machine | None:

@@ -5,6 +5,7 @@ import shutil
 import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 
@@ -12,7 +13,7 @@ import failures
 import mempool
 import own
 from cluster import Cluster
-from machines import FLOATING, expect, until
+from machines import FLOATING, Failure, expect, until
 from network import Network, wait_for_routes
 from peer import Channel, Peer
 
@@ -189,7 +190,9 @@ class Flows:
         a.folder.with_suffix(".old").rename(a.folder)
         a.start()
         for channel in revoked:
-            a.close(channel, force=True)
+            # It closes unasked if the copy's HTLCs have expired.
+            with suppress(Failure):
+                a.close(channel, force=True)
         self.wait_for_spends(revoked)
         self.settle_on_chain(revoked, "breach_close", due - FEES_SAT)
         return f"{sum(channel.htlcs for channel in revoked)} HTLCs"

@@ -66,6 +66,8 @@ class Move:
         words: list[str | Path] = ["import", verb, "--json", "--config", config]
         if verb == "prove":
             words += ["--census", census or self.lnd.census]
+        if verb == "try":
+            words += ["--wait", "120"]
         exporter = [*self.lnd.exporter, f"--lnddir={folder or self.lnd.folder}"]
         return json.loads(run(self.picket.program, *words, "--", *exporter))[0]
 
@@ -87,6 +89,7 @@ class Move:
         self.picket.id = keys["node_id"]
         until("three restarts", lambda: len(self.picket.logged("the new imported.keys")) == 3)
         self.picket.wait_until_whole()
+        self.picket.check_copy()
         states = self.step("history", folder)["revoked_states"]
         return f"{states} revoked states in {time.monotonic() - start:.1f} s"
 
@@ -209,7 +212,7 @@ class Move:
             first.settle_on_chain([channel], kind, 0)
         cost = before - first.wealth()
         expect(cost < len(closing) * FEES_SAT // 6, f"they cost us {cost} sat")
-        return f"{len(closing)} channels, for {cost} sat"
+        return f"{len(closing)} channels, and our funds changed by {-cost} sat"
 
     def cheats(self) -> str:
         self.network.mine(1)
