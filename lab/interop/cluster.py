@@ -70,7 +70,8 @@ class Cluster(Hub):
         host = self.hosts[0].folder
         safe = shutil.copytree(host, host.with_name("safe"), ignore=shutil.ignore_patterns("data"))
         files = ("--config", safe / "picket.toml", "--key", host.with_name("recovery.key"))
-        self.ask("settings", "set", run(self.program, "seed", "check", *files).split()[-1])
+        code = run(self.program, "seed", "check", *files).split()[-1]
+        until("the copy's code", lambda: self.ask("settings", "set", code))
 
     def active(self) -> Machine:
         def look() -> Machine | None:

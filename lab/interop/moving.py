@@ -87,10 +87,10 @@ class Move:
         for host in self.picket.hosts[1:]:
             shutil.copy(keys["file"], host.folder)
         self.picket.id = keys["node_id"]
-        until("three restarts", lambda: len(self.picket.logged("the new imported.keys")) == 3)
+        # Each instance restarts to load that file.
+        states = until("the history", partial(self.step, "history", folder))["revoked_states"]
         self.picket.wait_until_whole()
         self.picket.check_copy()
-        states = self.step("history", folder)["revoked_states"]
         return f"{states} revoked states in {time.monotonic() - start:.1f} s"
 
     def refusals(self) -> str:
