@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use picket_channel::PaymentHash;
+use picket_channel::{BlindedPath, PaymentHash};
 use picket_router::own::{Attempt, Invoice, NewInvoice, Order, Path, Payment, Reason, Refused};
 use tokio::sync::broadcast;
 use tonic::Status;
@@ -31,13 +31,17 @@ pub trait Payments: Send + Sync {
     /// goes in that payment or not at all; without, it opens a payment if none is in flight. The
     /// attempts that have not failed never carry more than the total, so a call may be repeated.
     /// `call` is a random number. With the same one and the same route, it gets the same attempt.
+    /// The route's last hop stands for the `blinded` path, if there is one.
     async fn send(
         &self,
         hash: PaymentHash,
         index: Option<u64>,
         call: u64,
         path: Path,
+        blinded: Option<&BlindedPath>,
     ) -> Result<Attempt, PaymentError>;
+    /// The rest of a blinded path that begins at this node, if it leads to a peer.
+    async fn rest_of_path(&self, path: BlindedPath) -> Option<BlindedPath>;
     /// Says that no more attempts follow in the payment with this index.
     async fn end(&self, hash: PaymentHash, index: u64, reason: Reason) -> Result<(), Failure>;
     /// The payment for `hash` with this index, or else the last one.

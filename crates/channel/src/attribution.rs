@@ -60,6 +60,20 @@ impl Attribution {
         self
     }
 
+    /// For the payer: takes off the nearest node, which has so many `ahead` of it, and says whether
+    /// that vouches for `packet`.
+    pub fn unwrap(&mut self, secret: &SharedSecret, packet: &[u8], ahead: usize) -> bool {
+        let Some(behind) = (MAX_HOPS - 1).checked_sub(ahead) else { return false };
+        secret.apply_stream(b"ammagext", &mut self.0);
+        let holds =
+            self.0[place(0, behind)..].starts_with(&self.hmac(begin_hmac(secret, packet), behind));
+        self.0.copy_within(WORD..TIMES_LENGTH, 0);
+        for node in 0..MAX_HOPS - 1 {
+            self.0.copy_within(block(node + 1)..block(node + 2), block(node) + WORD);
+        }
+        holds
+    }
+
     /// The nearest node's HMAC if so many nodes are `behind` it.
     fn hmac(&self, mut begun: hmac::Context, behind: usize) -> [u8; WORD] {
         begun.update(&self.0[..(behind + 1) * WORD]);

@@ -57,6 +57,13 @@ impl PathKey {
         Some(plain.ok()?.to_vec())
     }
 
+    /// The same as a forward, with the next node's path key.
+    pub fn relay(&self, encrypted: &[u8]) -> Option<(Relay, Point)> {
+        let relay = Relay::read(&self.open(encrypted)?)?;
+        let next_key = relay.next_key.or_else(|| self.next())?;
+        Some((relay, next_key.into()))
+    }
+
     pub fn next(&self) -> Option<PublicKey> {
         self.1.next_key(&self.0)
     }
@@ -64,25 +71,40 @@ impl PathKey {
 
 /// How the payee names the next hop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Next {
+pub enum Next {
+    /// By a channel's short id or alias.
     Channel(ShortChannelId),
+    /// By its node.
     Node(NodeId),
 }
 
-/// The forward that a payee asks for.
+/// What a hop keeps, or all the hops of a path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Toll {
+    /// Of every payment.
+    pub base_msat: u32,
+    /// In millionths of what goes on.
+    pub rate_ppm: u32,
+    /// Of the blocks until its expiry.
+    pub expiry_delta: u16,
+}
+
+/// What a payee asks of this node.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) struct Relay {
     pub next: Next,
-    pub amount: Msat,
-    pub expiry: Height,
+    pub toll: Toll,
     /// Takes the place of the next path key, where two paths are joined.
-    pub next_key: Option<PublicKey>,
+    next_key: Option<PublicKey>,
+    latest: Height,
+    least: Msat,
 }
 
 impl Relay {
-    /// Reads the payee's `data` for an HTLC. `None` if that is not valid, or does not allow the HTLC.
-    pub fn read(data: &[u8], amount: Msat, expiry: Height) -> Option<Self> {
-        let (mut next, mut next_key, mut terms) = (None, None, None);
+    /// `None` if the payee's `data` is not valid.
+    pub fn read(data: &[u8]) -> Option<Self> {
+        let (mut next, mut next_key, mut toll) = (None, None, None);
+        let (mut latest, mut least) = (Height(u32::MAX), Msat::ZERO);
         read_fields(data, |tag, value| {
             match tag {
                 2 => next = Some(Next::Channel(ShortChannelId::read(value)?)),
@@ -91,14 +113,15 @@ impl Relay {
                 10 => {
                     let (delta, rest) = value.split_first_chunk()?;
                     let (rate, base) = rest.split_first_chunk()?;
-                    let left = less_fee(amount, read_truncated(base)?, u32::from_be_bytes(*rate))?;
-                    terms = Some((left, expiry.0.checked_sub(u16::from_be_bytes(*delta).into())?));
+                    toll = Some(Toll {
+                        base_msat: read_truncated(base)?,
+                        rate_ppm: u32::from_be_bytes(*rate),
+                        expiry_delta: u16::from_be_bytes(*delta),
+                    });
                 }
                 12 => {
-                    let (latest, least) = value.split_first_chunk()?;
-                    if expiry.0 > u32::from_be_bytes(*latest) || amount.0 < read_truncated(least)? {
-                        return None;
-                    }
+                    let (expiry, amount) = value.split_first_chunk()?;
+                    (latest.0, least.0) = (u32::from_be_bytes(*expiry), read_truncated(amount)?);
                 }
                 // No feature of a path has been defined, and even an odd one must be refused.
                 14 if value.iter().all(|bits| *bits == 0) => {}
@@ -107,8 +130,17 @@ impl Relay {
             }
             Some(())
         })?;
-        let (amount, expiry) = terms?;
-        Some(Self { next: next?, amount, expiry: Height(expiry), next_key })
+        Some(Self { next: next?, toll: toll?, next_key, latest, least })
+    }
+
+    /// What goes on of an HTLC, if the payee allows that.
+    pub fn forward(&self, amount: Msat, expiry: Height) -> Option<(Msat, Height)> {
+        let Toll { base_msat, rate_ppm, expiry_delta } = self.toll;
+        let left = (
+            less_fee(amount, base_msat, rate_ppm)?,
+            Height(expiry.0.checked_sub(expiry_delta.into())?),
+        );
+        (expiry <= self.latest && amount >= self.least).then_some(left)
     }
 }
 
@@ -133,15 +165,16 @@ mod tests {
     /// 40 blocks, 1,000 millionths and 100 msat.
     const TERMS: &str = "0a070028000003e864";
 
-    fn read(data: &str) -> Option<Relay> {
-        Relay::read(&hex::decode(data).unwrap(), Msat(10_110), Height(1_000))
+    fn read(data: &str) -> Option<(Next, (Msat, Height))> {
+        let relay = Relay::read(&hex::decode(data).unwrap())?;
+        Some((relay.next, relay.forward(Msat(10_110), Height(1_000))?))
     }
 
     #[test]
     fn a_payees_data_is_read_strictly() {
         let (next, amount, expiry) = (Next::Channel(ShortChannelId(1)), Msat(10_000), Height(960));
         let whole = format!("010100{CHANNEL}{TERMS}0c06000003e8277e0e01000f01ff");
-        assert_eq!(read(&whole), Some(Relay { next, amount, expiry, next_key: None }));
+        assert_eq!(read(&whole), Some((next, (amount, expiry))));
         for (data, fault) in [
             (TERMS.into(), "no next hop"),
             (CHANNEL.into(), "no terms"),

@@ -14,6 +14,7 @@
 
 mod address;
 mod attribution;
+mod blinded_path;
 mod blinding;
 mod channel;
 pub mod commitment;
@@ -43,7 +44,8 @@ mod vectors;
 
 pub use address::PeerAddress;
 pub use attribution::Hold;
-pub use blinding::Blinding;
+pub use blinded_path::BlindedPath;
+pub use blinding::{Blinding, Next, Toll};
 pub use channel::{
     Answer, Awaited, Balances, Channel, Closure, Counters, Errand, LocalCommitment, Owed, Parts,
     Question, Signing, Unsound, Work, stored,

@@ -21,7 +21,7 @@ use crate::failure::BadOnion;
 use crate::keys::payment_secret_key;
 use crate::tlv::{self, read_fields, read_truncated, take_sized};
 use crate::{
-    AddHtlc, Blinding, Env, Failure, FailureCode, Height, Msat, Route, ShortChannelId, curve,
+    AddHtlc, Blinding, Env, Failure, FailureCode, Height, Msat, Point, Route, ShortChannelId, curve,
 };
 
 const PAYLOADS_LENGTH: usize = 1300;
@@ -148,14 +148,15 @@ pub(crate) fn peel(
             // The node makes no blinded paths, so none ends here.
             Some(_) if layer.is_last() || !may_blind => return None,
             Some(blinding) => {
-                let relay = unblind(layer.payload, path_key, node_secret, add)?;
-                blinding.next_key = Some(relay.next_key?.into());
+                let (relay, next_key) = unblind(layer.payload, path_key, node_secret)?;
+                let (amount, expiry) = relay.forward(add.amount, add.expiry)?;
+                blinding.next_key = Some(next_key);
                 blinding.names_node = matches!(relay.next, Next::Node(_));
                 let scid = match relay.next {
                     Next::Channel(scid) => scid,
                     Next::Node(node) => (env.channel_with)(node).unwrap_or(NO_CHANNEL),
                 };
-                (scid, relay.amount, relay.expiry)
+                (scid, amount, expiry)
             }
         };
         let next_key = ahead.map(|it| it.next_key.0).or_else(|| secret.next_key(&key))?;
@@ -230,12 +231,9 @@ fn unblind(
     payload: &[u8],
     path_key: Option<PathKey>,
     node_secret: &SecretKey,
-    add: &AddHtlc,
-) -> Option<Relay> {
+) -> Option<(Relay, Point)> {
     let (encrypted, current) = read_blinded_payload(payload)?;
-    let path_key = path_key.xor(current.map(|key| PathKey::new(key, node_secret)))?;
-    let relay = Relay::read(&path_key.open(encrypted)?, add.amount, add.expiry)?;
-    Some(Relay { next_key: relay.next_key.or_else(|| path_key.next()), ..relay })
+    path_key.xor(current.map(|key| PathKey::new(key, node_secret)))?.relay(encrypted)
 }
 
 /// The payee's data and any path key. Even an odd field beside those could tell nodes apart.

@@ -5,18 +5,23 @@
 use std::sync::Arc;
 
 use bitcoin::secp256k1::Secp256k1;
+use lightning::blinded_path::BlindedHop;
 use lightning::ln::channelmanager::RecipientOnionFields;
 use lightning::ln::msgs::ChannelUpdate;
 use lightning::ln::onion_utils::create_payment_onion;
-use lightning::routing::router::{self, RouteHop};
+use lightning::routing::router::{self, BlindedTail, RouteHop};
 use lightning::types::features::{ChannelFeatures, NodeFeatures};
 use lightning::types::payment::{self, PaymentPreimage, PaymentSecret};
 use lightning::util::ser::{LengthReadable, Writeable};
 use ring::hmac;
 use serde::{Deserialize, Serialize};
 
+use crate::attribution::Attribution;
+use crate::extras::ATTRIBUTION;
 use crate::onion::SharedSecret;
-use crate::{Failure, Height, Msat, NodeId, Onion, PaymentHash, ShortChannelId, curve};
+use crate::{
+    BlindedPath, Extras, Failure, Height, Msat, NodeId, Onion, PaymentHash, ShortChannelId, curve,
+};
 
 /// No more fit in an onion, however small their amounts.
 const MAX_HOPS: usize = 27;
@@ -40,7 +45,8 @@ pub struct Hop {
 /// A route, and what its last node is told.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Path {
-    /// The first is over a channel of ours. The last may be to this node.
+    /// The first is over a channel of ours. The last may be to this node, or stand for a whole
+    /// blinded path, with the key that signed the invoice as its node.
     pub hops: Vec<Hop>,
     /// The invoice's payment secret.
     pub secret: Option<[u8; 32]>,
@@ -92,7 +98,7 @@ impl Path {
         self.hops.last().map(|hop| hop.node)
     }
 
-    fn check(&self) -> Result<(), &'static str> {
+    fn check(&self, is_blinded: bool) -> Result<(), &'static str> {
         let first = self.hops.first().ok_or("the route has no hops")?;
         let grows =
             |pair: &[Hop]| pair[1].amount > pair[0].amount || pair[1].expiry > pair[0].expiry;
@@ -106,7 +112,7 @@ impl Path {
             Err("an expiry is not a block height")
         } else if self.amount() > self.total {
             Err("the route carries more than the payment's total")
-        } else if self.amount() < self.total && self.secret.is_none() {
+        } else if self.amount() < self.total && self.secret.is_none() && !is_blinded {
             Err("a part of a payment needs the invoice's payment secret")
         } else {
             Ok(())
@@ -115,7 +121,17 @@ impl Path {
 
     /// Builds the onion, or says what is wrong with the route. `entropy` must be secret and new.
     pub fn seal(&self, hash: PaymentHash, entropy: [u8; 32]) -> Result<Sealed, &'static str> {
-        self.check()?;
+        self.seal_to(None, hash, entropy)
+    }
+
+    /// The same, and the last hop stands for the `blinded` path if there is one.
+    pub fn seal_to(
+        &self,
+        blinded: Option<&BlindedPath>,
+        hash: PaymentHash,
+        entropy: [u8; 32],
+    ) -> Result<Sealed, &'static str> {
+        self.check(blinded.is_some())?;
         let mut hops = Vec::new();
         for (index, hop) in self.hops.iter().enumerate() {
             let next = self.hops.get(index + 1);
@@ -141,49 +157,83 @@ impl Path {
         fields.payment_metadata = self.metadata.clone();
 
         let mut key = curve::secret(curve::hash_pair(&entropy, b"session"));
-        let path = router::Path { hops, blinded_tail: None };
+        let height = hops.pop_if(|_| blinded.is_some()).map_or(0, |last| last.cltv_expiry_delta);
+        if blinded
+            .is_some_and(|it| hops.last().is_none_or(|hop| it.introduction() != hop.pubkey.into()))
+        {
+            return Err("the route does not lead to its blinded path");
+        }
+        let path = router::Path { hops, blinded_tail: blinded.map(|it| tail(it, self.amount())) };
         let (onion, ..) = create_payment_onion(
             &Secp256k1::signing_only(),
             &path,
             &key,
             self.total.0,
             &fields,
-            0,
+            height,
             &payment::PaymentHash(hash.0),
             &keysend,
             None,
             curve::hash_pair(&entropy, b"padding"),
         )
         .or(Err("the route and its records do not fit in an onion"))?;
-        let next_secret = |hop: &RouteHop| {
-            let secret = curve::shared_secret(&hop.pubkey, &key);
+        let next_secret = |node| {
+            let secret = curve::shared_secret(node, &key);
             let factor = curve::hash_pair(&curve::public_key(&key).serialize(), &secret);
             key = key.mul_tweak(&curve::secret(factor).into()).expect("neither factor is zero");
             SharedSecret(secret)
         };
+        let hidden = path.blinded_tail.iter().flat_map(|tail| &tail.hops[1..]);
+        let nodes =
+            path.hops.iter().map(|it| &it.pubkey).chain(hidden.map(|it| &it.blinded_node_id));
         Ok(Sealed {
             onion: Arc::new(Onion(onion.encode().try_into().expect("an onion has one size"))),
-            secrets: path.hops.iter().map(next_secret).collect(),
+            secrets: nodes.map(next_secret).collect(),
         })
+    }
+}
+
+fn tail(path: &BlindedPath, amount: Msat) -> BlindedTail {
+    let hop = |(node, data): &(NodeId, Vec<u8>)| BlindedHop {
+        blinded_node_id: node.key(),
+        encrypted_payload: data.clone(),
+    };
+    BlindedTail {
+        trampoline_hops: Vec::new(),
+        hops: path.hops().iter().map(hop).collect(),
+        blinding_point: path.key.key(),
+        excess_final_cltv_expiry_delta: 0,
+        final_value_msat: amount.0,
     }
 }
 
 impl Sealed {
     /// Finds out who failed the HTLC that carried this onion, and why.
     pub fn read(&self, failure: &Failure) -> Fault {
+        self.read_attributed(failure, &Extras::default())
+    }
+
+    /// The same, and a garbled failure is put down to the channel after the last node whose
+    /// attribution data holds.
+    pub fn read_attributed(&self, failure: &Failure, extras: &Extras) -> Fault {
+        let mut attribution = Attribution::received(extras.get(ATTRIBUTION));
+        let mut vouched = 0;
         let mut packet = match failure.message() {
             Ok(message) => return Fault::new(Some(0), &message),
             Err(packet) => packet.to_vec(),
         };
         for (secret, from) in self.secrets.iter().zip(1..) {
             secret.apply_stream(b"ammag", &mut packet);
+            if vouched + 1 == from && attribution.unwrap(secret, &packet, vouched) {
+                vouched = from;
+            }
             if let Some((mac, body)) = packet.split_at_checked(32)
                 && hmac::verify(&secret.mac_key(b"um"), body, mac).is_ok()
             {
                 return Fault::new(Some(from), sized(body).unwrap_or_default());
             }
         }
-        Fault::new(None, &[])
+        Fault::new((vouched > 0).then_some(vouched), &[])
     }
 }
 
@@ -221,6 +271,7 @@ mod tests {
     use lightning::ln::msgs::UnsignedChannelUpdate;
 
     use super::*;
+    use crate::reply::Reply;
     use crate::{FailureCode, Keys};
 
     fn path(hops: u8) -> Path {
@@ -269,6 +320,24 @@ mod tests {
                     assert_eq!(fault.update(), None);
                 }
             }
+        }
+    }
+
+    #[test]
+    fn a_garbled_failure_is_put_down_to_the_channel_where_attribution_ends() {
+        let sealed = path(4).seal(PaymentHash([0; 32]), [1; 32]).unwrap();
+        for garbler in 0..4 {
+            let (mut failure, mut received) = (FailureCode::MppTimeout.into(), Extras::default());
+            for (node, secret) in sealed.secrets.iter().enumerate().rev() {
+                let mut packet;
+                (packet, received) =
+                    Reply { secret, hold: Some(1), received: &received }.failure(&failure);
+                packet[40] ^= u8::from(node == garbler);
+                failure = Failure::Downstream(packet);
+            }
+            assert_eq!(sealed.read(&failure).from, None);
+            let Fault { from, code, .. } = sealed.read_attributed(&failure, &received);
+            assert_eq!((from, code), ((garbler > 0).then_some(garbler), 0));
         }
     }
 

@@ -50,6 +50,9 @@ pub struct Query {
     pub fee_limit: Msat,
     /// Channels beyond the graph's.
     pub edges: Vec<Edge>,
+    /// Whether the edges to the target are blinded paths. Their first nodes take the payee's word
+    /// for their fees, so no inbound discount counts there.
+    pub is_blinded: bool,
     /// If not empty, the channels by which the route may leave.
     pub first_hops: HashSet<ShortChannelId>,
     /// The node before the payee, if it is prescribed.
@@ -82,6 +85,7 @@ impl Query {
             max_expiry: Height(u32::MAX),
             fee_limit: Msat(u64::MAX),
             edges: Vec::new(),
+            is_blinded: false,
             first_hops: HashSet::new(),
             last_hop: None,
             ignored_nodes: HashSet::new(),
@@ -222,6 +226,7 @@ impl<'a> Search<'a> {
         let (query, Edge { pair: pair @ [from, to], scid, policy, inbound }) =
             (self.query, way.edge);
         let (is_first, is_last) = (from == query.source, tail.next.is_none());
+        let inbound = if query.is_blinded && tail.hops == 1 { (0, 0) } else { inbound };
         let amount = if is_last { tail.amount } else { with_fees(tail.amount, tail.fee, inbound) };
         let (fee, delta) = match is_first {
             true => (Msat::ZERO, 0),

@@ -247,7 +247,9 @@ pub fn describe(invoice: &SignedRawBolt11Invoice) -> Result<PayReq, Status> {
     };
     let hint = |hint: &bolt11::RouteHint| RouteHint { hop_hints: hint.0.iter().map(hop).collect() };
     let (expiry_s, blocks) = (invoice.expiry_time(), invoice.min_final_cltv_expiry_delta());
+    let paths = own::request::blinded_paths(invoice).map_err(crate::PaymentError::from)?;
     Ok(PayReq {
+        blinded_paths: paths.iter().map(super::blinded::describe).collect(),
         destination: payee.ok_or_else(|| malformed("its signature is wrong"))?.to_string(),
         payment_hash: invoice
             .payment_hash()

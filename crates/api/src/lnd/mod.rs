@@ -1,6 +1,7 @@
 //! LND's calls, answered from a [`View`] of committed state.
 
 mod acceptor;
+mod blinded;
 mod channels;
 mod closing;
 mod features;

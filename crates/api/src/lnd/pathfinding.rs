@@ -235,7 +235,7 @@ pub async fn query(
     request: QueryRoutesRequest,
 ) -> Result<QueryRoutesResponse, Status> {
     if !request.blinded_payment_paths.is_empty() {
-        return Err(Status::unimplemented("Picket does not pay along blinded paths"));
+        return Err(Status::unimplemented("give a blinded invoice to SendPaymentV2 instead"));
     }
     let (target, amount) =
         (parse_node_id(&request.pub_key)?, either_unit(request.amt, request.amt_msat)?);

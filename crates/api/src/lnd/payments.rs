@@ -33,7 +33,7 @@ pub async fn send_to_route(
     let (call, request) = (call.unwrap_or_else(rand::random), request.into_inner());
     routes::check_first_hop(&request.first_hop_custom_records)?;
     let path = routes::parse_route(&request.route.unwrap_or_default())?;
-    Ok(sending::attempt(active, parse_hash(&request.payment_hash)?, None, call, path).await?)
+    Ok(sending::attempt(active, parse_hash(&request.payment_hash)?, None, call, path, None).await?)
 }
 
 /// The payment for `hash` with this index, or else the last, as it is and after each change, until

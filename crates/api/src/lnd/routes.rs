@@ -32,7 +32,9 @@ pub fn parse_route(route: &Route) -> Result<Path, Status> {
     let (last, before) = route.hops.split_last().ok_or_else(|| invalid("the route has no hops"))?;
     let is_blinded = |hop: &Hop| !hop.encrypted_data.is_empty() || !hop.blinding_point.is_empty();
     if route.hops.iter().any(|hop| is_blinded(hop) || hop.amp_record.is_some()) {
-        return Err(Status::unimplemented("Picket pays by neither blinded paths nor AMP"));
+        return Err(Status::unimplemented(
+            "Picket has no AMP, and only SendPaymentV2 pays along blinded paths",
+        ));
     }
     let has_records = |hop: &Hop| {
         hop.mpp_record.is_some() || !hop.custom_records.is_empty() || !hop.metadata.is_empty()

@@ -11,13 +11,16 @@ use std::time::{Duration, Instant};
 use bitcoin::FeeRate;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use picket_channel::{Fault, Height, Limits, Msat, Path, PaymentHash, ShortChannelId};
+use picket_channel::{
+    BlindedPath, Fault, Height, Hop, Limits, Msat, Path, PaymentHash, ShortChannelId,
+};
 use picket_graph::Query;
 use picket_history::clock;
 use picket_onchain::exposure::{Bands, Shape};
 use picket_router::own::{self, Attempt, Order, Reason, Refused};
 use tonic::Status;
 
+use super::blinded::BlindedPaths;
 use super::invoices;
 use super::pathfinding::{self, Wish, is_active, now, optional};
 use super::payments::{self, Updates, parse_hash};
@@ -49,6 +52,7 @@ struct Plan {
     wish: Wish,
     /// What the payee is told, with no hops.
     ending: Path,
+    blinded: BlindedPaths,
     fee_limit: Msat,
     max_parts: usize,
     largest_part: Msat,
@@ -63,7 +67,7 @@ struct Progress {
     pending: Vec<Path>,
     /// The largest part that is still worth a search.
     size: Msat,
-    /// The least that each of our own channels has refused.
+    /// The least that each of our own channels, and each blinded path, has refused.
     refused: HashMap<ShortChannelId, Msat>,
     /// The tip that we must reach before the payee will take our expiries.
     least_tip: Height,
@@ -110,9 +114,11 @@ pub async fn attempt(
     index: Option<u64>,
     call: u64,
     path: Path,
+    blinded: Option<&BlindedPath>,
 ) -> Result<Attempt, PaymentError> {
-    let attempt = active.node.payments().send(hash, index, call, path).await?;
-    let (hops, end) = (attempt.path.hops.clone(), attempt.end.clone());
+    let attempt = active.node.payments().send(hash, index, call, path, blinded).await?;
+    let (mut hops, end) = (attempt.path.hops.clone(), attempt.end.clone());
+    hops.pop_if(|_| blinded.is_some());
     let learn = move |node: &dyn crate::Node| {
         end.inspect(|end| node.network().learn(&hops, &end.result, now()));
         Ok(())
@@ -135,6 +141,7 @@ impl Plan {
         let mut amount = either_unit(request.amt, request.amt_msat)?;
         let (mut metadata, mut may_split) = (None, !request.payment_addr.is_empty());
         let (target, hash, final_blocks);
+        let mut paths = Vec::new();
         if request.payment_request.is_empty() {
             target = pathfinding::node_id(&request.dest)?;
             hash = parse_hash(&request.payment_hash)?;
@@ -151,10 +158,9 @@ impl Plan {
             let invoice = invoices::parse_request(&request.payment_request, &instance.config)?;
             let said = invoices::describe(&invoice)?;
             hash = parse_hash(invoice.payment_hash().expect("it was described").0.as_ref())?;
-            let invoice = match own::request::payable(invoice) {
-                Ok(invoice) if !invoice.would_expire(Duration::from_millis(clock::unix_ms())) => {
-                    invoice
-                }
+            let expires_unix_s = said.timestamp.saturating_add(said.expiry).unsigned_abs();
+            match own::request::payable(invoice.clone()) {
+                Ok(()) if clock::unix_ms() <= expires_unix_s.saturating_mul(1000) => {}
                 unpayable => {
                     // A caller that repeats its call must not conclude that it has not paid.
                     let last = instance.active()?.node.payments().payment(hash, None).await?;
@@ -167,7 +173,8 @@ impl Plan {
                     };
                     return Err(PaymentError::from(refused).into());
                 }
-            };
+            }
+            paths = own::request::blinded_paths(&invoice).map_err(PaymentError::from)?;
             if said.num_msat != 0 && amount != Msat::ZERO {
                 return Err(invalid("the invoice has an amount, so no other may be given"));
             }
@@ -182,8 +189,9 @@ impl Plan {
         if !(Msat(1)..bitcoin::Amount::MAX_MONEY.into()).contains(&amount) {
             return Err(invalid("the amount is missing, or is more than there is"));
         }
-        let is_to_us = target == instance.active()?.view().await?.snapshot.node_id;
-        if is_to_us && !request.allow_self_payment {
+        let us = instance.active()?.view().await?.snapshot.node_id;
+        let blinded = BlindedPaths::new(paths, us, &*instance.active()?.node.payments()).await?;
+        if target == us && !request.allow_self_payment {
             return Err(invalid("self-payments not allowed"));
         }
         let (Ok(seconds), Ok(cltv_limit)) =
@@ -191,7 +199,7 @@ impl Plan {
         else {
             return Err(invalid("neither timeout_seconds nor cltv_limit may be negative"));
         };
-        let wish = Wish {
+        let mut wish = Wish {
             target,
             final_blocks: final_blocks.saturating_add(SPARE_BLOCKS),
             cltv_limit: pathfinding::cltv_limit(instance, cltv_limit),
@@ -200,6 +208,10 @@ impl Plan {
             last_hop: optional(&request.last_hop_pubkey, pathfinding::node_id)?,
             hints: pathfinding::hints(&request.route_hints, target)?,
         };
+        if !blinded.is_empty() {
+            // A path has the payee's blocks and its spare ones, and may refuse a later expiry.
+            (wish.final_blocks, wish.hints) = (0, blinded.edges(target).collect());
+        }
         let ending = Path {
             hops: Vec::new(),
             secret: optional(&request.payment_addr, pathfinding::secret)?,
@@ -219,6 +231,7 @@ impl Plan {
             order: Order { hash, amount, request: request.payment_request.trim().to_owned() },
             wish,
             ending,
+            blinded,
             fee_limit: either_unit(request.fee_limit_sat, request.fee_limit_msat)?,
             max_parts,
             largest_part: largest_part.unwrap_or(amount),
@@ -234,7 +247,8 @@ impl Plan {
         deadline: Instant,
     ) -> Result<(), Reason> {
         let send = async |call, path: Path| {
-            (path.clone(), attempt(active, self.order.hash, Some(payment.index), call, path).await)
+            let (index, blinded) = (Some(payment.index), self.blinded.of(&path));
+            (path.clone(), attempt(active, self.order.hash, index, call, path, blinded).await)
         };
         // With the number of its call, an attempt from before a takeover is only waited for.
         let mut parts: FuturesUnordered<_> =
@@ -258,7 +272,7 @@ impl Plan {
                         if Instant::now() + LOOK_AGAIN_AFTER * 2 < deadline =>
                     {
                         (looks_again, progress.size) = (true, self.largest_part);
-                        progress.refused.clear();
+                        progress.refused.retain(|scid, _| self.blinded.get(*scid).is_some());
                     }
                     // The payee will give up on the parts that it has.
                     Err(Obstacle::Passing(why) | Obstacle::Final(why)) => verdict = Some(Err(why)),
@@ -374,7 +388,7 @@ impl Plan {
             query.edges.retain(|edge| {
                 edge.pair[0] != query.source || self.has_room(view, edge.scid, &parts, amount)
             });
-            for edge in query.edges.iter_mut().filter(|edge| edge.pair[0] == query.source) {
+            for edge in query.edges.iter_mut().filter(|edge| edge.pair[1] != query.source) {
                 if let Some(refused) = progress.refused.get(&edge.scid) {
                     edge.policy.max_htlc =
                         edge.policy.max_htlc.min(refused.saturating_sub(Msat(1)));
@@ -408,6 +422,7 @@ impl Plan {
     ) -> Query {
         let mut query = self.wish.query_over(view, amount, others, is_usable);
         query.fee_limit = self.fee_limit.saturating_sub(others.iter().map(Path::fee).sum());
+        query.is_blinded = !self.blinded.is_empty();
         // Parts on one channel may have to wait for each other's room.
         query
             .edges
@@ -430,18 +445,29 @@ impl Plan {
     /// Learns from a part that failed, and says why no other route would help, if that is so.
     fn judge(&self, fault: &Fault, path: &Path, progress: &mut Progress) -> Option<Reason> {
         let (first, last) = (path.hops.first()?, path.hops.last()?);
+        let blinded = self.blinded.of(path);
+        let mut note_refusal = |hop: &Hop| {
+            let refused = progress.refused.entry(hop.scid).or_insert(hop.amount);
+            *refused = hop.amount.min(*refused);
+        };
+        let known_hops = path.hops.len() - usize::from(blinded.is_some());
         if fault.from == Some(0) {
-            let refused = progress.refused.entry(first.scid).or_insert(first.amount);
-            *refused = first.amount.min(*refused);
+            note_refusal(first);
         }
-        fault.from.filter(|from| *from == path.hops.len())?;
+        fault.from.filter(|from| *from >= known_hops)?;
+        // Any of its nodes may have failed it, and for lack of balance.
+        if blinded.is_some_and(|it| it.hops().len() > 1) {
+            note_refusal(last);
+            return None;
+        }
         let payees_tip = fault.data.get(8..).and_then(|it| it.first_chunk().copied());
         let payees_tip = Height(payees_tip.map_or(0, u32::from_be_bytes));
         match failure_code(fault.code) {
             // The next expiry still comes from our own tip, or the payee could lock our funds.
             FailureCode::IncorrectOrUnknownPaymentDetails
-                if payees_tip.0
-                    > last.expiry.0.saturating_sub(self.wish.final_blocks - SPARE_BLOCKS) =>
+                if blinded.is_none()
+                    && payees_tip.0
+                        > last.expiry.0.saturating_sub(self.wish.final_blocks - SPARE_BLOCKS) =>
             {
                 progress.least_tip = Height(payees_tip.0.saturating_sub(SPARE_BLOCKS));
                 None

@@ -1,5 +1,7 @@
 //! What the search and `picket pay` conclude, over a cashier that sends nothing.
 
+mod blinded;
+
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -9,7 +11,7 @@ use picket_api::proto::lnrpc::ChannelBalanceRequest;
 use picket_api::proto::routerrpc::SendPaymentRequest;
 use picket_api::proto::routerrpc::router_client::RouterClient;
 use picket_api::{Changes, Failure, Page, PaymentError, Payments};
-use picket_channel::{Height, Keys, Msat, PaymentHash, Preimage, ShortChannelId};
+use picket_channel::{BlindedPath, Height, Keys, Msat, PaymentHash, Preimage, ShortChannelId};
 use picket_history::clock;
 use picket_router::own::*;
 use tokio::sync::broadcast;
@@ -83,12 +85,18 @@ impl Payments for Cashier {
         _: Option<u64>,
         call: u64,
         path: Path,
+        blinded: Option<&BlindedPath>,
     ) -> Result<Attempt, PaymentError> {
+        assert!(blinded.is_none() || path.seal_to(blinded, PaymentHash([0; 32]), [1; 32]).is_ok());
         self.note("send");
         let mut world = self.0.lock();
         world.till.sent.push((call, path.clone()));
         let result = world.till.network.ok_or(Refused::GivenUp)?(&mut world, &path);
         Ok(Attempt { id: 1, call, path, sent_unix_ms: 0, end: Some(End { unix_ms: 0, result }) })
+    }
+
+    async fn rest_of_path(&self, _: BlindedPath) -> Option<BlindedPath> {
+        None
     }
 
     async fn end(&self, _: PaymentHash, _: u64, reason: Reason) -> Result<(), Failure> {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bitcoin::secp256k1::PublicKey;
 
 use super::*;
+use crate::Path;
 use crate::blinding::PathKey;
 use crate::extras::{ATTRIBUTION, FULFILLMENT_PAYLOAD};
 use crate::onion::{Peeled, SharedSecret};
@@ -159,4 +160,48 @@ fn attribution_data_matches_at_each_hop_of_a_failure_and_of_both_successes() {
         assert!(node == 4 || with_payload == whole);
         with_payload = whole;
     }
+}
+
+#[test]
+#[ignore = "needs ../shared/bolt-vectors"]
+fn a_payment_of_ours_reaches_the_payee_from_each_node_of_the_test_path() {
+    let vector = json("bolt04-blinded-payment-onion-test.json");
+    let route = &vector["generate"]["blinded_route"];
+    let mut field = format!(
+        "{:08x}{:08x}{:04x}{:036x}{}04",
+        10_100,
+        251,
+        150,
+        0,
+        string(&route["first_path_key"])
+    );
+    for (index, hop) in route["hops"].as_array().unwrap().iter().enumerate() {
+        let node = if index == 0 { &route["first_node_id"] } else { &hop["blinded_node_id"] };
+        let data = string(&hop["encrypted_data"]);
+        field += &format!("{}{:02x}{data}", string(node), data.len() / 2);
+    }
+    let mut blinded = BlindedPath::read(&hex::decode(field).unwrap());
+    let nodes = &vector["decrypt"]["hops"].as_array().unwrap()[1..];
+    let secret = |index: usize| secret_key(&nodes[index]["node_privkey"]);
+    let (total, tip) = (Msat(100_000), Height(749_000));
+    for first in 0..4 {
+        let (path, scid) = (blinded.unwrap(), ShortChannelId(1));
+        let Toll { base_msat, rate_ppm, expiry_delta } = path.toll;
+        let (amount, expiry) =
+            (total + Msat((base_msat + rate_ppm / 10).into()), tip.plus(expiry_delta.into()));
+        let hop = Hop { node: path.introduction(), scid, amount, expiry };
+        let hops = vec![hop, Hop { amount: total, expiry: tip, ..hop }];
+        let mut add = htlc(&vector, &nodes[0]["onion"], amount, expiry);
+        add.onion = Path { hops, total, ..Default::default() }
+            .seal_to(Some(&path), add.hash, [1; 32])
+            .unwrap()
+            .onion;
+        let read = nodes[first..].iter().map(|node| forward(&node["node_privkey"], &mut add).1);
+        // The last time the payee is the introduction node, and no blinded hop.
+        assert_eq!(read.flatten().count(), if first == 3 { 0 } else { 4 - first });
+        assert!((total..total + Msat(3)).contains(&add.amount) && add.expiry == tip);
+        blinded =
+            path.without_us(&secret(first), |_| Some(curve::public_key(&secret(first + 1)).into()));
+    }
+    assert_eq!(blinded, None);
 }

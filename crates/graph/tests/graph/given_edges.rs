@@ -40,6 +40,14 @@ fn an_inbound_discount_brings_a_route_within_the_fee_limit() {
 }
 
 #[test]
+fn no_inbound_discount_is_taken_where_a_blinded_path_begins() {
+    let discounted = Edge { inbound: (-950, 0), ..edge(0, [US, 1], 0) };
+    let query = Query { is_blinded: true, ..query(2, [discounted, edge(1, [1, 2], 1_000)]) };
+    let route = Instance::new().network.find_route(&query, now()).unwrap();
+    assert_eq!(route.hops[0].amount - AMOUNT, Msat(1_000));
+}
+
+#[test]
 fn a_full_channel_does_not_rule_out_another_to_the_same_peer() {
     let (instance, now) = (Instance::new(), now());
     let query = query(1, [0, 1].map(|channel| edge(channel, [US, 1], 0)));

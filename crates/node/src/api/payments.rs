@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use picket_api::{Changes, Failure, Only, Page, PaymentError, Payments, QueryLane};
-use picket_channel::{Keys, PaymentHash};
+use picket_channel::{BlindedPath, Keys, PaymentHash};
 use picket_history::{Archive, History, Own, OwnKind, OwnPage, clock};
 use picket_router::Shard;
 use picket_router::own::{
@@ -276,8 +276,11 @@ impl Payments for Cashier {
         index: Option<u64>,
         call: u64,
         path: Path,
+        blinded: Option<&BlindedPath>,
     ) -> Result<Attempt, PaymentError> {
-        let sealed = path.seal(hash, rand::random()).map_err(|why| Refused::Invalid(why.into()))?;
+        let sealed = path
+            .seal_to(blinded, hash, rand::random())
+            .map_err(|why| Refused::Invalid(why.into()))?;
         let (mut changes, route) = (self.changes(), path.clone());
         let sent = if let Some(index) = index {
             self.home(move |shard| shard.continue_payment(hash, index, call, route, sealed)).await
@@ -300,6 +303,10 @@ impl Payments for Cashier {
                 None => changes.of(hash).await,
             }
         }
+    }
+
+    async fn rest_of_path(&self, path: BlindedPath) -> Option<BlindedPath> {
+        self.home(|shard| shard.rest_of_path(path)).await
     }
 
     async fn end(&self, hash: PaymentHash, index: u64, reason: Reason) -> Result<(), Failure> {

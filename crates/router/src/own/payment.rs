@@ -1,6 +1,6 @@
 //! A payment of this node's, and its attempts.
 
-use lightning::bolt11_invoice::Bolt11Invoice;
+use lightning::bolt11_invoice::SignedRawBolt11Invoice;
 use picket_channel::{Fault, Msat, NodeId, Onion, Path, PaymentHash, Preimage};
 use picket_history::{Own, OwnKind};
 use serde::{Deserialize, Serialize};
@@ -24,8 +24,9 @@ impl Order {
     /// The date of its invoice, if it has one, by the payee's clock.
     pub fn dated_unix_s(&self) -> Option<u64> {
         let text = self.request.to_ascii_lowercase();
-        let invoice = text.trim_start_matches("lightning:").parse::<Bolt11Invoice>().ok()?;
-        Some(invoice.duration_since_epoch().as_secs())
+        let invoice =
+            text.trim_start_matches("lightning:").parse::<SignedRawBolt11Invoice>().ok()?;
+        Some(invoice.data.timestamp.as_unix_timestamp())
     }
 }
 

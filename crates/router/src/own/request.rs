@@ -1,12 +1,17 @@
 //! Reading other nodes' invoices (BOLT 11).
 
 use bitcoin::Network;
-use bitcoin::bech32::Fe32;
+use bitcoin::bech32::{Fe32, Fe32IterExt};
 use lightning::bolt11_invoice::RawTaggedField::{self, KnownSemantics, UnknownSemantics};
 use lightning::bolt11_invoice::{Bolt11Invoice, SignedRawBolt11Invoice};
-use picket_channel::text;
+use lightning::types::features::Bolt11InvoiceFeatures;
+use picket_channel::{BlindedPath, text};
 
 use super::{Refused, currency};
+
+/// The field in which LND puts a blinded path, and the feature that says so.
+const BLINDED_PATH: Fe32 = Fe32::_5;
+const NEEDS_BLINDED_PATHS: usize = 262;
 
 /// The refusal of a text that is no invoice.
 pub fn malformed(why: impl std::fmt::Display) -> Refused {
@@ -45,15 +50,49 @@ fn check_fields(fields: &[RawTaggedField]) -> Result<(), Refused> {
     Ok(())
 }
 
-/// The invoice, if BOLT 11 lets it be paid and it asks for nothing that this node lacks.
-pub fn payable(invoice: SignedRawBolt11Invoice) -> Result<Bolt11Invoice, Refused> {
+/// The blinded paths that the invoice gives in place of its payee's id.
+pub fn blinded_paths(invoice: &SignedRawBolt11Invoice) -> Result<Vec<BlindedPath>, Refused> {
+    let fields = invoice.data.tagged_fields.iter().filter_map(|field| match field {
+        UnknownSemantics(raw) if raw.first() == Some(&BLINDED_PATH) => raw.get(3..),
+        _ => None,
+    });
+    let read =
+        |data: &[Fe32]| BlindedPath::read(&Vec::from_iter(data.iter().copied().fes_to_bytes()));
+    fields.map(read).collect::<Option<_>>().ok_or_else(|| malformed("a blinded path is damaged"))
+}
+
+/// Whether BOLT 11 lets the invoice be paid, and it asks for nothing that this node lacks.
+pub fn payable(invoice: SignedRawBolt11Invoice) -> Result<(), Refused> {
     let description = invoice.description().map_or("", |it| &it.as_inner().0);
     text::check(description, text::is_readable).map_err(|it| {
         Refused::Invalid(format!("the invoice's description has {it}; ask the payee for another"))
     })?;
-    Bolt11Invoice::from_signed(invoice).map_err(|why| {
-        Refused::Invalid(format!(
-            "Picket cannot pay this invoice, which may need AMP or a blinded path: {why}"
-        ))
-    })
+    let paths = blinded_paths(&invoice)?;
+    let checked = match paths.is_empty() {
+        true => Bolt11Invoice::from_signed(invoice)
+            .map(drop)
+            .map_err(|why| format!("it may need AMP ({why})")),
+        false => check_blinded(&invoice, &paths).map_err(String::from),
+    };
+    checked.map_err(|why| Refused::Invalid(format!("Picket cannot pay this invoice: {why}")))
+}
+
+/// The library's checks demand a payment secret, which such an invoice hides in its paths.
+fn check_blinded(
+    invoice: &SignedRawBolt11Invoice,
+    paths: &[BlindedPath],
+) -> Result<(), &'static str> {
+    let mut flags = invoice.features().map(|it| it.le_flags().to_vec()).unwrap_or_default();
+    if let Some(byte) = flags.get_mut(NEEDS_BLINDED_PATHS / 8) {
+        *byte &= !(1 << (NEEDS_BLINDED_PATHS % 8));
+    }
+    if invoice.description().is_some() == invoice.description_hash().is_some() {
+        Err("it needs either a description or the hash of one")
+    } else if Bolt11InvoiceFeatures::from_le_bytes(flags).requires_unknown_bits()
+        || paths.iter().all(|path| path.needs_feature)
+    {
+        Err("it needs an unknown feature")
+    } else {
+        invoice.check_signature().then_some(()).ok_or("its signature is wrong")
+    }
 }

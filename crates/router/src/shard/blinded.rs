@@ -1,10 +1,10 @@
-//! What forwarding does differently in a blinded path. The channel sees to the failure's content.
+//! What the node does differently in a blinded path. The channel sees to the failure's content.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use picket_channel::{ChannelKey, Outcome, Source};
+use picket_channel::{BlindedPath, ChannelKey, Next, Outcome, Source};
 use rand::Rng;
 
 use super::Shard;
@@ -47,6 +47,14 @@ impl Shard {
         {
             self.settle_for(settle, cause);
         }
+    }
+
+    /// For a payment of the node's own: the rest of a path that begins here.
+    pub fn rest_of_path(&self, path: BlindedPath) -> Option<BlindedPath> {
+        path.without_us(&self.settings.keys.node_secret(), |next| match next {
+            Next::Channel(scid) => self.directory.peer_of(self.directory.find(scid)?.1),
+            Next::Node(peer) => Some(peer),
+        })
     }
 
     /// For a forward that names only the peer of `key`: a channel whose terms it meets. The payee

@@ -141,7 +141,10 @@ impl Shard {
                 let forward = Forward::new(htlc, expiry, scid);
                 self.post(shard, Letter::Forward(key, forward));
             }
-            None => self.end_attempt(source, Outcome::Failed(FailureCode::UnknownNextPeer.into())),
+            None => self.settle_attempt(Settle::here(
+                source,
+                Outcome::Failed(FailureCode::UnknownNextPeer.into()),
+            )),
         }
     }
 
@@ -182,18 +185,19 @@ impl Shard {
     }
 
     /// Takes an outcome as an incoming channel does: it is logged ahead of the acknowledgement.
-    pub(super) fn settle_attempt(&mut self, Settle { source, outcome, keeper, .. }: Settle) {
-        self.end_attempt(source, outcome);
+    pub(super) fn settle_attempt(&mut self, settle: Settle) {
+        let Settle { source, keeper, .. } = settle;
+        self.end_attempt(settle);
         if let Some((shard, outgoing)) = keeper {
             self.post(shard, Letter::Acknowledge(outgoing, source));
         }
     }
 
-    fn end_attempt(&mut self, source: Source, outcome: Outcome) {
+    fn end_attempt(&mut self, Settle { source, outcome, extras, .. }: Settle) {
         let Some((hash, sealed)) = self.state.own.onion(source) else { return };
         let result = match outcome {
             Outcome::Fulfilled(preimage) => Ok(preimage),
-            Outcome::Failed(failure) => Err(sealed.read(&failure)),
+            Outcome::Failed(failure) => Err(sealed.read_attributed(&failure, &extras)),
         };
         self.close_attempt(*hash, source.htlc.0, result);
     }

@@ -309,7 +309,7 @@ fn a_failure_names_the_node_that_made_it() {
 
     let said = |payment: own::Payment| payment.attempts[0].fault().map(|f| (f.from, f.code));
     let said: Vec<_> = payments(&node).into_iter().filter_map(said).collect();
-    assert_eq!(said, [(Some(0), 0x400a), (Some(0), 0x1007), (None, 0), (Some(2), 0x400f)]);
+    assert_eq!(said, [(Some(0), 0x400a), (Some(0), 0x1007), (Some(1), 0), (Some(2), 0x400f)]);
     assert_eq!(statuses(&node)[3], Status::Failed(Reason::IncorrectDetails));
 }
 
