@@ -111,6 +111,14 @@ class CoreLightning(Peer):
                 return True
         return False
 
+    def offer(self, amount_msat: int) -> str:
+        name = os.urandom(8).hex()
+        return str(self.call("offer", amount=f"{amount_msat}msat", description=name)["bolt12"])
+
+    def pay_offer(self, offer: str) -> bool:
+        invoice = self.call("fetchinvoice", offer=offer)["invoice"]
+        return "payment_preimage" in self.call("xpay", invstring=invoice, maxfee=100_000)
+
     def was_paid(self, invoice: Invoice) -> bool:
         found = self.call("listinvoices", payment_hash=invoice.hash)["invoices"]
         return bool(found[0]["status"] == "paid")

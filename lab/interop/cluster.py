@@ -104,9 +104,9 @@ class Cluster(Hub):
     def is_funded(self) -> bool:
         return bool(self.ask("wallet")[0]["confirmed_sat"])
 
-    def open(self, peer: Peer, capacity_sat: int, push_sat: int) -> None:
+    def open(self, peer: Peer, capacity_sat: int, push_sat: int, *options: str) -> None:
         uri = f"{peer.id}@{peer.machine.address}:{PORT}"
-        self.ask("open", uri, capacity_sat, "--push-sat", push_sat)
+        self.ask("open", uri, capacity_sat, "--push-sat", push_sat, *options)
 
     def instance(self, host: Machine) -> list[int]:
         """Not its supervisor."""

@@ -65,6 +65,12 @@ class LdkNode(Peer):
             return False
         return self.outcome(invoice)
 
+    def offer(self, amount_msat: int) -> str:
+        return str(self.call("offer", amount_msat))
+
+    def pay_offer(self, offer: str) -> bool:
+        return self.outcome(Invoice(offer, self.call("pay-offer", offer)))
+
     def outcome(self, invoice: Invoice) -> bool:
         deadline = time.monotonic() + web.TIMEOUT_S
         while self.call("status", invoice.hash) == "Pending":

@@ -97,9 +97,14 @@ class Lnd(Peer):
         path = f"/v1/channels/{channel.point.replace(':', '/')}"
         self.call(f"{path}?{'force=true' if force else 'no_wait=true'}", method="DELETE")
 
-    def invoice(self, amount_msat: int) -> Invoice:
-        made = self.call("/v1/invoices", {"value_msat": amount_msat})
+    def invoice(self, amount_msat: int, more: Json = None) -> Invoice:
+        made = self.call("/v1/invoices", {"value_msat": amount_msat} | (more or {}))
         return Invoice(made["payment_request"], base64.b64decode(made["r_hash"]).hex())
+
+    def blinded_invoice(self, amount_msat: int, real_hops: int, hops: int) -> Invoice:
+        """The hops that are not real are padding."""
+        paths = {"min_num_real_hops": real_hops, "num_hops": hops}
+        return self.invoice(amount_msat, {"is_blinded": True, "blinded_path_config": paths})
 
     def pay(self, invoice: Invoice) -> bool:
         return self.pay_in_parts(invoice, 0)

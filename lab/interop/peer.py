@@ -116,6 +116,13 @@ class Peer(ABC):
     def pay_in_parts(self, invoice: Invoice, part_msat: int) -> bool:
         raise NotImplementedError("it splits no payment on request")
 
+    def offer(self, amount_msat: int) -> str:
+        """A BOLT 12 offer."""
+        raise NotImplementedError("it makes no offer")
+
+    def pay_offer(self, offer: str) -> bool:
+        raise NotImplementedError("it pays no offer")
+
     def hold(self, amount_msat: int, preimage: bytes) -> Invoice:
         """An invoice whose HTLC waits for `release`."""
         raise NotImplementedError("it holds no HTLC")

@@ -22,6 +22,7 @@ from lnd import Lnd
 from machines import Failure, Machine, until
 from moving import Move
 from network import CAPACITY_SAT, CONFIRMATIONS, Network, mine, start_peers, wait_for_routes
+from paths import Paths
 from peer import Peer
 from race import Race, add_channels, outage, rate
 from rebalancing import Loop
@@ -128,6 +129,15 @@ def rebalancing(setup: Setup, _: str) -> Iterator[bool]:
         yield judge(what, flow)
 
 
+def paths(setup: Setup, _: str) -> Iterator[bool]:
+    network, far = setup.network(setup.chain(), setup.picket(), ["lnd", "cln", "ldk"]), None
+    if "lnd" in setup.programs:
+        far = Lnd(setup.programs["lnd"], Machine("far", 99, setup.out / "far"), network.chain)
+        far.start()
+    for what, flow in Paths(network, far).all().items():
+        yield judge(what, flow)
+
+
 def takeovers(setup: Setup, way: str) -> Iterator[bool]:
     network = setup.network(setup.chain(), setup.picket(*TAKEOVERS[way]), KINDS)
     yield judge("payments between every pair", partial(pairs, network))
@@ -179,6 +189,7 @@ TRIALS: dict[str, Callable[[Setup, str], Iterator[bool]]] = {
     **dict.fromkeys(KINDS, flows),
     **dict.fromkeys(TAKEOVERS, takeovers),
     "rebalancing": rebalancing,
+    "paths": paths,
 }
 # These run only when they are named.
 MEASUREMENTS = {

@@ -94,6 +94,13 @@ fn answer(node: &Node, call: &[&str]) -> Result<Value> {
             let invoice = invoice.parse().map_err(|error| anyhow!("{error:?}"))?;
             json!(bolt11.send(&invoice, Some(limits)).is_ok())
         }
+        ["offer", msat] => {
+            json!(node.bolt12_payment().receive(msat.parse()?, "offer", None, None)?.to_string())
+        }
+        ["pay-offer", offer] => {
+            let offer = offer.parse().map_err(|error| anyhow!("{error:?}"))?;
+            json!(node.bolt12_payment().send(&offer, None, None, None)?.to_string())
+        }
         ["keysend", payee, msat] => {
             json!(node.spontaneous_payment().send(msat.parse()?, payee.parse()?, None)?.to_string())
         }
