@@ -69,7 +69,7 @@ impl PathKey {
     }
 }
 
-/// How the payee names the next hop.
+/// How a blinded path names the next hop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Next {
     /// By a channel's short id or alias.

@@ -15,21 +15,12 @@ use lightning::onion_message::messenger::{PeeledOnion, peel_onion_message};
 use lightning::sign::{NodeSigner, PeerStorageKey, ReceiveAuthKey, Recipient};
 use lightning::util::logger::{Logger, Record};
 
-use crate::{NodeId, ShortChannelId, curve, encode, read};
+use crate::{Next, ShortChannelId, curve, encode, read};
 
 /// The message's type.
 pub const KIND: u16 = 513;
 
 static CONTEXT: LazyLock<Secp256k1<All>> = LazyLock::new(Secp256k1::new);
-
-/// How a message names the peer that it goes to next.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Next {
-    /// By its id.
-    Node(NodeId),
-    /// By a channel with it.
-    Channel(ShortChannelId),
-}
 
 /// Where the message with this `body` goes, and what is sent there, with its type. `None` if it is
 /// not valid or ends here, which BOLT 4 answers with silence.

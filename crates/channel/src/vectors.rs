@@ -151,7 +151,7 @@ fn anchor_commitments_and_their_signatures_match_appendix_f() {
 #[test]
 #[ignore = "needs ../shared/bolt-vectors"]
 fn an_onion_message_is_peeled_hop_by_hop() {
-    use crate::onion_message::{Next, peel};
+    use crate::onion_message::peel;
     let text = load("bolt04-blinded-onion-message-onion-test.json");
     let vector: serde_json::Value = serde_json::from_str(&text).unwrap();
     let hops = vector["decrypt"]["hops"].as_array().unwrap();

@@ -4,8 +4,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use picket_channel::NodeId;
-use picket_channel::onion_message::{Next, peel};
+use picket_channel::onion_message::peel;
+use picket_channel::{Next, NodeId};
 use picket_format::Level;
 
 use super::Shard;
