@@ -64,6 +64,7 @@ record, so an HTLC without extras is logged as before. It must come first becaus
 
 Keeping every odd field would let a peer store 64 KB with each HTLC. So only fields of a listed message, type and length are kept, and the node lists none yet.
 The router passes a listed field on unchanged. A path key and attribution data must each be transformed at every hop, so whoever lists them must add that step.
+[Blinded paths](blinded-paths.md) and [attribution](attribution.md) did, and the list went.
 
 ## The troubled fixture
 
