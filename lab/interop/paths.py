@@ -41,6 +41,7 @@ class Paths:
         return self.far, near, wallet
 
     def open(self) -> str:
+        self.network.open(self.payers)
         for wallet in self.wallets:
             self.picket.open(wallet, CAPACITY_SAT, CAPACITY_SAT // 2, "--private")
         if self.far:
@@ -49,7 +50,6 @@ class Paths:
         fundings = len(self.wallets) + bool(self.far)
         until("the fundings", lambda: len(self.network.chain.call("getrawmempool")) == fundings)
         self.network.mine(CONFIRMATIONS)
-        self.network.open(self.payers)
         return ""
 
     def forwarded(self, pay: Callable[[], bool]) -> bool:
@@ -90,7 +90,8 @@ class Paths:
             return self.forwarded(partial(far.pay, wallet.blinded_invoice(AMOUNT_MSAT, *hops)))
 
         until("the graph", partial(pay, (2, 2)), 200)
-        for hops in ((1, 1), (2, 2), (2, 4)):
+        # With four hops, the sum of their base fees overflows in LND.
+        for hops in ((1, 1), (2, 2), (2, 3)):
             pay(hops)
         return ""
 
@@ -98,7 +99,7 @@ class Paths:
         """The paths begin at the payee, at its neighbour and at us, with and without padding."""
         far, _, wallet = self.lnds()
         until("a route", lambda: self.picket.ask("pay", far.invoice(AMOUNT_MSAT).text))
-        cases = [(far, 0, 0), (far, 1, 1), (far, 2, 2), (far, 2, 4), (wallet, 1, 1), (wallet, 1, 3)]
+        cases = [(far, 0, 0), (far, 1, 1), (far, 2, 2), (far, 2, 3), (wallet, 1, 1), (wallet, 1, 3)]
         fees = []
         for payee, real_hops, hops in cases:
             invoice = payee.blinded_invoice(AMOUNT_MSAT, real_hops, hops)
