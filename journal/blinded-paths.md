@@ -4,6 +4,7 @@
 
 With real peers, 0.6.0 carried 0 of 15 blinded payments and 0 of 9 offers, where LND in its place carried all. Payees leave a node without
 bit 25 out of their paths, so no metric showed it.
+And the first real invoice was refused, because it requires bit 24 as well as 262, and the tests' own invoices had no features.
 
 ## Where a failure is hidden
 

@@ -9,9 +9,9 @@ use picket_channel::{BlindedPath, text};
 
 use super::{Refused, currency};
 
-/// The field in which LND puts a blinded path, and the feature that says so.
+/// The field in which LND puts a blinded path, and the features that such an invoice requires.
 const BLINDED_PATH: Fe32 = Fe32::_5;
-const NEEDS_BLINDED_PATHS: usize = 262;
+const NEEDS_BLINDED_PATHS: [usize; 2] = [24, 262];
 
 /// The refusal of a text that is no invoice.
 pub fn malformed(why: impl std::fmt::Display) -> Refused {
@@ -83,8 +83,8 @@ fn check_blinded(
     paths: &[BlindedPath],
 ) -> Result<(), &'static str> {
     let mut flags = invoice.features().map(|it| it.le_flags().to_vec()).unwrap_or_default();
-    if let Some(byte) = flags.get_mut(NEEDS_BLINDED_PATHS / 8) {
-        *byte &= !(1 << (NEEDS_BLINDED_PATHS % 8));
+    for bit in NEEDS_BLINDED_PATHS {
+        flags.get_mut(bit / 8).into_iter().for_each(|byte| *byte &= !(1 << (bit % 8)));
     }
     if invoice.description().is_some() == invoice.description_hash().is_some() {
         Err("it needs either a description or the hash of one")

@@ -3,7 +3,8 @@
 use bitcoin::bech32::{ByteIterExt, Fe32};
 use bitcoin::hashes::Hash;
 use bitcoin::secp256k1::{Secp256k1, SecretKey};
-use lightning::bolt11_invoice::{Currency, InvoiceBuilder, RawTaggedField};
+use lightning::bolt11_invoice::{Currency, InvoiceBuilder, RawTaggedField, TaggedField};
+use lightning::types::features::Bolt11InvoiceFeatures;
 use picket_api::proto::lnrpc::PayReqString;
 
 use super::*;
@@ -16,6 +17,11 @@ fn invoice(introduction: u8, fees: &[u32]) -> String {
         .duration_since_epoch(Duration::from_millis(clock::unix_ms()))
         .amount_milli_satoshis(1_000_000);
     let mut raw = builder.build_raw().unwrap();
+    let mut flags = vec![0; 33];
+    [8, 15, 17, 24, 262].into_iter().for_each(|bit| flags[bit / 8] |= 1 << (bit % 8));
+    raw.data
+        .tagged_fields
+        .push(TaggedField::Features(Bolt11InvoiceFeatures::from_le_bytes(flags)).into());
     raw.data.tagged_fields.extend(fees.iter().map(|fee| {
         let terms = [&fee.to_be_bytes()[..], &[0, 0, 0, 0, 0, 100], &[0; 8], &[1; 8], &[0; 2]];
         let hops =
