@@ -35,7 +35,7 @@ fn read_layer(start: &[u8]) -> bool {
 fn read_relay(data: &[u8]) -> bool {
     let htlcs = [(0, 0), (15_000, 1_500), (u64::MAX, u32::MAX)];
     let is_forwarded = htlcs.map(|(amount, expiry)| {
-        let next = Relay::read(data, Msat(amount), Height(expiry)).map(|it| (it.amount, it.expiry));
+        let next = Relay::read(data).and_then(|it| it.forward(Msat(amount), Height(expiry)));
         assert!(
             next.is_none_or(|it| it.0.0 <= amount && it.1.0 <= expiry),
             "more goes on than came"
