@@ -141,21 +141,9 @@ Payments that LND has deleted cannot be known, and open invoices cannot be paid.
 **The rest,** all at level 2: `Item::Move` for the phase, the cursors and the staged channels, also in checkpoints; a `LinkField` for probation; the fundings' places in the chain's state; and an opening line in the books for each balance, at Live. A channel keeps one alias, and `prove` names those that had more.
 `Channel::shutdown` must use `terms.local.upfront_script`, and take a peer's promised script that is not segwit. Delays and limits stay as agreed, and an expiry delta below Picket's least is raised and reported.
 
-## The sealed seed
+## The sealed seed, and mainnet
 
-`seed.age` is encrypted to two age keys: the hosts', and a recovery key that never lies on a host. The first comes from the systemd credential `picket.unseal`, or from the output of `files.unseal_command`.
-A passphrase would need someone at each restart. Our own envelope on ring would be small, but with age the operator can open the copy without Picket. The imported keys open with the seed, so there is one thing to unseal.
-
-- `Config::seed` reads the file at each call. It must unseal once for each process, with a time limit, and never in a takeover.
-- The store's member needs no seed, so it goes on voting. The instance's *parent* does, for the releaser and the tunnel. It must stay up, say `sealed` in health, and try again. Until then that host has no relay.
-- `init` writes the copy for the safe, and `picket seed check` opens it with the recovery key alone. Mainnet takes no funds, and `prove` does not pass, until the log has that check for the present files.
-- `picket seed seal` needs level 2, since 0.6.0 could not start afterwards. It reads the new file back before it deletes the old. The seed stays the same, so old disks and backups still hold it.
-- Sealing protects disks and backups. It does not protect against root on a running host.
-
-## Mainnet
-
-`Network::Mainnet` needs a sealed seed. The ceiling is a shared setting, 0.5 BTC at first. *Funds* are the wallet, our gross balances and offered HTLCs, and what closes still owe us.
-One function answers for opening, accepting and `prove`, and counts the opens under way. Forwards, claims, closes and withdrawals never ask it. Nor does `commit`, which must not fail once LND is marked. A deposit cannot be refused, so passing the ceiling raises an alert.
+[sealed-seed.md](sealed-seed.md) and [ceiling.md](ceiling.md) have those decisions. `prove` asks the ceiling, and requires a checked copy of the keys. `commit` does not, as it must not fail once LND is marked.
 
 LND's coins move by an ordinary transaction, and its reserve for anchors goes last, after the drain. An undo must tell the operator to send that back.
 

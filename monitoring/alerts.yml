@@ -108,6 +108,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} set a damaged store aside. Check its disk. Delete store/damaged only while the node works."
+      - alert: PicketHostSealed
+        expr: picket_sealed == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot unseal its seed, so it cannot take over."
       - alert: PicketStandbyMissing
         expr: sum(picket_standby * (1 - picket_unhealthy)) < 2
         for: 5m

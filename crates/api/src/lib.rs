@@ -38,6 +38,7 @@ pub use lane::QueryLane;
 pub use node::{Change, Failure, Health, Member, Node, Unwatched};
 pub use payments::{Changes, Only, Page, PaymentError, Payments};
 pub use server::Api;
+pub use watch::SealedHealth;
 
 /// The messages, servers and clients generated from `proto/`.
 #[allow(missing_docs, clippy::enum_variant_names, reason = "generated code")]

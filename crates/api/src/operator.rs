@@ -257,7 +257,22 @@ impl Operator for Operations {
     async fn change_settings(&self, request: Request<SettingChanges>) -> Answer<SettingList> {
         let changes = request.into_inner().changes.into_iter();
         let changes: Vec<_> = changes.map(|change| (change.key, change.value)).collect();
-        Ok(list_settings(&*self.choose(move |choices| choices.set(&changes)).await?).into())
+        if changes.iter().any(|(key, _)| key.starts_with("funds.")) {
+            self.0.require_level_2("a setting of `funds`").map_err(Status::failed_precondition)?;
+        }
+        let config = self.0.config.clone();
+        let change = move |choices: &mut Choices| {
+            let checked = choices.settings().funds.copy_code;
+            choices.set(&changes)?;
+            let given = choices.settings().funds.copy_code;
+            anyhow::ensure!(
+                given == checked || given == Some(config.copy_code()?),
+                "`funds.copy_code` is not that of the node's present keys; copy a host's folder \
+                 again, with any imported.keys, and run `picket seed check` on it"
+            );
+            Ok(())
+        };
+        Ok(list_settings(&*self.choose(change).await?).into())
     }
 
     async fn list_tokens(&self, _: Request<Empty>) -> Answer<TokenList> {

@@ -79,12 +79,7 @@ impl Api {
             welcomes: Arc::new(move |headers| dispatcher.tokens.access(headers).map(|it| it as u8)),
             door: instance.door.clone(),
         };
-        let health = Port {
-            tls: None,
-            router: watch::routes(instance.clone()),
-            welcomes: Arc::new(|_| Some(0)),
-            door: Door::default(),
-        };
+        let health = watch::port(watch::routes(instance.clone()));
         for (service, port) in [(Service::Api, grpc), (Service::Health, health)] {
             let own = config.listen(service);
             if let Some(floating) = config.cluster.floating_address {

@@ -17,10 +17,14 @@ pub(crate) fn settings(config: &Config) -> Result<()> {
     node(config)?;
     config.shared().check()?;
     chain(config)?;
+    ensure!(
+        config.files.unseal_command.first().is_none_or(|program| program.starts_with('/')),
+        "`files.unseal_command` must begin with a program's full path"
+    );
     timings(config)
 }
 
-fn within(key: &str, value: u64, allowed: RangeInclusive<u64>) -> Result<()> {
+pub(crate) fn within(key: &str, value: u64, allowed: RangeInclusive<u64>) -> Result<()> {
     ensure!(
         allowed.contains(&value),
         "`{key}` is {value}, but must be from {} to {}",

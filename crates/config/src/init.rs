@@ -15,6 +15,7 @@ use url::Url;
 use crate::certificates::Authority;
 use crate::file::Document;
 use crate::names::{of_arbiter, of_host};
+use crate::sealed::{CREDENTIAL, KEY_FILES, Seal};
 use crate::{ApiName, Config, FORMAT, Files, FloatingAddress, HostId, Network, Secret};
 
 const MOVING_IN: &str = "# The node's id comes from LND. Do not change it.\nmoving_in = true\n";
@@ -46,7 +47,7 @@ pub struct Args {
     /// Further DNS names or addresses by which clients call the API, such as a balancer's
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     pub api_names: Vec<ApiName>,
-    /// regtest, signet, testnet or testnet4
+    /// mainnet, regtest, signet, testnet or testnet4
     #[arg(long)]
     pub network: Network,
     /// bitcoind's JSON-RPC, as http://user:password@IP:PORT; repeat for more
@@ -61,6 +62,12 @@ pub struct Args {
     /// Wait for an LND node to move in, with its id and its channels: see `picket import`
     #[arg(long)]
     pub moving_in: bool,
+    /// Encrypt the seed, as mainnet always does. The hosts get the key as a systemd credential
+    #[arg(long)]
+    pub seal: bool,
+    /// The same, but the hosts get the key from this program, which prints it
+    #[arg(long, value_name = "PROGRAM")]
+    pub unseal_command: Option<String>,
 }
 
 impl Args {
@@ -80,7 +87,13 @@ impl Args {
             data_dir: "data".into(),
             alias: "picket".into(),
             moving_in: false,
+            seal: false,
+            unseal_command: None,
         }
+    }
+
+    fn seals(&self) -> bool {
+        self.seal || self.unseal_command.is_some() || self.network == Network::Mainnet
     }
 
     fn folder(&self, id: MemberId) -> PathBuf {
@@ -105,6 +118,18 @@ pub fn run(args: Args) -> Result<()> {
         println!("On each arbiter, run `picket store init` once, then `picket store`.");
     }
     println!("Keep {} offline: its seed controls the node's money.", args.out.display());
+    if args.seals() {
+        let [unseal, recovery, _] = KEY_FILES.map(|name| args.out.join(name).display().to_string());
+        match &args.unseal_command {
+            Some(program) => println!("On each host, {program} must print {unseal}."),
+            None => println!("Give each host {unseal} as the systemd credential {CREDENTIAL}."),
+        }
+        println!(
+            "The node takes no funds until you have checked the offline copy:\n  \
+             picket seed check --config {} --key {recovery}",
+            args.folder(configs[0].host.into()).join("picket.toml").display()
+        );
+    }
     println!("{}", machines.survives());
     if args.arbiters.is_empty() {
         println!(
@@ -149,8 +174,12 @@ pub fn write(args: &Args) -> Result<[Config; 3]> {
     let names = Files::default();
     let authority = Authority::generate(&id)?;
     let root = authority.identity()?;
+    let seed = match args.seals() {
+        true => Seal::generate(&args.out)?.close(&seed)?,
+        false => hex::encode(seed.expose()),
+    };
     shared.extend([
-        (names.seed, hex::encode(seed.expose())),
+        (names.seed, seed),
         (names.admin_token, new_token()),
         (names.readonly_token, new_token()),
         (names.ca_certificate.clone(), root.certificate.clone()),
@@ -217,6 +246,7 @@ fn render(args: &Args, host: HostId, id: &str, chain: &str) -> String {
         entry = args.entry.render(),
         chain = chain,
         alias = quoted(&args.alias),
+        unseal_command = list("unseal_command", &args.unseal_command),
     )
 }
 
@@ -265,12 +295,12 @@ pub fn new_token() -> String {
 }
 
 /// Writes and syncs a new file that only its owner can read.
-pub fn write_private(path: &Path, text: &str) -> Result<()> {
+pub fn write_private(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
     let write = || {
         let folder = path.parent().expect("a file has a folder");
         DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
         let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
-        file.write_all(text.as_bytes())?;
+        file.write_all(contents.as_ref())?;
         file.sync_all()?;
         fs::File::open(folder)?.sync_all()
     };

@@ -16,7 +16,9 @@ mod machines;
 mod member;
 mod names;
 pub mod newcomer;
+mod sealed;
 mod secrets;
+mod seed;
 mod settings;
 mod shared;
 mod tls;
@@ -37,9 +39,11 @@ pub use machines::{Machines, NOWHERE, News};
 pub use member::MemberConfig;
 pub use names::ApiName;
 pub use picket_kv::{Machine, MemberId, Members};
+pub use sealed::Sealed;
 pub use secrets::{Files, Opened, Secret, Seed};
+pub use seed::write_seal_keys;
 pub use settings::{ChainEndpoint, Cluster, Fees, Lease, Network, Node, Ports, Store};
-pub use shared::{SharedSettings, Values};
+pub use shared::{FundsSettings, SharedSettings, Values};
 pub use tls::Tls;
 
 /// The version of the file's format that this build reads and writes.
@@ -61,6 +65,21 @@ impl ConfigArg {
     /// Loads and checks the named file.
     pub fn load(&self) -> Result<Config> {
         Config::load(&self.path)
+    }
+}
+
+/// The `--key` flag, for commands that may run without the hosts' key.
+#[derive(Clone, Debug, clap::Args)]
+pub struct KeyArg {
+    /// Open a sealed seed with the key in this file, such as recovery.key
+    #[arg(long, value_name = "FILE", global = true)]
+    key: Option<PathBuf>,
+}
+
+impl KeyArg {
+    /// Opens the seed, if a key was given.
+    pub fn unseal(&self, config: &Config) -> Result<()> {
+        self.key.iter().try_for_each(|key| config.unseal_with(key).map(drop))
     }
 }
 

@@ -35,13 +35,11 @@ pub fn write(
     settings["generation"] = value(i64::from(seat.generation.0));
     list(&mut settings["cluster"], &Vec::from_iter(machines.iter()));
     for (original, name) in copies {
-        let text = fs::read_to_string(&original);
-        write_private(
-            &inside.join(name),
-            &text.with_context(|| format!("cannot read {}", original.display()))?,
-        )?;
+        let bytes =
+            fs::read(&original).with_context(|| format!("cannot read {}", original.display()))?;
+        write_private(&inside.join(name), bytes)?;
     }
-    write_private(&inside.join("picket.toml"), &settings.to_string())?;
+    write_private(&inside.join("picket.toml"), settings.to_string())?;
     issue_for(&MemberConfig::load(&inside.join("picket.toml"))?, authority_key)?;
     Ok(fs::rename(inside, folder)?)
 }
@@ -58,7 +56,9 @@ fn of_host(
         (files.admin_token, names.admin_token),
         (files.readonly_token, names.readonly_token),
     ]);
-    copies.extend(Some((host.fees_token_path(), "fees.token".into())).filter(|it| it.0.exists()));
+    let optional =
+        [(host.fees_token_path(), "fees.token".into()), (files.imported_keys, names.imported_keys)];
+    copies.extend(optional.into_iter().filter(|it| it.0.exists()));
     // A file elsewhere, such as bitcoind's cookie, is each machine's own.
     let folder = host.path.parent().expect("a file has a folder");
     for file in host.chain.iter().filter_map(|chain| chain.credentials_file.as_ref()) {

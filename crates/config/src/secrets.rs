@@ -7,7 +7,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use picket_channel::Keys;
 use ring::digest::{SHA256, digest};
 use serde::Deserialize;
@@ -54,6 +54,7 @@ impl Seed {
 /// What has been unsealed or decrypted.
 #[derive(Debug, Default)]
 pub struct Opened {
+    pub(crate) seed: OnceLock<Seed>,
     pub(crate) keys: OnceLock<Secret<Keys>>,
 }
 
@@ -61,8 +62,10 @@ pub struct Opened {
 #[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Files {
-    /// The seed, in hex.
+    /// The seed, sealed or in hex.
     pub seed: PathBuf,
+    /// A program and its arguments. It prints the key that opens a sealed seed.
+    pub unseal_command: Vec<String>,
     /// The keys of the node that moved in, encrypted under the seed.
     pub imported_keys: PathBuf,
     /// The cluster's certificate authority.
@@ -81,6 +84,7 @@ impl Default for Files {
     fn default() -> Self {
         Files {
             seed: "seed".into(),
+            unseal_command: Vec::new(),
             imported_keys: "imported.keys".into(),
             ca_certificate: "ca.crt".into(),
             certificate: "host.crt".into(),
@@ -101,29 +105,13 @@ impl Files {
             key,
             admin_token,
             readonly_token,
+            unseal_command: _,
         } = self;
         [seed, imported_keys, ca_certificate, certificate, key, admin_token, readonly_token]
     }
 }
 
 impl Config {
-    /// Reads the seed, and refuses one that is not this cluster's.
-    pub fn seed(&self) -> Result<Seed> {
-        let path = &self.files.seed;
-        let mut seed = Secret([0; 32]);
-        hex::decode_to_slice(read_private("files.seed", path)?, &mut seed.0)
-            .map_err(|_| anyhow!("`files.seed`: {} must hold 64 hex digits", path.display()))?;
-        ensure!(
-            seed.cluster_id() == self.cluster.id,
-            "wrong seed: {} belongs to cluster {}, but `cluster.id` is {}; \
-             copy the seed from another host of this cluster",
-            path.display(),
-            seed.cluster_id(),
-            self.cluster.id
-        );
-        Ok(seed)
-    }
-
     /// Reads the admin token: the file's text, less surrounding white space.
     pub fn admin_token(&self) -> Result<Secret<String>> {
         read_token("files.admin_token", &self.files.admin_token)

@@ -15,10 +15,12 @@ use url::Url;
 use crate::learned::Learned;
 use crate::{ApiName, Config, FloatingAddress, Machines, Service};
 
-/// A Bitcoin test network. Mainnet is refused.
+/// A Bitcoin network.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(try_from = "String")]
 pub enum Network {
+    /// Real money. It needs a sealed seed, and has a ceiling on the node's funds.
+    Mainnet,
     /// A private chain.
     Regtest,
     /// The default signet.
@@ -33,6 +35,7 @@ impl Network {
     /// The same, as the `bitcoin` crate has it.
     pub fn bitcoin(self) -> bitcoin::Network {
         match self {
+            Network::Mainnet => bitcoin::Network::Bitcoin,
             Network::Regtest => bitcoin::Network::Regtest,
             Network::Signet => bitcoin::Network::Signet,
             Network::Testnet => bitcoin::Network::Testnet,
@@ -43,6 +46,7 @@ impl Network {
     /// The name in the file and in LND's API.
     pub fn name(self) -> &'static str {
         match self {
+            Network::Mainnet => "mainnet",
             Network::Regtest => "regtest",
             Network::Signet => "signet",
             Network::Testnet => "testnet",
@@ -55,15 +59,10 @@ impl FromStr for Network {
     type Err = String;
 
     fn from_str(name: &str) -> Result<Self, Self::Err> {
-        if matches!(name.to_ascii_lowercase().as_str(), "mainnet" | "main" | "bitcoin") {
-            return Err("mainnet is refused, because Picket has not been tested with real money; \
-                        use regtest, signet, testnet or testnet4"
-                .into());
-        }
-        [Network::Regtest, Network::Signet, Network::Testnet, Network::Testnet4]
+        [Network::Mainnet, Network::Regtest, Network::Signet, Network::Testnet, Network::Testnet4]
             .into_iter()
             .find(|network| network.name().eq_ignore_ascii_case(name))
-            .ok_or_else(|| format!("{name:?} is not regtest, signet, testnet or testnet4"))
+            .ok_or_else(|| format!("{name:?} is not mainnet, regtest, signet, testnet or testnet4"))
     }
 }
 

@@ -4,11 +4,12 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, anyhow};
+use bitcoin::Amount;
 use picket_channel::Limits;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use crate::{Config, Fees};
+use crate::{Config, Fees, Network};
 
 /// Values by key, such as `fees.rate_ppm`.
 pub type Values = BTreeMap<String, Value>;
@@ -20,12 +21,32 @@ pub struct SharedSettings {
     pub fees: Fees,
     /// `[channels]`.
     pub channels: Limits,
+    /// These are in no file, and need format level 2.
+    pub funds: FundsSettings,
+}
+
+/// When the node takes more funds.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FundsSettings {
+    ceiling_sat: Option<u64>,
+    /// What `picket seed check` printed for the copy that is kept off the hosts.
+    pub copy_code: Option<String>,
+}
+
+impl FundsSettings {
+    const MAINNET_CEILING_SAT: u64 = 50_000_000;
+
+    /// The funds past which the node takes no channel.
+    pub fn ceiling(&self, network: Network) -> Option<Amount> {
+        let default = (network == Network::Mainnet).then_some(Self::MAINNET_CEILING_SAT);
+        self.ceiling_sat.or(default).map(Amount::from_sat)
+    }
 }
 
 impl Config {
     /// The first values that this host's file gives.
     pub fn shared(&self) -> SharedSettings {
-        SharedSettings { fees: self.fees, channels: self.channels.clone() }
+        SharedSettings { fees: self.fees, channels: self.channels.clone(), ..Default::default() }
     }
 }
 
@@ -55,6 +76,8 @@ impl SharedSettings {
     /// Names the first value that is not allowed.
     pub fn check(&self) -> Result<()> {
         self.fees.check()?;
+        let ceiling_sat = self.funds.ceiling_sat.unwrap_or_default();
+        crate::check::within("funds.ceiling_sat", ceiling_sat, 0..=Amount::MAX_MONEY.to_sat())?;
         self.channels.check().map_err(|problem| anyhow!("in `channels`, {problem}"))
     }
 

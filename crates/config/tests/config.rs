@@ -105,7 +105,12 @@ fn a_file_saved_on_windows_reads_the_same() {
 fn an_error_names_the_key_and_the_cause_and_quotes_no_password() {
     let (_folder, [config, ..]) = cluster();
     for (from, to, expected) in [
-        ("\"regtest\"", "\"mainnet\"", ["`network`", "mainnet is refused"]),
+        ("\"regtest\"", "\"bitcoin\"", ["`network`", "is not mainnet, regtest"]),
+        (
+            "#unseal_command = [",
+            "unseal_command = [\"aws\"",
+            ["`files.unseal_command`", "full path"],
+        ),
         ("host = 1", "host = 4", ["`host`", "1, 2 or 3"]),
         ("format = 1", "format = 2\nnew_key = 1", ["`format` is 2", "reads format 1"]),
         ("#workers = 0", "wokers = 2", ["`node.wokers`", "unknown field"]),

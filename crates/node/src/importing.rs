@@ -108,6 +108,7 @@ impl<'a> Importer<'a> {
         }
         self.ensure_keys_everywhere(attempt.keys)?;
         let arrivals = self.instance.moving.arrivals();
+        self.instance.shared.ceiling.check(arrivals.iter().map(|it| it.channel.worth()).sum())?;
         self.prove_fundings(&arrivals).inspect_err(|_| self.stop_watching(&arrivals))?;
         self.change(|it| it.prove(attempt, staged))
     }

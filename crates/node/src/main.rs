@@ -33,8 +33,10 @@ mod parent_level;
 mod reach;
 mod replica;
 mod restored;
+mod seed;
 mod shared;
 mod takeover;
+mod unsealing;
 mod upgrade;
 mod worker;
 mod workers;
@@ -59,6 +61,8 @@ enum Command {
     Upgrade(upgrade::Step),
     Local(local::Args),
     Certify(picket_config::certify::Args),
+    #[command(subcommand)]
+    Seed(seed::Command),
     ClearHalt(halt::Args),
     Recover(picket_recovery::Args),
     #[command(flatten)]
@@ -84,6 +88,7 @@ fn main() -> ExitCode {
         Command::Upgrade(step) => upgrade::run(step),
         Command::Local(args) => local::run(args),
         Command::Certify(args) => picket_config::certify::run(args),
+        Command::Seed(command) => seed::run(command),
         Command::ClearHalt(args) => halt::run(args),
         Command::Recover(args) => open_files::raise().and_then(|()| picket_recovery::run(args)),
         Command::Operator(command) => picket_api::cli::run(command),

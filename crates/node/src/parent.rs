@@ -38,6 +38,7 @@ pub fn run(args: Args) -> Result<()> {
     picket_store::follow_roster(config.member(), || _ = kill(Pid::this(), Signal::SIGTERM))?;
     crate::floating::check(&config)?;
     crate::fencing::check(&config)?;
+    crate::unsealing::wait(&config)?;
     let relay = RelayService::start(&config)?;
     let releaser = Releaser::connect(&store_options(&config)?)?;
     let mut signals = Signals::new([SIGCHLD, SIGINT, SIGTERM])?;
@@ -88,6 +89,7 @@ fn supervise(
     command.arg("instance").arg("--config").arg(&config.path);
     command.args(["--holder", &holder.to_string()]);
     crate::parent_level::pass_to(&mut command);
+    crate::unsealing::pass_to(&mut command, config)?;
     // SAFETY: `prctl` is one system call, which is safe between `fork` and `exec`.
     unsafe { command.pre_exec(|| Ok(set_pdeathsig(Signal::SIGKILL)?)) };
     let mut child = command.spawn().context("cannot start the instance")?;

@@ -8,10 +8,10 @@ use std::sync::Arc;
 use anyhow::Result;
 use parking_lot::Mutex;
 use picket_api::shared::{Choices, Outage, Shared};
-use picket_config::{Config, Fees};
+use picket_config::{Config, Fees, Network};
 use picket_history::clock;
 use picket_log::BoxError;
-use picket_router::{Item, Policy, Settings};
+use picket_router::{Ceiling, Item, Policy, Settings};
 
 use crate::active::Active;
 
@@ -37,7 +37,10 @@ impl std::error::Error for OtherNetwork {}
 pub struct Keeper {
     /// What this host's files said at its start. It stands in until the log has choices.
     pub from_files: Arc<Choices>,
-    network_in_file: &'static str,
+    pub ceiling: Arc<Ceiling>,
+    network_in_file: Network,
+    /// What `funds.copy_code` must be, if the seed is sealed.
+    copy_code: Option<String>,
     /// As of the last record applied or appended.
     logged: Mutex<Shared>,
     warnings: Mutex<Vec<String>>,
@@ -46,10 +49,11 @@ pub struct Keeper {
 impl Keeper {
     pub fn new(config: &Config) -> Result<Self> {
         let from_files = Arc::new(Choices::from_files(config));
-        let network_in_file = config.network.name();
         Ok(Self {
             from_files,
-            network_in_file,
+            ceiling: Arc::default(),
+            network_in_file: config.network,
+            copy_code: config.is_sealed()?.then(|| config.copy_code()).transpose()?,
             logged: Mutex::default(),
             warnings: Mutex::default(),
         })
@@ -77,7 +81,7 @@ impl Keeper {
 
     /// Takes in a committed image.
     pub fn apply(&self, image: &[u8]) -> Result<(), BoxError> {
-        let (shared, in_file) = (Shared::decode(image)?, self.network_in_file);
+        let (shared, in_file) = (Shared::decode(image)?, self.network_in_file.name());
         if let Some(logged) = shared.network.clone().filter(|logged| logged != in_file) {
             return Err(OtherNetwork { logged, in_file }.into());
         }
@@ -92,7 +96,7 @@ impl Keeper {
     /// Makes this host's network the cluster's.
     pub fn log_network(&self, active: &Active) {
         let mut logged = self.logged.lock();
-        logged.network = Some(self.network_in_file.into());
+        logged.network = Some(self.network_in_file.name().into());
         append(&logged, active);
     }
 
@@ -109,6 +113,19 @@ impl Keeper {
         let mut logged = self.logged.lock();
         logged.note_outage(outage);
         append(&logged, active);
+    }
+
+    pub fn set_ceiling(&self, choices: &Choices) {
+        let funds = choices.settings().funds;
+        let lacks_copy = self.copy_code.is_some() && funds.copy_code != self.copy_code;
+        self.ceiling.set(funds.ceiling(self.network_in_file), lacks_copy);
+    }
+
+    /// Whether a deposit would be lost with the hosts. Any copy that was ever checked has the wallet's
+    /// keys, so a node with channels is never refused the coins to defend them.
+    pub fn refuses_deposits(&self) -> bool {
+        self.network_in_file == Network::Mainnet
+            && self.choices().settings().funds.copy_code.is_none()
     }
 
     /// Logs a change and tells the shards, unless `change` fails.
@@ -130,6 +147,7 @@ impl Keeper {
         }
         let choices = logged.choices.insert(choices.into()).clone();
         append(&logged, active);
+        self.set_ceiling(&choices);
         for shard in active.workers.shards() {
             let choices = choices.clone();
             let change = move |settings: &mut Settings| impose(&choices, settings);
@@ -174,7 +192,7 @@ mod tests {
             (tempfile::tempdir().unwrap(), [1, 2, 3].map(|n| [127, 0, 0, n].into()));
         let args = init::Args::regtest(folder.path(), hosts, "http://127.0.0.1:1");
         let [config, ..] = init::write(&args).unwrap();
-        let keeper = Keeper { network_in_file: "signet", ..Keeper::new(&config).unwrap() };
+        let keeper = Keeper { network_in_file: Network::Signet, ..Keeper::new(&config).unwrap() };
         let mut logged = Shared::default();
         logged.choices = Some(keeper.from_files.clone());
         assert!(keeper.apply(&logged.encode()).is_err(), "known bug units 7");

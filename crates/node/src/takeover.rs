@@ -50,6 +50,7 @@ impl Standing {
             policy: shared::policy(config.fees),
             former_policies: Vec::new(),
             peer_rules: Default::default(),
+            ceiling: Default::default(),
             max_expiry: config.fees.max_expiry,
             reconnect_wait: config.node.reconnect_wait(),
             backlog: Backlog::default(),
@@ -84,6 +85,8 @@ impl Standing {
         Arc::make_mut(&mut settings).level = log.level().clone();
         Arc::make_mut(&mut settings).profile.addresses = instance.config.peer_addresses();
         chain.level = log.level().clone();
+        Arc::make_mut(&mut settings).ceiling = instance.shared.ceiling.clone();
+        instance.shared.set_ceiling(&instance.shared.choices());
         shared::impose(&instance.shared.choices(), Arc::make_mut(&mut settings));
         if !log.memory_survived() {
             // It must be the epoch's first record: successors take any record as proof of this one.
@@ -158,6 +161,7 @@ impl Standing {
             });
         });
         instance.spawn("vigil", move |instance| duties::vigil::keep(instance, &screen));
+        instance.spawn("funds", duties::funds::keep);
         duties::shared::found(instance, instance.active.wait());
         let cashier = Cashier::new(instance, settings.keys.clone(), network);
         instance.api.attach(Arc::new(crate::api::Ties(instance.clone(), Arc::new(cashier))));

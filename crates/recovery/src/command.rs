@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bitcoin::address::NetworkUnchecked;
 use bitcoin::{Address, Amount, Network};
-use picket_config::{Config, ConfigArg, Service};
+use picket_config::{Config, ConfigArg, KeyArg, Service};
 use picket_log::Gate;
 
 use crate::claimer::Claims;
@@ -28,6 +28,8 @@ const NAMED: usize = 10;
 pub struct Args {
     #[command(flatten)]
     config: ConfigArg,
+    #[command(flatten)]
+    key: KeyArg,
     #[command(subcommand)]
     command: Command,
 }
@@ -66,6 +68,7 @@ struct CloseAll {
 /// Runs the command.
 pub fn run(args: Args) -> Result<()> {
     let config = args.config.load()?;
+    args.key.unseal(&config)?;
     let network = config.network.bitcoin();
     match args.command {
         Command::CloseAll(args) => close_all(&config, network, args),
@@ -79,6 +82,12 @@ pub fn run(args: Args) -> Result<()> {
 fn close_all(config: &Config, network: Network, args: CloseAll) -> Result<()> {
     let to = args.to.require_network(network).context("--to")?.script_pubkey();
     let keys = config.keys()?;
+    ensure!(
+        !config.cluster.moving_in || keys.imported_digest().is_some(),
+        "the node's id and its imported channels need {}; if every copy of that is lost, remove \
+         `cluster.moving_in` to sweep the later channels once their peers have closed them",
+        config.files.imported_keys.display()
+    );
     let old = Arc::new(OldData::read(config, &args.old_data)?);
     print!("{}", old.describe());
     let lists = Vec::from_iter(args.channels.into_iter().chain(old.lists()));

@@ -8,6 +8,7 @@
 //! that output, so every prefix of the log is a consistent state and no transaction spans shards.
 
 mod admission;
+mod ceiling;
 mod changes;
 mod directory;
 mod features;
@@ -31,6 +32,7 @@ mod stored;
 mod uptime;
 
 pub use admission::{Intercepted, Interceptor, Losses, PeerLimits, PeerRules, Ruling};
+pub use ceiling::{Ceiling, Funds, NoRoom};
 pub use directory::{Directory, ShardId};
 pub use features::features;
 pub use mail::Mail;

@@ -9,7 +9,7 @@ use picket_format::ClusterLevel;
 use picket_gossip::Profile;
 use picket_onchain::View;
 
-use crate::{PeerRules, Policy};
+use crate::{Ceiling, PeerRules, Policy};
 
 /// What the operator has chosen.
 #[derive(Clone)]
@@ -20,6 +20,8 @@ pub struct Settings {
     pub limits: Limits,
     /// The limits on the forwards that each peer sends.
     pub peer_rules: Arc<PeerRules>,
+    /// Whether it has room for another channel's funds.
+    pub ceiling: Arc<Ceiling>,
     /// The chain that it is on.
     pub chain_hash: ChainHash,
     /// What the node announces about itself.

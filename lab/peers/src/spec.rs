@@ -37,6 +37,8 @@ pub struct Options {
     pub open_files: u64,
     /// The fee rate of commitments, in satoshis per 1,000 weight units.
     pub feerate_per_kw: u32,
+    /// Regtest or mainnet.
+    pub network: bitcoin::Network,
     /// How long a payer waits for a connection or a free slot.
     pub patience: Duration,
     /// Whether to report every message's bytes, as [`crate::Event::Wire`].
@@ -61,6 +63,7 @@ impl Options {
             threads: std::thread::available_parallelism().map_or(1, usize::from),
             open_files: 20_000,
             feerate_per_kw: 253,
+            network: bitcoin::Network::Regtest,
             patience: Duration::from_secs(60),
             reports_wire: false,
             network_delays: false,

@@ -75,6 +75,8 @@ pub struct Setup {
     pub peers: Vec<PeerSpec>,
     /// The channels that they open.
     pub channels: Vec<ChannelSpec>,
+    /// Whether the chain passes for mainnet. The node then takes no channel before a copy is checked.
+    pub mainnet: bool,
     /// Whether the cluster has a floating address.
     pub floating_address: bool,
     /// The hosts' network, disks and cores.
@@ -125,6 +127,9 @@ impl Cluster {
         let scratch = TempDir::new()?;
         let chain_process = setup.node.chain.is_none().then(ChainProcess::start).transpose()?;
         let chain = Client::connect(setup.node.chain.unwrap_or(CHAIN_ADDRESS))?;
+        if setup.mainnet {
+            chain.become_mainnet()?;
+        }
         // The node refuses channels until it has seen a block.
         chain.mine(1)?;
         let sharing = Sharing::here(setup.node.attach.is_none());
@@ -145,6 +150,7 @@ impl Cluster {
             seed: setup.seed,
             open_files,
             feerate_per_kw: FEERATE_PER_KW,
+            network: chain.network()?,
             reports_wire: setup.reports_wire,
             network_delays: setup.delays_packets,
             patience: setup.payers_patience.unwrap_or(defaults.patience),
@@ -241,6 +247,7 @@ fn start_hosts(
     let past = setup.age.map(|age| age.build(&folder.with_extension("past"))).transpose()?;
     Testbed::start(picket_testbed::Options {
         heritage: past.map(|past| past.heritage).or(setup.heritage.clone()),
+        mainnet: setup.mainnet,
         picket: Some(picket),
         other_node: node.other_node,
         environment: sabotage.into_iter().collect(),

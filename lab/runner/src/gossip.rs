@@ -25,7 +25,6 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-const CHAIN: ChainHash = ChainHash::REGTEST;
 const OUTPUTS_PER_TRANSACTION: usize = 50;
 const TRANSACTIONS_PER_BLOCK: usize = 200;
 const IDS_PER_REPLY: usize = 8_000;
@@ -38,6 +37,7 @@ pub struct MadeUpNetwork {
     nodes: Vec<(SecretKey, PublicKey)>,
     channels: BTreeMap<u64, MadeUpChannel>,
     timestamp: u32,
+    chain_hash: ChainHash,
 }
 
 struct MadeUpChannel {
@@ -101,7 +101,8 @@ impl MadeUpNetwork {
                 }
             }
         }
-        Ok(Self { nodes, channels, timestamp: UNIX_EPOCH.elapsed()?.as_secs() as u32 })
+        let chain_hash = chain.network()?.chain_hash();
+        Ok(Self { nodes, channels, chain_hash, timestamp: UNIX_EPOCH.elapsed()?.as_secs() as u32 })
     }
 
     /// The sum of its channels' capacities.
@@ -115,7 +116,7 @@ impl MadeUpNetwork {
             let ids = Vec::from_iter(self.channels.keys().copied());
             return ids.chunks(IDS_PER_REPLY).for_each(|part| {
                 let reply = ReplyChannelRange {
-                    chain_hash: CHAIN,
+                    chain_hash: self.chain_hash,
                     first_blocknum: 0,
                     number_of_blocks: u32::MAX,
                     sync_complete: part.last() == ids.last(),
@@ -131,8 +132,10 @@ impl MadeUpNetwork {
             nodes.extend(channel.ends);
         }
         nodes.into_iter().for_each(|node| swarm.send(peer, raw(self.profile(node))));
-        swarm
-            .send(peer, raw(ReplyShortChannelIdsEnd { chain_hash: CHAIN, full_information: true }));
+        swarm.send(
+            peer,
+            raw(ReplyShortChannelIdsEnd { chain_hash: self.chain_hash, full_information: true }),
+        );
     }
 
     /// A new update of some channel.
@@ -146,7 +149,7 @@ impl MadeUpNetwork {
         let [one, two] = channel.ends.map(|end| NodeId::from_pubkey(&self.nodes[end].1));
         let contents = UnsignedChannelAnnouncement {
             features: ChannelFeatures::empty(),
-            chain_hash: CHAIN,
+            chain_hash: self.chain_hash,
             short_channel_id: id,
             node_id_1: one,
             node_id_2: two,
@@ -167,7 +170,7 @@ impl MadeUpNetwork {
     fn update(&self, id: u64, end: usize, later_s: u32) -> ChannelUpdate {
         let channel = &self.channels[&id];
         let contents = UnsignedChannelUpdate {
-            chain_hash: CHAIN,
+            chain_hash: self.chain_hash,
             short_channel_id: id,
             timestamp: self.timestamp + later_s,
             message_flags: 1,
@@ -210,7 +213,11 @@ pub fn raw(message: impl Type) -> Message {
 
 /// Asks for all gossip from this Unix time on.
 pub fn filter(first_timestamp: u32) -> Message {
-    raw(GossipTimestampFilter { chain_hash: CHAIN, first_timestamp, timestamp_range: u32::MAX })
+    raw(GossipTimestampFilter {
+        chain_hash: ChainHash::REGTEST,
+        first_timestamp,
+        timestamp_range: u32::MAX,
+    })
 }
 
 impl Listener {

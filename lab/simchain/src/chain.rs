@@ -148,7 +148,7 @@ impl Chain {
     /// Replaces the newest `depth` blocks with `length` others, the first holding `with` and the
     /// others empty. What the old blocks held returns to the mempool if it is still valid.
     pub fn reorg(&mut self, depth: u32, length: u32, with: &[Transaction]) -> Verdict {
-        let missing = depth.saturating_sub(self.ledger.tip().height);
+        let missing = depth.saturating_sub(self.ledger.tip().height - self.ledger.first);
         let (depth, length) = (depth - missing, length.saturating_sub(missing));
         let retracted: Vec<_> = (0..depth).map(|_| self.ledger.retract()).collect();
         let waiting = self.mempool.take();

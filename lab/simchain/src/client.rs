@@ -61,6 +61,16 @@ impl Client {
         Ok(postcard::from_bytes(&reply)?)
     }
 
+    /// The network that it passes for.
+    pub fn network(&self) -> Result<bitcoin::Network> {
+        self.call(Call::Network)
+    }
+
+    /// Replaces every block, so that the chain has mainnet's name, genesis, height and subsidy.
+    pub fn become_mainnet(&self) -> Result<()> {
+        self.call(Call::BecomeMainnet)
+    }
+
     /// The newest block.
     pub fn tip(&self) -> Result<Tip> {
         self.call(Call::Tip)

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use bitcoin::block::Header;
-use bitcoin::constants::genesis_block;
+use bitcoin::constants::{SUBSIDY_HALVING_INTERVAL, genesis_block};
 use bitcoin::script::Builder;
 use bitcoin::{
     Amount, Block, BlockHash, Network, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Txid,
@@ -13,6 +13,10 @@ use bitcoin::{
 
 use crate::consensus::Coin;
 use crate::{Found, Tip, Update};
+
+/// As mainnet, the chain has only genesis and the blocks from here on.
+const MAINNET_FIRST: u32 = 975_000;
+const MAINNET_PAST: u32 = 2_016;
 
 struct Place {
     height: u32,
@@ -23,7 +27,10 @@ struct Place {
 pub(crate) struct Ledger {
     /// Every block ever made, with its height, stale ones too.
     blocks: HashMap<BlockHash, (u32, Block)>,
+    /// From height `first` on.
     best: Vec<BlockHash>,
+    pub first: u32,
+    pub network: Network,
     places: HashMap<Txid, Place>,
     spenders: HashMap<OutPoint, Txid>,
     /// The time of the next block, in place of the clock's.
@@ -38,6 +45,8 @@ impl Ledger {
         Ledger {
             best: vec![genesis.block_hash()],
             blocks: HashMap::from([(genesis.block_hash(), (0, genesis))]),
+            first: 0,
+            network: Network::Regtest,
             places: HashMap::new(),
             spenders: HashMap::new(),
             next_time: None,
@@ -45,13 +54,27 @@ impl Ledger {
         }
     }
 
+    /// With mainnet's genesis, height and subsidy, and two weeks of blocks. Their work is regtest's.
+    pub fn mainnet() -> Self {
+        let mut ledger = Ledger { first: MAINNET_FIRST, network: Network::Bitcoin, ..Self::new() };
+        ledger.blocks.values_mut().for_each(|(height, _)| *height = MAINNET_FIRST);
+        for age in (0..MAINNET_PAST).rev() {
+            ledger.next_time = Some(unix_s() - 600 * age);
+            ledger.extend(Vec::new());
+        }
+        ledger
+    }
+
     pub fn tip(&self) -> Tip {
-        let height = self.best.len() - 1;
-        Tip { height: height as u32, hash: self.best[height] }
+        let last = self.best.len() - 1;
+        Tip { height: self.first + last as u32, hash: self.best[last] }
     }
 
     pub fn hash_at(&self, height: u32) -> Option<BlockHash> {
-        self.best.get(height as usize).copied()
+        match height.checked_sub(self.first) {
+            Some(index) => self.best.get(index as usize).copied(),
+            None => (height == 0).then(|| genesis_block(self.network).block_hash()),
+        }
     }
 
     pub fn block(&self, hash: &BlockHash) -> Option<&(u32, Block)> {
@@ -59,12 +82,12 @@ impl Ledger {
     }
 
     pub fn block_at(&self, height: u32) -> &Block {
-        &self.blocks[&self.best[height as usize]].1
+        &self.blocks[&self.best[(height - self.first) as usize]].1
     }
 
     /// The median of the times of the 11 blocks that end at `height`.
     pub fn median_time(&self, height: u32) -> u32 {
-        let heights = height.saturating_sub(10)..=height;
+        let heights = height.saturating_sub(10).max(self.first)..=height;
         let mut times: Vec<_> = heights.map(|height| self.block_at(height).header.time).collect();
         times.sort_unstable();
         times[times.len() / 2]
@@ -122,23 +145,26 @@ impl Ledger {
         // A replayed chain may spend its rewards. Those made here are burnt.
         let first = Place { height, index: 0, fee: Amount::ZERO };
         self.places.extend(self.next_coinbase.as_ref().map(|tx| (tx.compute_txid(), first)));
-        let mut txdata =
-            vec![self.next_coinbase.take().unwrap_or(coinbase(height, self.blocks.len(), fees))];
+        let mut txdata = vec![self.next_coinbase.take().unwrap_or(coinbase(
+            self.network,
+            height,
+            self.blocks.len(),
+            fees,
+        ))];
         for (tx, fee) in txs {
             let txid = tx.compute_txid();
             self.places.insert(txid, Place { height, index: txdata.len(), fee });
             self.spenders.extend(tx.input.iter().map(|input| (input.previous_output, txid)));
             txdata.push(tx);
         }
-        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
         let header = Header {
             prev_blockhash: parent.hash,
             time: self
                 .next_time
                 .take()
-                .unwrap_or(now as u32)
+                .unwrap_or_else(unix_s)
                 .max(self.median_time(parent.height) + 1),
-            ..self.block_at(0).header
+            ..self.block_at(self.first).header
         };
         let mut block = Block { header, txdata };
         block.header.merkle_root = block.compute_merkle_root().expect("there is a coinbase");
@@ -163,9 +189,15 @@ impl Ledger {
     }
 }
 
+fn unix_s() -> u32 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs() as u32
+}
+
 /// Burns the reward. `serial` makes rival blocks at one height differ.
-fn coinbase(height: u32, serial: usize, fees: Amount) -> Transaction {
-    let subsidy = Amount::from_sat(Amount::from_int_btc(50).to_sat().unbounded_shr(height / 150));
+fn coinbase(network: Network, height: u32, serial: usize, fees: Amount) -> Transaction {
+    let halvings =
+        height / if network == Network::Regtest { 150 } else { SUBSIDY_HALVING_INTERVAL };
+    let subsidy = Amount::from_sat(Amount::from_int_btc(50).to_sat().unbounded_shr(halvings));
     let script_sig = Builder::new().push_int(height.into()).push_int(serial as i64).into_script();
     Transaction {
         version: transaction::Version::TWO,

@@ -33,6 +33,8 @@ pub(crate) enum Call {
     SetRoom(Room),
     Traffic,
     SetNextCoinbase(Transaction),
+    Network,
+    BecomeMainnet,
 }
 
 /// The newest block.

@@ -79,7 +79,7 @@ impl Session<'_> {
         }
         match method {
             "getblockchaininfo" => Ok(json!({
-                "chain": "regtest",
+                "chain": ledger.network.to_core_arg(),
                 "blocks": height,
                 "headers": headers,
                 "bestblockhash": ledger.hash_at(height),

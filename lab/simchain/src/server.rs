@@ -177,6 +177,11 @@ fn answer_lab(chain: &mut Chain, call: Call, at: Uptime) -> Response {
     match call {
         Call::Clock => reply(at),
         Call::Tip => reply(chain.ledger.tip()),
+        Call::Network => reply(chain.ledger.network),
+        Call::BecomeMainnet => {
+            chain.ledger = crate::ledger::Ledger::mainnet();
+            reply(())
+        }
         Call::BlocksSince(known) => reply(chain.ledger.since(known)),
         Call::Broadcast(txs) => {
             let verdicts = txs.into_iter().flat_map(|tx| chain.submit(vec![tx], Sender::Lab, at));

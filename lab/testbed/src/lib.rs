@@ -44,3 +44,4 @@ pub use picket_config::{HostId as Host, MemberId};
 pub use relay::{LateWrite, Relay};
 pub use sandbox::{enter, isolated};
 pub use testbed::Testbed;
+pub use tool::key_service;

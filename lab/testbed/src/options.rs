@@ -12,6 +12,8 @@ pub struct Options {
     pub folder: PathBuf,
     /// The chain's JSON-RPC URL, with credentials.
     pub chain_url: String,
+    /// Whether that chain passes for mainnet. The seed is then sealed, and a command unseals it.
+    pub mainnet: bool,
     /// The `picket` executable. By default, the one beside the running executable.
     pub picket: Option<PathBuf>,
     /// A program to run as `PROGRAM node --config FILE` in place of `picket node`. It is one
@@ -45,6 +47,7 @@ impl Options {
         Self {
             folder: folder.into(),
             chain_url: chain_url.into(),
+            mainnet: false,
             picket: None,
             other_node: None,
             environment: Vec::new(),

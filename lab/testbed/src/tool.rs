@@ -1,6 +1,7 @@
 //! Runs the system's tools.
 
 use std::io::Write;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
@@ -33,4 +34,12 @@ pub(crate) fn ip(commands: &str) -> Result<()> {
 pub(crate) fn nft(script: &str) -> Result<String> {
     run(Command::new("nft").args(["-f", "-"]), script)
         .context("cannot filter packets, which needs the package nftables")
+}
+
+/// Writes a program into `folder` that prints the `unseal.key` beside it.
+pub fn key_service(folder: &Path) -> Result<PathBuf> {
+    let program = folder.join("key-service");
+    let script = "#!/bin/sh\nexec cat \"${0%/*}/unseal.key\"\n";
+    run(Command::new("install").args(["-D", "/dev/stdin"]).arg(&program), script)?;
+    Ok(program)
 }

@@ -14,6 +14,18 @@ use crate::verdict::Verdict;
 struct Metrics(Registry);
 
 impl Metrics {
+    fn new(is_sealed: bool) -> Self {
+        let mut metrics = Metrics(Registry::with_prefix("picket"));
+        metrics.gauge("sealed", "Whether this host cannot unseal its seed", is_sealed);
+        metrics
+    }
+
+    fn encode(&self) -> String {
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &self.0).expect("a string has room");
+        text
+    }
+
     fn gauge(&mut self, name: &str, help: &str, value: impl Into<u64>) {
         self.0.register(name, help, ConstGauge::new(value.into() as f64));
     }
@@ -34,7 +46,7 @@ pub fn render(
     takeover: Option<&Takeover>,
     activity: Option<&Activity>,
 ) -> String {
-    let mut metrics = Metrics(Registry::with_prefix("picket"));
+    let mut metrics = Metrics::new(false);
     add_member(&mut metrics, verdict);
     add_health(&mut metrics, verdict);
     add_entry(&mut metrics, &verdict.health.entry.clone().unwrap_or_default());
@@ -47,9 +59,11 @@ pub fn render(
     if let Some(activity) = activity {
         add_activity(&mut metrics, activity);
     }
-    let mut text = String::new();
-    prometheus_client::encoding::text::encode(&mut text, &metrics.0).expect("a string has room");
-    text
+    metrics.encode()
+}
+
+pub fn render_sealed() -> String {
+    Metrics::new(true).encode()
 }
 
 fn add_member(m: &mut Metrics, verdict: &Verdict) {

@@ -3,6 +3,7 @@
 //! It asks for no token, so it shows no balance, peer or payment, and changes nothing.
 
 mod metrics;
+mod sealed;
 
 use std::sync::Arc;
 
@@ -14,11 +15,19 @@ use axum::http::header::{
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
+use picket_mesh::listener::{Door, Port};
 
+pub use self::sealed::SealedHealth;
 use crate::instance::{Instance, role_name};
 use crate::verdict::Verdict;
 
 type Shared = State<Arc<Instance>>;
+
+const METRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+pub fn port(router: Router) -> Port {
+    Port { tls: None, router, welcomes: Arc::new(|_| Some(0)), door: Door::default() }
+}
 
 pub fn routes(instance: Arc<Instance>) -> Router {
     let file = |kind, text: &'static str| get(async move || typed(kind, text));
@@ -67,7 +76,7 @@ async fn scrape(State(instance): Shared) -> Response {
     let takeovers = instance.member.takeovers();
     let text =
         metrics::render(&verdict, store.as_ref(), &arbiters, takeovers.last(), activity.as_ref());
-    typed("application/openmetrics-text; version=1.0.0; charset=utf-8", text)
+    typed(METRICS_TYPE, text)
 }
 
 fn typed(kind: &'static str, body: impl IntoResponse) -> Response {

@@ -65,6 +65,11 @@ pub enum Progress {
 }
 
 impl Opening {
+    /// What the peer gives us, if it is the funder.
+    pub fn pushed_to_us(&self) -> Msat {
+        if self.terms.funder == Side::Remote { self.terms.pushed } else { Msat::ZERO }
+    }
+
     /// The node's own name for the channel.
     pub fn key(&self) -> ChannelKey {
         self.key

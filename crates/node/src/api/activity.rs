@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use bitcoin::Txid;
 use picket_api::model::Stage;
 use picket_api::proto::picket::{Activity, Refusals};
-use picket_channel::ChannelKey;
-use picket_router::{Losses, Shard};
+use picket_channel::{ChannelKey, Msat};
+use picket_router::{Losses, NoRoom, Shard};
 use picket_transport::floating::Floating;
 
 use super::snapshot::{awaited_funding, stage};
@@ -97,6 +97,14 @@ pub async fn measure(instance: &Instance, active: &Active) -> Activity {
     let raised = alerts.into_iter().filter(|(count, threshold, _)| count >= threshold);
     activity.alerts = raised.map(|(count, _, text)| format!("{count} {text}")).collect();
     activity.alerts.extend(crate::importing::Importer::new(instance).alert());
+    activity.alerts.extend(match instance.shared.ceiling.check(Msat::ZERO) {
+        // Alerts are shown without a token.
+        Err(NoRoom::Past(..)) => {
+            Some("the node's funds are past `funds.ceiling_sat`, so it takes no channel".into())
+        }
+        Err(reason @ NoRoom::NoCopy) => Some(reason.to_string()),
+        Ok(()) | Err(NoRoom::Uncounted) => None,
+    });
     activity
 }
 

@@ -248,6 +248,9 @@ impl Node for Ties {
     }
 
     fn new_address(&self) -> Result<Address, Failure> {
+        if self.0.shared.refuses_deposits() {
+            return Err(refused(picket_router::NoRoom::NoCopy));
+        }
         let address = self.active().chain.new_address().map_err(refused)?;
         self.committed(async { address })
     }

@@ -13,6 +13,7 @@ pub mod disks;
 pub mod entry;
 pub mod feed;
 pub mod folding;
+pub mod funds;
 pub mod graph;
 pub mod history;
 mod link_trials;

@@ -5,13 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use lightning::ln::msgs::OpenChannel;
 use picket_channel::{
     Channel, ChannelId, ChannelKey, Effects, Message, NodeId, Opening, Progress, ShortChannelId,
-    Violation,
+    Side, Violation,
 };
 use rand::Rng;
 
 use super::Shard;
 use super::screening::{Applicant, Screening};
-use crate::{Item, Link};
+use crate::{Funds, Item, Link};
 
 /// Channels that are opening or unconfirmed cost their peers nothing, so they are limited.
 const MAX_UNFUNDED_PER_PEER: usize = 128;
@@ -71,6 +71,19 @@ impl Openings {
 }
 
 impl Shard {
+    /// What this shard's open and opening channels add to the node's funds.
+    pub fn funds(&self) -> Funds {
+        let mut funds = Funds::default();
+        for channel in self.state.links().map(|link| &link.channel).filter(|it| !it.is_closed()) {
+            let is_promise = channel.scid().is_none() && channel.terms().funder == Side::Remote;
+            let part = if is_promise { &mut funds.expected } else { &mut funds.owned };
+            part.accumulate(channel.worth());
+        }
+        let openings = self.openings.negotiating.values().flat_map(BTreeMap::values);
+        openings.for_each(|opening| funds.expected.accumulate(opening.pushed_to_us()));
+        funds
+    }
+
     /// The funding output is deep enough, at `scid`, with the agreed script and value.
     pub(super) fn funding_confirmed(&mut self, key: ChannelKey, scid: ShortChannelId) {
         self.decide(key, |channel, env, effects| channel.funding_confirmed(env, scid, effects));
@@ -101,6 +114,14 @@ impl Shard {
         let checked = self.check_not_reflected(&open.common_fields.funding_pubkey);
         match checked.and_then(|()| Opening::accept(&env, key, peer, open, &mut effects)) {
             Ok(opening) => {
+                if let Err(reason) = self.settings.ceiling.admit(opening.pushed_to_us()) {
+                    tracing::debug!(%peer, %reason, "no room for a channel");
+                    return self.refuse_opening(
+                        peer,
+                        id,
+                        "this node takes no such channel for now",
+                    );
+                }
                 self.openings.insert(peer, opening);
                 self.screen(Applicant { peer, key, offer: open.clone() }, id, effects.messages);
             }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bitcoin::secp256k1::PublicKey;
 use bitcoin::{FeeRate, OutPoint, TxOut};
 use picket_channel::{
-    ChannelId, ChannelKey, Effects, NodeId, Opening, PeerAddress, Proposal, Violation, curve,
+    ChannelId, ChannelKey, Effects, Msat, NodeId, Opening, PeerAddress, Proposal, Violation, curve,
 };
 use picket_onchain::{Batch, ToChain};
 use rand::Rng;
@@ -123,6 +123,9 @@ impl Shard {
         }
         if self.admission.storage.is_crowded() {
             return self.end_proposal(key, "the store is short of room; raise `store.quota_mb`");
+        }
+        if let Err(reason) = self.settings.ceiling.check(Msat::ZERO) {
+            return self.end_proposal(key, &reason.to_string());
         }
         // A peer that dialled us and announces nothing could not be dialled after a takeover.
         if let Some(address) = address {

@@ -150,6 +150,7 @@ impl Fixture {
             policy: POLICY,
             former_policies: Vec::new(),
             peer_rules: limits::usual_rules().into(),
+            ceiling: Default::default(),
             max_expiry: 2016,
             reconnect_wait: Duration::from_secs(90),
             backlog: Backlog::default(),

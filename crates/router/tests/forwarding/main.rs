@@ -6,6 +6,7 @@ mod backlog;
 mod blinded;
 mod bolts;
 mod books;
+mod ceiling;
 mod doubt;
 mod endings;
 mod exposure;

@@ -7,7 +7,6 @@ mod wallet;
 
 use std::sync::Arc;
 
-use bitcoin::Network;
 use lightning::chain::BestBlock;
 use lightning::chain::chainmonitor::ChainMonitor;
 use lightning::events::bump_transaction::sync::BumpTransactionEventHandlerSync;
@@ -62,7 +61,8 @@ pub(crate) struct Ldk {
 }
 
 impl Ldk {
-    pub fn new(seed: &[u8; 32], spec: &PeerSpec, feerate_per_kw: u32, tip: BestBlock) -> Self {
+    pub fn new(seed: &[u8; 32], spec: &PeerSpec, options: &crate::Options, tip: BestBlock) -> Self {
+        let crate::Options { feerate_per_kw, network, .. } = *options;
         let hooks = Arc::new(Hooks::new(feerate_per_kw));
         let keys = Arc::new(KeysManager::new(seed, 1, 1, true));
         let signers = Arc::new(Signers::new(keys.clone(), spec.keeps_revoked_states));
@@ -86,13 +86,13 @@ impl Ldk {
             keys.clone(),
             signers.clone(),
             ldk_config(),
-            ChainParameters { network: Network::Regtest, best_block: tip },
+            ChainParameters { network, best_block: tip },
             unix_time(),
         );
         let wallet = Box::new(Wallet::new(hooks.clone()));
         let bumper = Bumper::new(hooks.clone(), wallet, signers.clone(), hooks.clone());
         let gossip = spec.follows_gossip.then(|| {
-            let graph = Arc::new(NetworkGraph::new(Network::Regtest, hooks.clone()));
+            let graph = Arc::new(NetworkGraph::new(network, hooks.clone()));
             Arc::new(Gossip::new(graph, None, hooks.clone()))
         });
         Self { manager, monitors, keys, signers, hooks, bumper, gossip }

@@ -262,7 +262,7 @@ impl ChannelMessageHandler for Tap {
     }
 
     fn get_chain_hashes(&self) -> Option<Vec<ChainHash>> {
-        Some(vec![ChainHash::REGTEST])
+        Some(vec![ChainHash::REGTEST, ChainHash::BITCOIN])
     }
 
     fn message_received(&self) {}

@@ -111,7 +111,7 @@ impl Peer {
     ) -> io::Result<Self> {
         let options = &context.shared.options;
         let seed = sha256::Hash::hash(format!("peer {} {}", options.seed, index.0).as_bytes());
-        let ldk = Ldk::new(seed.as_byte_array(), &spec, options.feerate_per_kw, tip);
+        let ldk = Ldk::new(seed.as_byte_array(), &spec, options, tip);
         let address = match options.addressing {
             Addressing::AddressEach { first } => {
                 Ipv4Addr::from_bits(first.to_bits() + index.0 as u32)

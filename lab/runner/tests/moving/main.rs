@@ -9,10 +9,11 @@ use bitcoin::consensus::encode::deserialize_hex;
 use bitcoin::{Address, Amount, OutPoint, Transaction, TxOut};
 use picket_channel::Preimage;
 use picket_channel::commitment::ANCHOR;
+use picket_config::Config;
 use picket_import::fixture::Record;
 use picket_import::proto::Paid;
 use picket_simchain::Client;
-use picket_testbed::isolated;
+use picket_testbed::{isolated, key_service};
 use serde_json::Value;
 
 use crate::exporters::{giving, real, stand_in, within};
@@ -249,5 +250,42 @@ fn a_past_that_outgrows_the_log_leaves_the_move_in_its_checkpoints() {
         hub.stop();
         hub.start();
         assert_eq!(hub.ask("import status", &[]), proved);
+    });
+}
+
+#[test]
+fn a_proof_needs_a_checked_copy_of_the_imported_keys_and_room_under_the_ceiling() {
+    isolated(|| {
+        let (_server, mut hub) = (start_chain(), Site::new(1));
+        let keys = hub.folder.path().to_owned();
+        picket_config::write_seal_keys(&keys).unwrap();
+        // The running parents have the seed, and this host's commands need the key.
+        let setting = format!("unseal_command = [{:?}]", key_service(&keys).unwrap());
+        for config in &mut hub.configs {
+            let text = fs::read_to_string(&config.path).unwrap();
+            fs::write(&config.path, text.replace("#unseal_command = []", &setting)).unwrap();
+            *config = Config::load(&config.path).unwrap();
+            config.seal(&keys.join("recovery.pub")).unwrap();
+        }
+        let confirm = |host: usize| {
+            format!("settings set funds.copy_code={}", hub.configs[host].copy_code().unwrap())
+        };
+        hub.ask(&confirm(0), &[]);
+        let lnd = &real(&hub);
+        hub.import_keys(lnd);
+        let comes_to_refuse = |reason| {
+            eventually(reason, || {
+                let said = hub.attempt(&prove("hub"), lnd).unwrap_err();
+                said.contains(reason).then_some(()).ok_or(said)
+            })
+        };
+        comes_to_refuse("picket seed check");
+        hub.insist(&format!("{} funds.ceiling_sat=1000", confirm(1)), &[]);
+        comes_to_refuse("past its ceiling of 1000 sat");
+        hub.ask("settings set funds.ceiling_sat=50_000_000", &[]);
+        hub.prove("hub", lnd);
+        hub.ask("settings set funds.ceiling_sat=0", &[]);
+        hub.ask("import try --wait 0", lnd);
+        hub.ask("import commit", lnd);
     });
 }

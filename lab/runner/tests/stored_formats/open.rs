@@ -102,6 +102,12 @@ impl Unpacked {
         let blocks: Vec<Block> = serde_json::from_slice(&blocks).unwrap();
         blocks.into_iter().for_each(|block| chain.replay(block).unwrap());
         let mut local = self.start_and_compare(&chain, false);
+        for line in ["seed seal --recovery recovery.pub", "settings set funds.ceiling_sat=1"] {
+            insist(folder, "a refusal below level 2", || {
+                let said = self.run(line).unwrap_err();
+                said.contains("picket upgrade finish").then_some(()).ok_or(said)
+            });
+        }
         insist(folder, "the raise", || ask_text(folder, "upgrade finish").map(drop));
         kill_process(Pid::from_child(&local), Signal::TERM).unwrap();
         local.wait().unwrap();
@@ -129,9 +135,14 @@ impl Unpacked {
     }
 
     fn check_upgrade(&self) -> Result<(), String> {
-        let mut check = Command::new(executable("picket").unwrap());
-        check.args(["upgrade", "check", "--config"]).arg(self.config(Host::ALL[0]).path);
-        let output = check.output().unwrap();
+        self.run("upgrade check")
+    }
+
+    /// Runs a command that has no `--json`.
+    fn run(&self, line: &str) -> Result<(), String> {
+        let mut command = Command::new(executable("picket").unwrap());
+        command.args(line.split(' ')).arg("--config").arg(self.config(Host::ALL[0]).path);
+        let output = command.output().unwrap();
         output.status.success().then_some(()).ok_or(String::from_utf8(output.stderr).unwrap())
     }
 

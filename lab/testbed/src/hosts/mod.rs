@@ -58,7 +58,11 @@ impl Hosts {
         let addresses = Host::ALL.map(|host| host_address(host).to_string()).join(",");
         let mut init = Command::new(&picket);
         init.arg("init").arg("--out").arg(&folder);
-        init.args(["--hosts", &addresses, "--network", "regtest", "--data-dir", "data"]);
+        init.args(["--hosts", &addresses, "--data-dir", "data", "--network"]);
+        match options.mainnet {
+            true => init.args(["mainnet", "--unseal-command"]).arg(crate::key_service(&folder)?),
+            false => init.arg("regtest"),
+        };
         init.args(["--chain", &options.chain_url]).args(entry_flags(&layout).split(' '));
         if layout.has_arbiters {
             init.args([

@@ -1,0 +1,86 @@
+//! `picket seed`: sealing the seed, and checking the copy that is kept off the hosts.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use picket_config::{Config, ConfigArg, KeyArg, Network};
+use picket_format::{ClusterLevel, Level};
+use picket_log::Observer;
+
+const STORE_WITHIN: Duration = Duration::from_secs(10);
+
+/// Seal the seed, or check the copy of it that you keep off the hosts
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Write the hosts' key and a recovery key. Run it on a trusted machine that is no host
+    Keys {
+        /// The folder for unseal.key, recovery.key and recovery.pub
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+    },
+    /// Encrypt this host's seed to the key that the host is given, and to the recovery key
+    Seal {
+        #[command(flatten)]
+        config: ConfigArg,
+        /// The file recovery.pub
+        #[arg(long, value_name = "FILE")]
+        recovery: PathBuf,
+        #[command(flatten)]
+        old: KeyArg,
+    },
+    /// Open a copy of a host's folder with the recovery key alone, and print the code that says so
+    Check {
+        #[command(flatten)]
+        config: ConfigArg,
+        /// The file recovery.key
+        #[arg(long, value_name = "FILE")]
+        key: PathBuf,
+    },
+}
+
+pub fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Keys { out } => {
+            picket_config::write_seal_keys(&out)?;
+            println!(
+                "Wrote {}. Give the hosts unseal.key and recovery.pub. Keep recovery.key off them.",
+                out.display()
+            );
+        }
+        Command::Seal { config, recovery, old } => {
+            let config = config.load()?;
+            old.unseal(&config)?;
+            require_level(&config)?;
+            config.seal(&recovery)?;
+            println!(
+                "Sealed {}. Old disks and backups may still hold it in plain text.\n\
+                 Keep a copy of its folder off the hosts, and run `picket seed check` there. Until \
+                 a copy has been checked, the node takes no new channel.",
+                config.files.seed.display()
+            );
+        }
+        Command::Check { config, key } => {
+            let config = config.load()?;
+            let keys = config.check_copy(&key)?;
+            match config.cluster.moving_in && keys.imported_digest().is_none() {
+                true => println!("This copy has the seed, but no imported keys yet."),
+                false => println!("This copy has the keys of node {}.", keys.node_id()),
+            }
+            let code = config.copy_code()?;
+            println!("On a host, run: picket settings set funds.copy_code={code}");
+        }
+    }
+    Ok(())
+}
+
+/// 0.6.0 cannot read a sealed seed, and never ran on mainnet.
+fn require_level(config: &Config) -> Result<()> {
+    if config.network == Network::Mainnet || config.is_sealed()? {
+        return Ok(());
+    }
+    let observer = Observer::start(&picket_store::store_options(config)?, |_, _| ())?;
+    let unknown = "cannot tell the cluster's format level; run this while the cluster runs";
+    let head = observer.read_head(STORE_WITHIN).context(unknown)?.context(unknown)?;
+    Ok(ClusterLevel::from(head.level).require(Level::TWO, "a sealed seed")?)
+}
