@@ -30,6 +30,8 @@ pub(crate) struct Queue {
     /// The end of the last batch that has committed.
     pub stored: Position,
     pub is_store_slow: bool,
+    /// A member has long been away, and a quorum may have to wait while it fetches the whole log.
+    pub is_member_away: bool,
     /// The most that the next batch may hold, once the holder has said.
     pub batch_bytes: Option<usize>,
     /// As the store last reported it, with what was written since.
@@ -132,7 +134,8 @@ impl Queue {
 
     pub fn wants_checkpoint(&self) -> bool {
         // Images are a twelfth of all writes while that keeps the log quick.
-        self.is_longer_than(self.size.image_bytes.saturating_mul(12))
+        let wished_bytes = self.size.image_bytes.saturating_mul(12);
+        self.is_longer_than(if self.is_member_away { 0 } else { wished_bytes })
     }
 
     pub fn needs_checkpoint(&self) -> bool {

@@ -266,9 +266,11 @@ async fn hold(
 ) -> Ended {
     let mut leaders = store_state::follow_leader(clients);
     loop {
-        if let Ok((member, picket_kv::Status { size_bytes, quota_bytes, .. })) = leaders.try_recv()
+        if let Ok((member, picket_kv::Status { size_bytes, quota_bytes, hears, .. })) =
+            leaders.try_recv()
         {
             holder.set_store_leader(member);
+            holder.set_bare_quorum(Time::now(), hears.len() == 1);
             holder.set_room(Room { size_bytes, quota_bytes });
         }
         holder.set_eligible(handle.0.eligible.load(SeqCst));

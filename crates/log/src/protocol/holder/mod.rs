@@ -28,6 +28,9 @@ use crate::{
 /// How long a holder that is leaving tries to say so. Its lease runs out anyway.
 const LEAVE_PATIENCE: Duration = Duration::from_secs(2);
 
+/// A member that is back sooner is sent only what it has missed. And a takeover is over by then.
+const LONG_AWAY: Duration = Duration::from_secs(10);
+
 /// What a standby brings along from its swap.
 pub(super) struct Won {
     pub log: Description,
@@ -69,6 +72,8 @@ pub struct Holder {
     /// When to offer the next batch again, if it has found no room.
     retry_at: Option<Time>,
     was_short_of_room: bool,
+    /// Since when the store has had only two members.
+    bare_since: Option<Time>,
     eligible: bool,
     leaving: Option<(Leave, Time)>,
     doubt: Option<Doubt>,
@@ -140,6 +145,7 @@ impl Holder {
             displaced: Pipeline::default(),
             retry_at: None,
             was_short_of_room: false,
+            bare_since: None,
             eligible: true,
             leaving: None,
             doubt: None,
@@ -182,6 +188,13 @@ impl Holder {
         if self.lease.pace().is_zero() {
             self.member = member;
         }
+    }
+
+    /// Says whether only two of the store's members are up. The log is then kept short, for the third to fetch.
+    pub fn set_bare_quorum(&mut self, now: Time, is_bare: bool) {
+        self.bare_since = is_bare.then(|| self.bare_since.unwrap_or(now));
+        let is_away = self.bare_since.is_some_and(|since| now.since(since) >= LONG_AWAY);
+        self.log.with_queue(|queue| queue.is_member_away = is_away);
     }
 
     /// Says how full the store is.

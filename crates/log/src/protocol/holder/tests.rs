@@ -87,6 +87,7 @@ fn no_batch_follows_a_barrier_or_the_end_of_a_batch_until_that_has_committed() {
         is_barrier.then(|| rig.log.append_barrier(b"close"));
         let close = rig.append(1);
         (!is_barrier).then(|| rig.log.end_batch());
+        rig.wait(3);
         rig.answer(&first[0], Answer::Committed);
         assert!(rig.append(2).is_empty());
         rig.answer(&close[0], Answer::Committed);
@@ -177,4 +178,15 @@ fn a_store_that_turns_slow_gets_one_longer_lease_behind_what_is_in_flight_and_no
         rig.wait(200).iter().find(|it| it.2.renewed_ms > sent_ms).map(|it| it.2.lease_ms)
     });
     assert_eq!(Vec::from_iter(leases_ms), [Some(5 * 304 + 60), None, None]);
+}
+
+#[test]
+fn the_log_is_kept_short_only_while_a_third_member_has_long_been_away() {
+    let Rig { mut holder, log, now, .. } = Rig::new();
+    log.with_queue(|it| (it.size.image_bytes, it.size.since_start_bytes) = (5 << 20, 21 << 20));
+    let wanted = [(0, true), (9, true), (10, true), (11, false), (12, true)].map(|(s, is_bare)| {
+        holder.set_bare_quorum(now + Duration::from_secs(s), is_bare);
+        log.wants_checkpoint()
+    });
+    assert_eq!(wanted, [false, false, true, false, false]);
 }
