@@ -21,4 +21,8 @@ Only the zeros gain, and not enough. They change how the store's log files end, 
 **What bounds it.** In the run of 11.7 s, opening the logs took about 1.5 s, the election 0.8 s and the lease and the swap 1 s. The backlog then took 8 s, of which five commits of 0.5 to 0.9 s
 were half. They came while two members were still reading their disks, or just after. With a real state and all three hosts, 10.7 s pass before the first commit.
 
+The simulation gives the same bound for all three, with syncs of 280 ms and no backlog. The first payment comes 4.2 to 4.9 s after the state has been read: after 12.2 to 12.5 s if that takes the measured 7.6 s,
+and after 9.2 to 9.9 s if it takes 5. A lease cannot be waited out before its head has been read, and the commits of [core 7](core-7.md) follow in turn. So even with a third less to read, nothing is left for the backlog.
+[Overlapping writes](../overlapping-writes.md) change none of this: with one in flight it is 11.8 to 12.9 s. The capped disks were not run again, and `lab.patch` no longer applies.
+
 **Test.** `a_cold_start_fits_on_disks_of_22_operations_a_second` in `lab/sim` is expected to fail. With such a disk's measured times as its inputs, and no backlog, the first payment takes 12.9 s of virtual time.

@@ -29,4 +29,16 @@ A fixed wait would slow a lightly loaded node for nothing. `slow-disks.toml` too
 
 **Cost.** Under load on a slow store, a takeover is up to a third of a commit later.
 
-**Left.** The margin at 300 ms is as little as 0.2 s. Even with no load, a takeover and one payment take about 15 to 20 syncs in turn.
+**Left.** The margin at 300 ms is as little as 0.2 s.
+
+**What bounds it.** In the simulation, with no backlog and six seeds, the first payment settles after 4.1 to 5.6 s at 300 ms, 7.2 to 9.3 s at 400 ms, and 10.4 to 15.2 s at 600 ms. Two traces at 600 ms show:
+
+| In turn | Syncs | Why not fewer |
+|---|---|---|
+| The election and the dead holder's lease | About 4 | A lease must outlast two commits, or the gate shuts between them |
+| The swap | 2 | It waits behind the probes |
+| The successor's first two writes | 4 | Each waits behind the copies of the one before |
+| Each later commit, of which a reconnection and a payment took about ten | 1.25 | Each waits for a peer's answer to the last |
+
+A successor that knew its predecessor's commit time could save about 1.7 of these 22 syncs, by arithmetic, which does not bring 600 ms within 10 s. The dropped builds above tried much the same.
+[Overlapping writes](../overlapping-writes.md) cannot help, since each step depends on the one before. So 10 s holds only up to syncs of about 450 ms with no backlog, and about 300 ms at the brief's load.

@@ -33,5 +33,17 @@ At 50 Mbit/s, with 4,000 channels and 400 payments a second, a host returns afte
 | Before | 20.2, 20.1, 20.5 | 29.0, 40.3, 25.5 |
 | After | 11.3, 12.9, 11.3 | 15.9, 16.8, 11.4 |
 
-**Left.** That is still over 10 s. In the run that we traced, the member took 11.6 s to catch up with a store of up to 94 MB, and the takeover followed 0.4 s later.
-With arbiters the quorum does not need that member.
+**The third cause.** In the run that we traced, the member took 11.6 s to catch up with a store of up to 94 MB, of which the state is a tenth or less.
+
+**Its fix.** Once only two members have run for 10 s, a checkpoint is wanted at four times the state's size, and no longer at twelve. It still waits for a quiet moment.
+With `experiments/resumption/thin-link.toml`, three runs each on 16 cores of a busy machine. The first run without it was built as shipped, and the rest with our own crates at `opt-level = 1`:
+
+| | First forward, s | 99% of channels, s |
+|---|---|---|
+| Without it | 7.7, 7.8, 7.8 | 10.3, 9.9, 10.1 |
+| With it | 5.3, 5.3, 4.9 | 8.4, 6.9, 6.3 |
+
+It costs about a tenth more bytes for as long as the member is away. `the_log_is_kept_short_only_while_a_third_member_has_long_been_away` fails without it.
+
+**What bounds the rest.** With one host lost, a commit needs the returning member's disk, and Raft acknowledges nothing after a gap. So up to five times the state must pass the link first.
+Cutting that to twice the state would make images half of all writes, on the same thin link. With arbiters the quorum does not need that member.

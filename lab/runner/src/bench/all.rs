@@ -51,7 +51,7 @@ enum Part {
     Zones,
     /// Twenty takeovers of each kind, with and without a floating address: 11 minutes
     Takeovers,
-    /// The backlogs on four cores, and the other workloads with a target: 9 minutes
+    /// The backlogs on four cores, and the other workloads with a target: 11 minutes
     Others,
     /// The highest rate on four and on eight cores: 4 minutes
     Rate,
