@@ -16,6 +16,8 @@ machine whose load was 40 to 170. **Each figure is one run,** and the two of the
 | And fetching beside applying, a cheaper directory, no checkpoint that does not halve the log. Under a profiler | 250,000 | 0.91; 2.07 | 6.8; 8.9 | 508 | 2,041 |
 | The second build, with the same 15,000 peers | 16,000 | 0.53; 1.06 | | | |
 
+With 4,000 channels and 1,600 peers, in turn, the first forward took 0.41, 0.40 and 0.49 s before and 0.40, 0.45 and 0.34 s after.
+
 A run takes four minutes, so changes were measured in these groups. Within the first, only the ready standby bears on the takeover. The second group's gains were not separated.
 
 ## A standby that is ready to run

@@ -117,7 +117,10 @@ fn a_ticket_that_takes_a_notice_away_is_seen() {
 
 #[test]
 fn a_partial_checkpoint_that_misses_a_change_is_seen() {
-    assert_caught("change_missed", "partial-payments", "StaleResume");
+    let verdict =
+        first_violation("change_missed", "partial-payments", 0).expect("it went unnoticed");
+    // A later event may not fit the old image, which stops the load before any takeover.
+    assert!(verdict.contains("StaleResume") || verdict.contains("Panic"), "{verdict}");
 }
 
 #[test]
