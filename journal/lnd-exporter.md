@@ -39,3 +39,27 @@ Twelve faults were put into the exporter, in three builds, and each failed the t
 
 The first two runs ended later on faults of the trial's own: Core Lightning closed by agreement when asked for force, and a cheat closed before it was asked to. The third passed whole.
 All three programs send `channel_reestablish` without waiting for ours, which the listening trial needs. A trial that lasts minutes has not been tried.
+
+## 4,000 channels
+
+The same twelve peers, with 960 private channels to each LND and 20 to each of the others. Opening them took 25 minutes, and they were never used. Ahead of the move the census took 4 s, and `keys` 20 to 77 s.
+
+| Run | Stopping LND | `prove` | `try` | `commit` |
+|---|---|---|---|---|
+| 1, at a load of 65 | 12.9 s | 9.5 s | 37 s, with one peer unheard | |
+| 2, at a load of 200 | 12.4 s | 5.9 s | 11.6 s, and all agreed | 2.3 s |
+
+In the first, the peers ran with `no-disconnect-on-pong-failure`, and the unheard one still held its dead connection to the old LND.
+
+**The second failed the trial,** as payments had not reached every peer after 300 s. BOLT 2 repeats `channel_ready` for an unused channel. Each LND peer took about three of those a second, missed a pong, and hung up.
+The old LND had not reached its first payment with these peers in 18 minutes either. So the rig is at fault, but forwarding after a move of that size is not shown. A better rig uses each channel as it opens, and has more peers.
+
+The same database, copied into each backend, at loads of 35 to 170, in seconds:
+
+| | bbolt | SQLite | Postgres | etcd |
+|---|---|---|---|---|
+| Reading the state | 6.7, 8.9 | 11, 34 | 52, 38, 22 | 378 |
+| Fencing, and reading it again | 14, 7.5 | 17, 113 | 49, 56 | Not finished |
+| Undoing | 3.8, 3.2 | 5.5, 16 | 18, 13 | Not run |
+
+**etcd misses the five minutes by far.** It has not been profiled. The likely cause is `FetchAllChannels`, which is one transaction on one thread, with a round trip for each key.
