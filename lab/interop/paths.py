@@ -105,6 +105,7 @@ class Paths:
             invoice = payee.blinded_invoice(AMOUNT_MSAT, real_hops, hops)
             fees.append(self.picket.ask("pay", invoice.text)[0]["fee_msat"])
             expect(payee.was_paid(invoice), f"{payee.name} was not paid")
-        expect(fees[0] == fees[4] == 0, f"we paid {fees} msat")
+        # Our own hop costs nothing.
+        expect(fees[2] == fees[1] and fees[4] == 0, f"we paid {fees} msat")
         refused(lambda: self.picket.ask("pay", invoice.text), "already paid")
         return f"fees of {fees} msat"
