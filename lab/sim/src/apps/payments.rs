@@ -90,6 +90,8 @@ struct Worker {
     mail: VecDeque<Mail>,
     logged: Stamp,
     wants_turn: bool,
+    /// When its patience ends.
+    wake_at: Duration,
     is_checkpointing: bool,
     errand: Option<std::sync::Weak<picket_channel::Errand>>,
 }
@@ -334,6 +336,7 @@ impl App for Payments {
             logged: Stamp::default(),
             wants_turn: true,
             is_checkpointing: false,
+            wake_at: Duration::MAX,
             errand: None,
         };
         let workers = shards.into_iter().map(worker).collect();
@@ -358,6 +361,7 @@ impl App for Payments {
             node.workers.iter_mut().for_each(|worker| worker.logged = logged);
         }
         node.workers[HOME].wants_turn |= !node.calls.borrow().is_empty();
+        node.workers.iter_mut().for_each(|it| it.wants_turn |= it.wake_at <= io.schedule.now);
         let index = io.schedule.rng.random_range(0..node.workers.len());
         let worker = &mut node.workers[index];
         if std::mem::take(&mut worker.wants_turn) {
@@ -374,6 +378,7 @@ impl App for Payments {
                 own::make_calls(&node.calls, &mut worker.shard, io.schedule)?;
             }
             let mail = worker.finish_turn(io)?;
+            worker.wake_at = now + worker.shard.patience();
             if worker.shard.patience().is_zero() {
                 io.schedule.coverage.note("turns that left work in line");
                 worker.wants_turn = true;
