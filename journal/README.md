@@ -74,7 +74,11 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [reading-the-specifications](reading-the-specifications.md) | The code against the BOLTs, LDK and bitcoind's calls |
 | [real-software](real-software.md) | First trials against a real bitcoind, Core Lightning and Electrum |
 | [other-implementations](other-implementations.md) | LND, Core Lightning, Eclair and ldk-node as peers, and LND's etcd cluster as a rival |
-| [moving-in](moving-in.md) | Importing a live LND node: a trial of the export, and a design. Not built |
+| [moving-in](moving-in.md) | Importing a live LND node: the design |
+| [lnd-exporter](lnd-exporter.md), [import-proofs](import-proofs.md), [import-phases](import-phases.md) | Reading and marking LND; proving its channels; going live in steps |
+| [sealed-seed](sealed-seed.md), [ceiling](ceiling.md) | Keys at rest, and the limit on mainnet |
+| [blinded-paths](blinded-paths.md), [attribution](attribution.md) | Blinded payments, and hold times |
+| [new-features](new-features.md), [onion-messages](onion-messages.md), [relaying-gossip](relaying-gossip.md) | Feature bits by level, and what the node relays |
 | [total-loss](total-loss.md) | Recovery from the seed |
 
 ### Peer connections
@@ -98,6 +102,9 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [backlogs](backlogs.md) † | A queue for signatures, longer turns for offers, and checkpoints that give way. The next entry replaces its stages |
 | [overload](overload.md) | A plain queue, waiting for a slot, larger batches, and shedding load |
 | [backlog-order](backlog-order.md) | The floor of a backlog, its order, early preimages, and standbys that verify |
+| [errands](errands.md) | Curve work on the standbys' cores |
+| [overlapping-writes](overlapping-writes.md) | Several chained writes in flight |
+| [many-channels](many-channels.md) | Takeovers, starts and memory at 250,000 channels |
 | [own-waits](own-waits.md) | The node's own part of a wait: BBR's pacing, and long holds |
 | [separate-machines](separate-machines.md) † | Takeovers on real networks, and distance between hosts |
 | [benchmark-run](benchmark-run.md) † | Fitting the benchmarks in one run, and every trial of it |
@@ -125,6 +132,7 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 
 | Entry | Decision |
 |---|---|
+| [fuzzing](fuzzing.md) | Fuzzing the parsers |
 | [fault-tests](fault-tests.md) † | Fault tests that prove what they claim |
 | [test-review-0.5.0](test-review-0.5.0.md) | A model's review of the changed tests, and `make test` on two cores |
 | [independent-check](independent-check.md) † | Checking the promises from outside, and what that found |

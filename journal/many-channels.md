@@ -79,3 +79,10 @@ Reaching 1.2 GB needs the list and the gossip to stop copying, and the API to st
 
 The state may take an eighth of the quota, at 1,300 bytes a channel. Giving it a fifth would have left a quarter to spare, and stopped the reading of peers during each whole checkpoint. So the default is now 4,096 MB.
 The log's length follows the state and not the quota, so a small node stores no more.
+
+## Not yet seen
+
+No partial checkpoint has been written on a real cluster. At 8,000, 10,000 and 41,100 channels an epoch's second checkpoint was whole, and the cause is unknown.
+The simulation begins them itself, so it does not test the trigger.
+
+One starved run, with 54% of its payments started late, ended with 8,077 accepted payments unresolved and 2,040 balances that did not match. The same build passed with cores of its own. It has not been traced.
