@@ -46,3 +46,21 @@ An answer is waited for only while answers come within 30 ms. Keys are asked for
 
 Eight verifications at a time with AVX-512 took 5.4 µs each, against the library's 34.0, and k·P 3.9 against 26.0. A table for each peer's point took 14.1 and 9.7. By arithmetic they would give
 the node 1.6 and 1.2 times its rate. The trial, in `experiments/lanes`, is hand-written arithmetic that leaves out coinciding summands, and a verifier that wrongly accepts loses a channel.
+
+## On an idle machine
+
+`03f8ff0` and `84428eb` in turn, three runs each, by `experiments/rate/run.py`, two at a time on 16 cores each. The newer one also has attribution data and overlapping writes.
+
+| | Offered | Completed | p99, ms | 99% of channels after a crash |
+|---|---|---|---|---|
+| Before | 1,000 | 956 to 988 | 210 to 418 | |
+| | 1,200 | 1,069 to 1,191 | 249 to 1,383 | |
+| After | 2,000 | 1,976 to 1,978 | 190 to 196 | |
+| | 2,400 | 2,251 to 2,268 | 1,192 to 1,255 | |
+| With one standby | 2,000 | 1,739 to 1,794 | 1,085 to 1,211 | |
+| With none | 1,200 | 1,143 to 1,154 | 518 to 794 | |
+| With a crash | 2,800 | 2,203 to 2,324 | | 9.4 to 12.0 s |
+| The only valid run of three | 5,000 | 1,596 | | 50 s |
+
+**That misses 2,400 a second, and both targets for overload.** The crash at 2,800 is also slower than the one run of `03f8ff0`, which took 4.2 s with another seed. We have not found out why.
+With 4,000 a second into one channel and the limits lifted, both completed over 3,700.

@@ -1,14 +1,15 @@
 //! The simulation catches each deliberate fault. Run with `--features sabotage`.
 
+use std::ops::Range;
 use std::process::Command;
 
 /// Each fault needs a process of its own, because the switch is read once.
-fn first_violation(fault: &str, workload: &str, from_seed: u32) -> Option<String> {
+fn first_violation(fault: &str, workload: &str, seeds: Range<u32>) -> Option<String> {
     let mut sim = Command::new(env!("CARGO_BIN_EXE_picket-sim"));
     sim.env("PICKET_SABOTAGE", fault).args([
         workload,
-        "--count=200",
-        &format!("--seed={from_seed}"),
+        &format!("--count={}", seeds.len()),
+        &format!("--seed={}", seeds.start),
     ]);
     let output = sim.output().unwrap();
     (!output.status.success()).then(|| String::from_utf8_lossy(&output.stdout).into())
@@ -16,7 +17,7 @@ fn first_violation(fault: &str, workload: &str, from_seed: u32) -> Option<String
 
 #[track_caller]
 fn assert_caught(fault: &str, workload: &str, violation: &str) {
-    let verdict = first_violation(fault, workload, 0).expect("the fault went unnoticed");
+    let verdict = first_violation(fault, workload, 0..200).expect("the fault went unnoticed");
     assert!(verdict.contains(violation), "{fault}: {verdict}");
 }
 
@@ -83,15 +84,17 @@ fn a_write_that_takes_a_later_notice_away_is_seen() {
 
 #[test]
 fn a_write_that_overlooks_a_notice_that_is_being_weighed_is_seen() {
-    assert_caught("weighed_doubt_unheeded", "counters", "FalseAlarm");
+    // It can also hide a doubt, which would end a run of all the seeds first.
+    let verdict = |seed| first_violation("weighed_doubt_unheeded", "counters", seed..seed + 1);
+    assert!((0..200).filter_map(verdict).any(|verdict| verdict.contains("FalseAlarm")));
 }
 
 #[test]
 fn a_start_that_trusts_the_pages_of_a_failed_sync_loses_a_write() {
     // It also loses votes and entries, and a run ends at whichever comes first.
     assert_caught("cache_is_trusted", "store", "Store(");
-    let mut verdicts =
-        (0..10).filter_map(|run| first_violation("cache_is_trusted", "store", 200 * run));
+    let mut verdicts = (0..10)
+        .filter_map(|run| first_violation("cache_is_trusted", "store", 200 * run..200 * (run + 1)));
     assert!(verdicts.any(|verdict| verdict.contains("lose a committed write")));
 }
 
@@ -118,12 +121,12 @@ fn a_ticket_that_takes_a_notice_away_is_seen() {
 #[test]
 fn a_partial_checkpoint_that_misses_a_change_is_seen() {
     let verdict =
-        first_violation("change_missed", "partial-payments", 0).expect("it went unnoticed");
+        first_violation("change_missed", "partial-payments", 0..200).expect("it went unnoticed");
     // A later event may not fit the old image, which stops the load before any takeover.
     assert!(verdict.contains("StaleResume") || verdict.contains("Panic"), "{verdict}");
 }
 
 #[test]
 fn trimming_a_checkpoint_that_is_kept_is_seen() {
-    assert!(first_violation("kept_trimmed", "partial", 0).is_some());
+    assert!(first_violation("kept_trimmed", "partial", 0..200).is_some());
 }
