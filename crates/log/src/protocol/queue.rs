@@ -183,13 +183,12 @@ impl Queue {
     }
 
     /// Whether the log has passed `wished_bytes`, as far as a quick load and the store allow that.
-    /// Whatever they allow, images are at most a quarter of all writes, and half while the state grows.
+    /// Whatever they allow, images are at most a quarter of all writes.
     fn is_longer_than(&self, wished_bytes: u64) -> bool {
         let longest_bytes = self.room_bytes().clamp(QUICK_LOG_BYTES / 2, QUICK_LOG_BYTES);
         let limit_bytes = wished_bytes
             .clamp(SMALLEST_LOG_BYTES, longest_bytes)
-            .max(self.size.image_bytes.saturating_mul(4))
-            .max(self.next_image_bytes().saturating_mul(2));
+            .max(self.size.image_bytes.saturating_mul(4));
         // A slow store has no room to spare for images, so the log may grow for a while.
         let limit_bytes = limit_bytes.saturating_mul(if self.is_store_slow { 4 } else { 1 });
         let LogSize { since_start_bytes, image_bytes } = self.size;
@@ -311,13 +310,6 @@ mod tests {
         };
         assert!(!queue(2).is_short_of_room() && queue(2).needs_checkpoint());
         assert!(queue(9).is_short_of_room() && !queue(9).needs_checkpoint());
-    }
-
-    #[test]
-    fn a_growing_state_gets_no_checkpoint_that_would_not_halve_the_log() {
-        let size = LogSize { since_start_bytes: 410 << 20, image_bytes: 100 << 20 };
-        let queue = |mb: u64| Queue { size, state_bytes: Some(mb << 20), ..Queue::default() };
-        assert!(queue(200).wants_checkpoint() && !queue(210).wants_checkpoint());
     }
 
     #[test]
