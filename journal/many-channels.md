@@ -86,3 +86,5 @@ No partial checkpoint has been written on a real cluster. At 8,000, 10,000 and 4
 The simulation begins them itself, so it does not test the trigger.
 
 One starved run, with 54% of its payments started late, ended with 8,077 accepted payments unresolved and 2,040 balances that did not match. The same build passed with cores of its own. It has not been traced.
+
+Putting off a checkpoint that would not halve the log was taken out again, after two tests of small stores failed with it. The figures above were measured with it.

@@ -12,7 +12,7 @@ use anyhow::{Result, bail};
 use parking_lot::{Condvar, Mutex};
 use picket_config::{Config, Service, Tls};
 use picket_kv::{Ask, CLIENT_PROTOCOL, Reply, Request, Response, Txn, link};
-use picket_log::keys;
+use picket_log::{Head, keys};
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Runtime};
 
@@ -67,7 +67,7 @@ impl Relay {
         Ok(())
     }
 
-    /// Waits for the next write with a batch, and keeps it and all its copies from the store.
+    /// Waits for the next write with a batch, and keeps from the store that, its copies and its epoch's later batches.
     pub fn keep_back_write(&self, patience: Duration) -> Option<LateWrite> {
         let mut state = self.trap.state.lock();
         *state = State::Set;
@@ -95,8 +95,16 @@ impl Trap {
             *state = State::Holding(LateWrite(write.clone()));
             self.sprung.notify_all();
         }
-        matches!(&*state, State::Holding(held) if held.0 == *write)
+        let State::Holding(LateWrite(held)) = &*state else { return false };
+        // Writes overlap. With no fence a later one would commit, and its holder would never lose the lease.
+        let follows =
+            |(held, it): (Head, Head)| it.epoch == held.epoch && it.sequence > held.sequence;
+        held == write || puts_batch && head(held).zip(head(write)).is_some_and(follows)
     }
+}
+
+fn head(write: &Txn) -> Option<Head> {
+    write.puts.iter().find(|(key, _)| key == keys::HEAD).and_then(|(_, value)| Head::parse(value))
 }
 
 async fn pass_on(
