@@ -12,8 +12,8 @@ use crate::{Directory, ShardId, Store};
 
 /// About the images of a channel and of its peer.
 pub(crate) const CHANNEL_BYTES: usize = 1_300;
-/// About an onion and both of its HTLCs.
-const FORWARD_BYTES: usize = 1_700;
+/// About an onion, both of its HTLCs, and the attribution data that its outcome logs on each.
+const FORWARD_BYTES: usize = 3_600;
 const ONIONS_WHEN_CROWDED: usize = 8;
 /// The state is measured again whenever the node has logged about this fraction of its budget.
 const MEASURES_PER_BUDGET: usize = 32;
