@@ -186,7 +186,7 @@ fn a_nearly_full_store_takes_no_channel_and_no_onion() {
 fn one_turn_takes_no_more_onions_than_its_share_of_the_stores_room() {
     let mut node = Fixture::new();
     node.peers[RECEIVER].holds = true;
-    node.shards[PAYER].set_store(Store { spare_bytes: Some(2 * 5 * 1_700), ..Store::default() });
+    node.shards[PAYER].set_store(Store { spare_bytes: Some(2 * 5 * 3_600), ..Store::default() });
     (0..20).for_each(|number| node.pay(Payment::new(number)));
     node.settle();
     assert_eq!((node.peers[RECEIVER].received.len(), node.refusals().len()), (5, 15));
