@@ -95,7 +95,7 @@ Wrong guesses, and what the figures do not show:
 
 ## The design
 
-[The manual](../docs/concepts/history.md) says what was built. Segments stay as the way in, and every eight are folded into one run for each table. A row is written
+[The manual](../docs/internals/history.md) says what was built. Segments stay as the way in, and every eight are folded into one run for each table. A row is written
 four times: in its segment, and in runs of 8, 64 and 512. The large tables stop there, so that no step needs a gigabyte of room. The others go on, so that
 a lookup reads a number of runs that grows with the logarithm of age.
 

@@ -8,7 +8,7 @@ simulated chain and peers. It is no substitute for an audit by people, and nothi
 Invoices, payments and loops; the graph and the search; the limits on HTLCs that could not be claimed; the full store;
 batched openings, bumps and stranded payments; tokens, streams, the channel acceptor and the record of actions; early
 fulfils and the standbys' verdicts; and the books' reading and pruning of the wallet. The store, the lease, session
-resumption and the order of a backlog were not read. Every test that [the list](../docs/attacks.md) names exists. Those of rows
+resumption and the order of a backlog were not read. Every test that [the list](../docs/internals/attacks.md) names exists. Those of rows
 from [the last review](attack-audit.md) were not read again.
 
 ## Found and fixed
@@ -53,7 +53,7 @@ the wallet's transactions, and it would miss two proposals that are answered wit
 
 ## Left open
 
-[The list](../docs/attacks.md#what-stays-open) gained three losses: padding, invoices with no amount, and routing fees. Its bound for a
+[The list](../docs/internals/attacks.md#what-stays-open) gained three losses: padding, invoices with no amount, and routing fees. Its bound for a
 short wallet was untrue when a spike makes it short, since the limit acts only on new HTLCs.
 
 Padding on channels from before 0.5.0 is the largest, and only reopening them lowers it. Even on new

@@ -5,7 +5,7 @@ tests against the simulated chain. It is no substitute for an audit by people, a
 
 ## What was examined
 
-The channel, router, on-chain and chain crates were read for each attack in [the list](../docs/attacks.md), and against
+The channel, router, on-chain and chain crates were read for each attack in [the list](../docs/internals/attacks.md), and against
 the disclosures of LND's replacement stalling, excessive failback and gossip and inbox exhaustion, and LDK's duplicate HTLCs.
 So were the shared settings and tokens, the judge of chain following, logging and `recover close-all`.
 The transport, gossip, the store, the migration and session resumption were not read.
@@ -45,7 +45,7 @@ left out that HTLCs are failed early.
 
 ## Left open
 
-[The list](../docs/attacks.md#what-stays-open) has them all. The largest is HTLCs too small to claim. At 20 sat/vB the
+[The list](../docs/internals/attacks.md#what-stays-open) has them all. The largest is HTLCs too small to claim. At 20 sat/vB the
 node let one of 7,000 sat go and claimed one of 7,500. The peer's claim adds 102 vB to a transaction, about 2,000 sat, so
 it profits. 0.3.0 had this for incoming HTLCs, and for outgoing ones paid the fee whatever their value, which lost about as much.
 Three cures were weighed on paper and none was built:

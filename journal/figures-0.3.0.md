@@ -2,7 +2,7 @@
 
 These are of 0.3.0 and earlier builds, on etcd. [Performance](../docs/performance.md) has the current ones.
 
-Every figure is measured from outside the node by [the lab](../docs/reference/lab.md), with the shipped
+Every figure is measured from outside the node by [the lab](../docs/internals/lab.md), with the shipped
 configuration, TLS and etcd 3.4.23. **Bold marks a missed target.**
 
 Unless a figure names another build, it is from one run of `make bench` at `99638bd` (0.3.0). It was
@@ -30,7 +30,7 @@ the fault, as median / worst of 21. The node failed no payment.
 and [the first early election chose nobody](benchmark-run.md#the-slow-host-loss). Its new epoch took 1.33 s
 instead of 0.58 s. That crash's took 0.22 s instead of 0.15 s, for a reason that is not known.
 
-"99% of channels" leaves out each peer's [allowance](../docs/reference/lab.md#expect). With that time left in, the
+"99% of channels" leaves out each peer's [allowance](../docs/internals/lab.md#expect). With that time left in, the
 worst was 8.3 s. The commit tagged `baseline` ran on another machine of the same kind.
 
 ### On separate machines, at `7d505f6`

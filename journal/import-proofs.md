@@ -23,4 +23,4 @@
   Nothing in LND can prove those. An exporter that mixed them up would fail on any other channel.
 - A close that leaves a failed HTLC to the chain counted on a child of ours to hurry it. We cannot spend a promised script, so such a channel waits for the revocation.
 
-Channels are proved in parallel, which takes 4,000 from about 3.6 s to 0.27 s. [The manual](../docs/concepts/import-proofs.md#how-long-they-take) has each figure.
+Channels are proved in parallel, which takes 4,000 from about 3.6 s to 0.27 s. [The manual](../docs/internals/import-proofs.md#how-long-they-take) has each figure.

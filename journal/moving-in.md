@@ -107,7 +107,7 @@ There are three kinds. `keys` has only Keys. `history` has Revoked and Paid, fro
 ## Exactly one acts
 
 The cluster is new, at level 2, and made by `picket init --moving-in`. Its *phase* is a record in the log. An *attempt* is a random number, drawn when a dry import passes.
-[The manual](../docs/concepts/moving.md) has the phases and their rules as built. [import-phases.md](import-phases.md) has how they differ from the first design, and what the model found.
+[The manual](../docs/internals/moving.md) has the phases and their rules as built. [import-phases.md](import-phases.md) has how they differ from the first design, and what the model found.
 
 A mark names the cluster, the attempt and the proved digest. It is complete only if the channels have that digest **as read again after the fence**. A *receipt* is the node key's signature over the mark and a challenge.
 A *permit* follows from the seed, the attempt and its purpose, and `picket import` uses it only after the phase has committed. The mark holds the hashes of the permits to finish and to undo. These guard against mistakes, and not against someone who holds the keys.

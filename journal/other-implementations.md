@@ -4,7 +4,7 @@
 
 [The trial by hand](real-software.md) found faults that the lab could not, but nobody could repeat it, and it
 had neither LND nor a takeover with a floating address. [Resuming sessions](session-resumption.md) skips
-`channel_reestablish`, and had met only LDK. So we wrote `lab/interop`. [Its page](../docs/interop.md) has the
+`channel_reestablish`, and had met only LDK. So we wrote `lab/interop`. [Its page](../docs/internals/interop.md) has the
 results.
 
 | Program | From |

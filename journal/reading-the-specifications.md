@@ -38,7 +38,7 @@ The first three share a wrong guess: that what LDK's parser refuses, the BOLTs f
 
 ## Left as it is
 
-[The departures](../docs/concepts/channels.md#departures-from-the-bolts) are listed with their reasons.
+[The departures](../docs/internals/channels.md#departures-from-the-bolts) are listed with their reasons.
 They were weighed by argument, and no alternative was built. Two were close:
 
 - **`funding_txid` in `commitment_signed`** is one line. But a successor of another version would then

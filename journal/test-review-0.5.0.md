@@ -43,7 +43,7 @@ None is a stub or has a hard-coded result. Three could pass without their subjec
   An API test does fail if each call reads all the channels.
 
 The router's check of the books after each turn ends once a test trims the log or removes a channel.
-Tests that run only on request are now [listed](../docs/reference/lab.md#tests-that-run-on-request). All passed
+Tests that run only on request are now [listed](../docs/internals/lab.md#tests-that-run-on-request). All passed
 on two cores at `8e271d4`, but for the two of `charge-lnd`, which were not run.
 
 ## On two cores

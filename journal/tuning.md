@@ -317,7 +317,7 @@ rate that they can afford. An HTLC's claim may take the coin of the last in that
 
 `picket wallet` shows the sum as `reserve_sat`. Opening a channel or withdrawing never takes the wallet below
 it. When the wallet holds less, `picket status` and `picket_wallet_shortfall_sat` say how much is missing and
-the node raises an alert. Below about half of it, [forwards are limited](../docs/concepts/channels.md#htlcs-that-could-not-be-claimed).
+the node raises an alert. Below about half of it, [forwards are limited](../docs/internals/channels.md#htlcs-that-could-not-be-claimed).
 There is also an alert for a claim that it cannot pay for, or that is past its deadline.
 
 Each claim locks one or more confirmed coins (UTXOs) until it confirms. When fees are low the node keeps about

@@ -21,7 +21,7 @@ not kept. The waits of 17 to 50 s with takeovers 3 s apart were not traced.
 
 **Cause.** A session that is not at rest in the log is reset, and only its peer can end the wait if we cannot dial it. Five of the seven had just sent a ping.
 
-**What bounds it.** The peer's wait before it calls again: 60 s in that workload, and 1 s to over 5 minutes for [real peers](../../docs/interop.md). Without a floating address see [edge 12](edge-12.md).
+**What bounds it.** The peer's wait before it calls again: 60 s in that workload, and 1 s to over 5 minutes for [real peers](../../docs/internals/interop.md). Without a floating address see [edge 12](edge-12.md).
 
 **Fix.** None. Keeping every session means logging each byte before the kernel acknowledges it, in a format that 0.5.0 could not take over from.
 

@@ -10,7 +10,7 @@ Rank 1. Open; no fix is possible while the node forwards dust.
 outgoing HTLC is pending, the next peer can still be paid, and there is nothing to collect. If the outgoing one closes, the amount is gone, and
 the payer is refunded.
 
-**Picket's own part** is [the bound](../../docs/concepts/channels.md#what-a-channel-can-lose-to-miners), `channels.max_dust_sat`, which is 10,000 to 50,000 sat
+**Picket's own part** is [the bound](../../docs/internals/channels.md#what-a-channel-can-lose-to-miners), `channels.max_dust_sat`, which is 10,000 to 50,000 sat
 by default. A forward that still waits when its incoming channel closes is [failed](../forwarding.md#a-forward-whose-incoming-channel-closes-while-it-waits).
 Only forwarding no dust would end the loss.
 

@@ -4,7 +4,7 @@ Rank 2. No fix is possible on our side.
 
 **Found** by a model that read the code and the journal.
 
-**Showed.** Up to 62 s in 100 takeovers: see [the trials](../../docs/interop.md). It was not run again.
+**Showed.** Up to 62 s in 100 takeovers: see [the trials](../../docs/internals/interop.md). It was not run again.
 
 **Cause.** The peer holds a connection to a host that has gone silent, and refuses a second: LND for 71 s, and ldk-node for 19 s. Or it cannot be dialled.
 

@@ -5,4 +5,4 @@ No fix is possible within the protocol.
 **Found** by a model that read the code and the journal.
 
 **Evidence.** The payee of such an invoice takes any amount from whoever knows its secret, and the invoice holds the secret. Hiding `payment_request` from the read-only token would break
-the tools that list invoices with it, as LND lets them. [Attacks](../../docs/attacks.md#what-stays-open) has the advice: give invoices an amount. That the fees token can set a fee of zero is its purpose.
+the tools that list invoices with it, as LND lets them. [Attacks](../../docs/internals/attacks.md#what-stays-open) has the advice: give invoices an amount. That the fees token can set a fee of zero is its purpose.

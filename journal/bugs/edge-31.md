@@ -1,6 +1,6 @@
 # edge 31: limits of the wallet
 
-Rank 3. Open, as limits that [the manual](../../docs/concepts/on-chain.md#limits) states.
+Rank 3. Open, as limits that [the manual](../../docs/internals/on-chain.md#limits) states.
 
 **Found** by a model's review of 0.5.0.
 

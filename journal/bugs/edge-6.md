@@ -9,7 +9,7 @@ penalty cannot take a commitment's fee.
 
 **What was weighed,** by reading. The stake that later releases demand needs the highest fee ever signed, which is lost. Assuming the worst would
 stop all forwards out of the peer's balance. Closing such channels unasked would cost honest peers their channels, and a dishonest
-one would answer with that very commitment. Close them by agreement, as [the manual](../../docs/attacks.md#what-stays-open) says.
+one would answer with that very commitment. Close them by agreement, as [the manual](../../docs/internals/attacks.md#what-stays-open) says.
 
 **The list.** `picket upgrade check` lists the open channels that peers funded up to a height. No release stored which release opened a channel, so the operator gives the
 height. If the host still has etcd's folder and none is given, all that peers funded are listed.

@@ -10,7 +10,7 @@ A model compared the two for 0.5.0, and found eleven places. Each is a bug unles
 | W4 | Forwarding needs a chain source and a wallet | No fix is possible. Without the height the node cannot tell that an HTLC expires, and without coins it cannot claim one. To forward then would give up the promise that no accepted payment is lost |
 | W5 | Accepted payments that are failed back | A payment whose next peer stays away must be failed before it expires, or its channel closes. Any bound on the wait for room fails some: [core 8](core-8.md). Shedding in overload is [a design](../overload.md), and was not revisited |
 | W6 | Accepted payments that are lost | No node can claim while it is offline, or claim an HTLC that has no output. No fix is possible for doubt: [edge 3](edge-3.md), [edge 4](edge-4.md). [Reign 3](reign-3.md) weighs the failure 3 blocks before expiry |
-| W7 | Losses in a fee spike | No complete fix is possible: [edge 2](edge-2.md), [5](edge-5.md), [6](edge-6.md). For [edge 1](edge-1.md), fewer slots were weighed and not tried. For pins and surrounded sources there is only [the manual's reasoning](../../docs/attacks.md#what-stays-open) |
+| W7 | Losses in a fee spike | No complete fix is possible: [edge 2](edge-2.md), [5](edge-5.md), [6](edge-6.md). For [edge 1](edge-1.md), fewer slots were weighed and not tried. For pins and surrounded sources there is only [the manual's reasoning](../../docs/internals/attacks.md#what-stays-open) |
 | W8 | Bytes from a superseded instance | Peers check no epoch, so only the sender's clock can stop it: a packet on the wire, a hidden pause and drift remain. Without privileges see [fence 11](fence-11.md) and [load 3](load-3.md) |
 | W9 | Two disks that forget, memory that goes back, a false statement | No quorum of two outlasts two copies that forget: [core 19](core-19.md). The members now record doubt in that case: [quota 2](quota-2.md) |
 | W10 | History outside the store | It stays outside, and no attempt was made to move it. A segment now counts only when durable: [books 1](books-1.md), [store 13](store-13.md), [edge 19](edge-19.md) |

@@ -1,4 +1,4 @@
-"""Runs a Picket cluster with other Lightning programs and a real bitcoind. See docs/interop.md."""
+"""Runs a cluster with other Lightning programs and bitcoind. See docs/internals/interop.md."""
 
 import argparse
 import os

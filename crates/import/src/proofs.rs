@@ -1,4 +1,4 @@
-//! The proofs of one channel. `docs/concepts/import-proofs.md` numbers them.
+//! The proofs of one channel. `docs/internals/import-proofs.md` numbers them.
 
 use std::collections::BTreeSet;
 

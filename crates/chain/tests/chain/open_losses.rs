@@ -1,4 +1,4 @@
-//! What a fee spike can cost, as `docs/attacks.md` bounds it, and what nothing prevents.
+//! What a fee spike can cost, as `docs/internals/attacks.md` bounds it, and what nothing prevents.
 
 use bitcoin::{Amount, FeeRate};
 use picket_onchain::deadlines::{CONFIRM, GRACE};

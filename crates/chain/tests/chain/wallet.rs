@@ -341,7 +341,7 @@ fn a_peers_channel_on_our_funding_output_does_not_send_it_out() {
     assert!(world.chain.transaction(outpoint.txid).unwrap().is_none());
 }
 
-/// The bound that `docs/attacks.md` gives: a commitment is paid for if its HTLCs are worth a third
+/// The bound in `docs/internals/attacks.md`: a commitment is paid for if its HTLCs are worth a third
 /// more than that costs, however the peer has padded it.
 #[test]
 fn a_padded_commitment_is_paid_for_only_if_its_htlcs_are_worth_a_third_more() {

@@ -10,7 +10,7 @@ use rayon::prelude::*;
 use crate::Move;
 
 /// The fields whose damage changes what is imported, and that no proof notices.
-/// `docs/concepts/import-proofs.md` says why each can be borne.
+/// `docs/internals/import-proofs.md` says why each can be borne.
 const UNNOTICED: &[&str] = &[
     "channel.aliases",
     "channel.announcement",

@@ -21,7 +21,7 @@ use crate::record::Record;
 use crate::workload::Tier;
 use crate::{Measure, Verdict};
 
-/// What came of one run. `docs/reference/lab.md` describes its JSON form.
+/// What came of one run. `docs/internals/lab.md` describes its JSON form.
 #[derive(Debug, Serialize)]
 pub struct Report {
     name: String,

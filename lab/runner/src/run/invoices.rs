@@ -1,4 +1,4 @@
-//! Lets a transcript's client have peers give and pay invoices. `docs/reference/lab.md` has the lines.
+//! Lets a transcript's client have peers give and pay invoices. `docs/internals/lab.md` has the lines.
 
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::net::{UnixListener, UnixStream};

@@ -1,6 +1,6 @@
 //! Writes what the peers and the chain saw, unjudged, for a checker outside the lab.
 //!
-//! `docs/reference/lab.md` gives the format. All times are Unix times.
+//! `docs/internals/lab.md` gives the format. All times are Unix times.
 
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};

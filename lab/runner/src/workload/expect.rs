@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use strum::{Display, EnumIter};
 
-/// A field of `[expect]`. `docs/reference/lab.md` defines each.
+/// A field of `[expect]`. `docs/internals/lab.md` defines each.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Display, EnumIter,
 )]

@@ -1,4 +1,4 @@
-//! The workload file. `docs/reference/lab.md` describes every field.
+//! The workload file. `docs/internals/lab.md` describes every field.
 
 mod dist;
 mod expect;
