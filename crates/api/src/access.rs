@@ -1,4 +1,4 @@
-//! Which calls exist, and which token may make them.
+//! Which token may make which call.
 
 use std::sync::Arc;
 
@@ -8,121 +8,11 @@ use picket_config::Config;
 use tonic::Status;
 
 use crate::instance::Instance;
+use crate::methods::{self, Call, PRICING, SEED};
 use crate::shared::Token;
 
 /// LND's clients send the bytes of their macaroon file under this key, in hex.
 pub const TOKEN_HEADER: &str = "macaroon";
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Call {
-    /// Any host answers by itself.
-    Status,
-    /// The same, for a change.
-    Local,
-    Read,
-    /// A read whose answer is a stream.
-    Stream,
-    /// A change that takes its turn. A repeat could undo a later change, so it is sent again only if
-    /// it was certainly not started.
-    Set,
-    /// A change whose repeat pays nothing twice and undoes nothing. Many may run at once.
-    Repeatable,
-    /// A change that spends coins, and is sent again only if it was certainly not started.
-    Spend,
-    /// The same, with an answer that is a stream.
-    SpendStream,
-    /// A stream each way. It is never sent again.
-    Duplex,
-}
-
-/// The changes that the fees token may make.
-pub const PRICING: [&str; 3] = [
-    "/lnrpc.Lightning/UpdateChannelPolicy",
-    "/routerrpc.Router/UpdateChanStatus",
-    "/picket.Operator/SetFees",
-];
-
-/// Changes that do not wait for the store to have room.
-pub const URGENT: [&str; 5] = [
-    "/picket.Operator/MoveEntry",
-    "/picket.Operator/Handover",
-    "/picket.Operator/Stop",
-    "/picket.Operator/CloseChannel",
-    "/picket.Operator/Vouch",
-];
-
-impl Call {
-    pub fn is_read(self) -> bool {
-        matches!(self, Self::Status | Self::Read | Self::Stream)
-    }
-
-    pub fn is_stream(self) -> bool {
-        matches!(self, Self::Stream | Self::SpendStream | Self::Duplex)
-    }
-
-    pub fn may_be_repeated(self) -> bool {
-        self.is_read() || self == Self::Repeatable
-    }
-
-    fn of(path: &str) -> Result<Self, Status> {
-        let (service, method) = path.trim_start_matches('/').split_once('/').unwrap_or_default();
-        Ok(match (service, method) {
-            (
-                "lnrpc.Lightning",
-                "GetInfo" | "ListChannels" | "ClosedChannels" | "PendingChannels" | "ListPeers"
-                | "WalletBalance" | "ChannelBalance" | "ForwardingHistory" | "FeeReport"
-                | "GetChanInfo" | "GetNodeInfo" | "DescribeGraph",
-            )
-            | ("routerrpc.Router", "QueryMissionControl")
-            | ("picket.Operator", "GetEpoch" | "GetSettings" | "ListTokens") => Self::Read,
-            ("lnrpc.Lightning", "UpdateChannelPolicy")
-            | (
-                "picket.Operator",
-                "CloseChannel" | "Vouch" | "SetFees" | "ChangeSettings" | "AddToken"
-                | "RevokeToken",
-            ) => Self::Set,
-            ("picket.Operator", "OpenChannel" | "Withdraw") => Self::Spend,
-            ("walletrpc.WalletKit", "EstimateFee") | ("verrpc.Versioner", "GetVersion") => {
-                Self::Read
-            }
-            ("lnrpc.Lightning", "DisconnectPeer")
-            | ("routerrpc.Router", "UpdateChanStatus")
-            | ("walletrpc.WalletKit", "BumpFee")
-            | ("picket.Operator", "Bump" | "MoveEntry") => Self::Set,
-            // A dial may take long, and must not hold up the settings that wait their turn.
-            ("lnrpc.Lightning", "ConnectPeer" | "SendCoins" | "BatchOpenChannel")
-            | ("picket.Operator", "OpenChannels") => Self::Spend,
-            ("lnrpc.Lightning", "ChannelAcceptor") | ("routerrpc.Router", "HtlcInterceptor") => {
-                Self::Duplex
-            }
-            ("picket.Operator", "GetImport") => Self::Read,
-            ("picket.Operator", "Import") => Self::Repeatable,
-            ("picket.Operator", "GetPeerLimits") => Self::Read,
-            ("picket.Operator", "SetPeerLimits") => Self::Set,
-            (
-                "lnrpc.Lightning",
-                "LookupInvoice" | "ListInvoices" | "DecodePayReq" | "ListPayments",
-            ) => Self::Read,
-            ("routerrpc.Router", "TrackPaymentV2") => Self::Stream,
-            ("lnrpc.Lightning", "AddInvoice" | "NewAddress")
-            | ("picket.Operator", "Handover" | "Stop" | "NewAddress" | "FinishUpgrade")
-            | ("invoicesrpc.Invoices", "CancelInvoice")
-            | ("routerrpc.Router", "SendToRoute" | "SendToRouteV2") => Self::Repeatable,
-            ("lnrpc.Lightning", "GetNetworkInfo" | "QueryRoutes")
-            | ("routerrpc.Router", "BuildRoute") => Self::Read,
-            ("routerrpc.Router", "ResetMissionControl") => Self::Set,
-            ("routerrpc.Router", "SendPaymentV2") => Self::SpendStream,
-            ("picket.Books", "WriteOffHistory" | "BookDeposit") => Self::Set,
-            ("picket.Books", "Export" | "ListActions" | "ListFailures" | "ListCoins")
-            | ("lnrpc.Lightning", "GetTransactions" | "ListUnspent")
-            | ("walletrpc.WalletKit", "ListUnspent" | "ListSweeps") => Self::Read,
-            ("routerrpc.Router", "SubscribeHtlcEvents") => Self::Stream,
-            ("picket.Operator", "Status") => Self::Status,
-            ("picket.Operator", "Start") => Self::Local,
-            _ => return Err(Status::unimplemented(format!("Picket does not implement {path}"))),
-        })
-    }
-}
 
 /// What a token allows, from the least trusted to the most.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -187,11 +77,9 @@ impl Tokens {
                  readonly.token file as the macaroon",
             )
         })?;
-        let is_about_tokens = path
-            .strip_prefix("/picket.Operator/")
-            .is_some_and(|method| matches!(method, "ListTokens" | "AddToken" | "RevokeToken"));
-        match (Call::of(path)?, access) {
-            _ if is_about_tokens != (access == Access::Keyholder) => {
+        let (call, needs) = methods::find(path)?;
+        match (call, access) {
+            _ if (needs == SEED) != (access == Access::Keyholder) => {
                 Err(Status::permission_denied(
                     "tokens are managed by `picket token`, with a key that allows nothing else",
                 ))
@@ -201,29 +89,6 @@ impl Tokens {
                 Err(Status::permission_denied("this call needs admin.token"))
             }
             (call, _) => Ok(call),
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// A change that was listed among the reads would be open to every token.
-    #[test]
-    fn of_all_calls_only_those_named_as_reads_are_open_to_readers() {
-        let protos = tonic::include_file_descriptor_set!("protos");
-        let protos = prost_reflect::DescriptorPool::decode(&protos[..]).unwrap();
-        let verbs = "Get List Lookup Query Describe Decode Estimate Export Subscribe Track";
-        let others = "Status ClosedChannels PendingChannels WalletBalance ChannelBalance \
-                      ForwardingHistory FeeReport BuildRoute";
-        for service in protos.services() {
-            for method in service.methods() {
-                let (name, path) = (method.name(), format!("/{}/", service.full_name()));
-                let is_read = verbs.split(' ').any(|verb| name.starts_with(verb))
-                    || others.split(' ').any(|other| name == other);
-                assert_eq!(Call::of(&(path + name)).unwrap().is_read(), is_read, "{name}");
-            }
         }
     }
 }

@@ -22,10 +22,11 @@ use tonic::transport::{Channel, ClientTlsConfig, Endpoint};
 use tonic::{Code, Status};
 use tower::ServiceExt;
 
-use crate::access::{Access, Call, TOKEN_HEADER, Tokens, URGENT};
+use crate::access::{Access, TOKEN_HEADER, Tokens};
 use crate::books::actions::{self, Begun};
 use crate::budget::Budget;
 use crate::instance::Instance;
+use crate::methods::{Call, URGENT};
 use crate::resend::{
     CALL_NUMBER, HAS_WAITED, fenced, is_unstarted, never_arrived, rebuild, unstarted,
 };

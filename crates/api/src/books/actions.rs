@@ -1,13 +1,13 @@
 //! Records each call that changes something, whatever the call is.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use picket_history::{Action, Answer, Entry, clock};
-use prost_reflect::{DescriptorPool, DynamicMessage, FieldDescriptor, Value};
+use prost_reflect::{DynamicMessage, FieldDescriptor, Value};
 use tonic::{Code, Status};
 
 use crate::Node;
-use crate::access::PRICING;
+use crate::methods::{PRICING, PROTOS};
 
 /// Of a request, and of an error.
 const MAX_TEXT_BYTES: usize = 2_000;
@@ -15,11 +15,6 @@ const MAX_TEXT_BYTES: usize = 2_000;
 const FRAME_HEADER_BYTES: usize = 5;
 /// Fields whose names hold one of these could take a payment, or vouch. Any reader sees the record.
 const SECRETS: [&str; 5] = ["preimage", "receipt", "payment_addr", "custom_records", "opaque"];
-
-static PROTOS: LazyLock<DescriptorPool> = LazyLock::new(|| {
-    let protos = tonic::include_file_descriptor_set!("protos");
-    DescriptorPool::decode(&protos[..]).expect("the build made it")
-});
 
 /// The most that the record of a call with this body takes, and of an error that repeats it.
 pub fn most_bytes(body: &[u8]) -> usize {

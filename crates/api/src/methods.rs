@@ -1,0 +1,181 @@
+//! Which calls exist, how each is delivered, and which permissions it needs.
+
+use std::sync::LazyLock;
+
+use prost_reflect::DescriptorPool;
+use tonic::Status;
+
+use self::Call::{Duplex, Local, Read, Repeatable, Set, Spend, SpendStream, Stream};
+
+/// The definitions in `proto/`.
+pub static PROTOS: LazyLock<DescriptorPool> = LazyLock::new(|| {
+    let protos = tonic::include_file_descriptor_set!("protos");
+    DescriptorPool::decode(&protos[..]).expect("the build made it")
+});
+
+/// Only the key that derives from the seed has this.
+pub const SEED: &str = "seed:write";
+/// For changes that could put any of the node's funds or records at risk.
+const WHOLE_NODE: &str = "info:write onchain:write offchain:write";
+
+/// Each method's path, its kind, and the permissions that it needs: LND's, if LND has the method.
+pub const METHODS: &[(&str, Call, &str)] = &[
+    ("/lnrpc.Lightning/AddInvoice", Repeatable, "invoices:write"),
+    ("/lnrpc.Lightning/BatchOpenChannel", Spend, "onchain:write offchain:write"),
+    ("/lnrpc.Lightning/ChannelAcceptor", Duplex, "onchain:write offchain:write"),
+    ("/lnrpc.Lightning/ChannelBalance", Read, "offchain:read"),
+    ("/lnrpc.Lightning/ClosedChannels", Read, "offchain:read"),
+    // A dial may take long, and must not hold up the settings that wait their turn.
+    ("/lnrpc.Lightning/ConnectPeer", Spend, "peers:write"),
+    ("/lnrpc.Lightning/DecodePayReq", Read, "offchain:read"),
+    ("/lnrpc.Lightning/DescribeGraph", Read, "info:read"),
+    ("/lnrpc.Lightning/DisconnectPeer", Set, "peers:write"),
+    ("/lnrpc.Lightning/FeeReport", Read, "offchain:read"),
+    ("/lnrpc.Lightning/ForwardingHistory", Read, "offchain:read"),
+    ("/lnrpc.Lightning/GetChanInfo", Read, "info:read"),
+    ("/lnrpc.Lightning/GetInfo", Read, "info:read"),
+    ("/lnrpc.Lightning/GetNetworkInfo", Read, "info:read"),
+    ("/lnrpc.Lightning/GetNodeInfo", Read, "info:read"),
+    ("/lnrpc.Lightning/GetTransactions", Read, "onchain:read"),
+    ("/lnrpc.Lightning/ListChannels", Read, "offchain:read"),
+    ("/lnrpc.Lightning/ListInvoices", Read, "invoices:read"),
+    ("/lnrpc.Lightning/ListPayments", Read, "offchain:read"),
+    ("/lnrpc.Lightning/ListPeers", Read, "peers:read"),
+    ("/lnrpc.Lightning/ListUnspent", Read, "onchain:read"),
+    ("/lnrpc.Lightning/LookupInvoice", Read, "invoices:read"),
+    ("/lnrpc.Lightning/NewAddress", Repeatable, "address:write"),
+    ("/lnrpc.Lightning/PendingChannels", Read, "offchain:read"),
+    ("/lnrpc.Lightning/QueryRoutes", Read, "info:read"),
+    ("/lnrpc.Lightning/SendCoins", Spend, "onchain:write"),
+    ("/lnrpc.Lightning/UpdateChannelPolicy", Set, "offchain:write"),
+    ("/lnrpc.Lightning/WalletBalance", Read, "onchain:read"),
+    ("/invoicesrpc.Invoices/CancelInvoice", Repeatable, "invoices:write"),
+    ("/routerrpc.Router/BuildRoute", Read, "offchain:read"),
+    ("/routerrpc.Router/HtlcInterceptor", Duplex, "offchain:write"),
+    ("/routerrpc.Router/QueryMissionControl", Read, "offchain:read"),
+    ("/routerrpc.Router/ResetMissionControl", Set, "offchain:write"),
+    ("/routerrpc.Router/SendPaymentV2", SpendStream, "offchain:write"),
+    ("/routerrpc.Router/SendToRoute", Repeatable, "offchain:write"),
+    ("/routerrpc.Router/SendToRouteV2", Repeatable, "offchain:write"),
+    ("/routerrpc.Router/SubscribeHtlcEvents", Stream, "offchain:read"),
+    ("/routerrpc.Router/TrackPaymentV2", Stream, "offchain:read"),
+    ("/routerrpc.Router/UpdateChanStatus", Set, "offchain:write"),
+    ("/verrpc.Versioner/GetVersion", Read, "info:read"),
+    ("/walletrpc.WalletKit/BumpFee", Set, "onchain:write"),
+    ("/walletrpc.WalletKit/EstimateFee", Read, "onchain:read"),
+    ("/walletrpc.WalletKit/ListSweeps", Read, "onchain:read"),
+    ("/walletrpc.WalletKit/ListUnspent", Read, "onchain:read"),
+    ("/picket.Books/BookDeposit", Set, WHOLE_NODE),
+    ("/picket.Books/Export", Read, "onchain:read offchain:read invoices:read"),
+    ("/picket.Books/ListActions", Read, "onchain:read offchain:read invoices:read"),
+    ("/picket.Books/ListCoins", Read, "onchain:read"),
+    ("/picket.Books/ListFailures", Read, "offchain:read"),
+    ("/picket.Books/WriteOffHistory", Set, WHOLE_NODE),
+    ("/picket.Operator/AddToken", Set, SEED),
+    ("/picket.Operator/Bump", Set, "onchain:write"),
+    ("/picket.Operator/ChangeSettings", Set, WHOLE_NODE),
+    ("/picket.Operator/CloseChannel", Set, "onchain:write offchain:write"),
+    ("/picket.Operator/FinishUpgrade", Repeatable, WHOLE_NODE),
+    ("/picket.Operator/GetEpoch", Read, "info:read"),
+    ("/picket.Operator/GetImport", Read, "offchain:read"),
+    ("/picket.Operator/GetPeerLimits", Read, "offchain:read"),
+    ("/picket.Operator/GetSettings", Read, "info:read"),
+    ("/picket.Operator/Handover", Repeatable, "info:write"),
+    ("/picket.Operator/Import", Repeatable, WHOLE_NODE),
+    ("/picket.Operator/ListTokens", Read, SEED),
+    ("/picket.Operator/MoveEntry", Set, "info:write"),
+    ("/picket.Operator/NewAddress", Repeatable, "address:write"),
+    ("/picket.Operator/OpenChannel", Spend, "onchain:write offchain:write"),
+    ("/picket.Operator/OpenChannels", Spend, "onchain:write offchain:write"),
+    ("/picket.Operator/RevokeToken", Set, SEED),
+    ("/picket.Operator/SetFees", Set, "offchain:write"),
+    ("/picket.Operator/SetPeerLimits", Set, "offchain:write"),
+    ("/picket.Operator/Start", Local, WHOLE_NODE),
+    ("/picket.Operator/Status", Call::Status, "info:read"),
+    ("/picket.Operator/Stop", Repeatable, "info:write"),
+    ("/picket.Operator/Vouch", Set, WHOLE_NODE),
+    ("/picket.Operator/Withdraw", Spend, "onchain:write"),
+];
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Call {
+    /// Any host answers by itself.
+    Status,
+    /// The same, for a change.
+    Local,
+    Read,
+    /// A read whose answer is a stream.
+    Stream,
+    /// A change that takes its turn. A repeat could undo a later change, so it is sent again only if
+    /// it was certainly not started.
+    Set,
+    /// A change whose repeat pays nothing twice and undoes nothing. Many may run at once.
+    Repeatable,
+    /// A change that spends coins, and is sent again only if it was certainly not started.
+    Spend,
+    /// The same, with an answer that is a stream.
+    SpendStream,
+    /// A stream each way. It is never sent again.
+    Duplex,
+}
+
+/// The changes that the fees token may make.
+pub const PRICING: [&str; 3] = [
+    "/lnrpc.Lightning/UpdateChannelPolicy",
+    "/routerrpc.Router/UpdateChanStatus",
+    "/picket.Operator/SetFees",
+];
+
+/// Changes that do not wait for the store to have room.
+pub const URGENT: [&str; 5] = [
+    "/picket.Operator/MoveEntry",
+    "/picket.Operator/Handover",
+    "/picket.Operator/Stop",
+    "/picket.Operator/CloseChannel",
+    "/picket.Operator/Vouch",
+];
+
+impl Call {
+    pub fn is_read(self) -> bool {
+        matches!(self, Self::Status | Self::Read | Self::Stream)
+    }
+
+    pub fn is_stream(self) -> bool {
+        matches!(self, Self::Stream | Self::SpendStream | Self::Duplex)
+    }
+
+    pub fn may_be_repeated(self) -> bool {
+        self.is_read() || self == Self::Repeatable
+    }
+}
+
+/// The kind of the method at `path`, and the permissions that it needs.
+pub fn find(path: &str) -> Result<(Call, &'static str), Status> {
+    let row = METHODS.iter().find(|row| row.0 == path).map(|&(_, call, needs)| (call, needs));
+    row.ok_or_else(|| Status::unimplemented(format!("Picket does not implement {path}")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A change that was listed among the reads would be open to every token.
+    #[test]
+    fn every_method_has_a_row_and_only_those_named_as_reads_are_open_to_readers() {
+        let verbs = "Get List Lookup Query Describe Decode Estimate Export Subscribe Track";
+        let others = "Status ClosedChannels PendingChannels WalletBalance ChannelBalance \
+                      ForwardingHistory FeeReport BuildRoute";
+        let methods = Vec::from_iter(PROTOS.services().flat_map(|it| Vec::from_iter(it.methods())));
+        for method in &methods {
+            let name = method.name();
+            let path = format!("/{}/{name}", method.parent_service().full_name());
+            let (call, needs) = find(&path).expect("every method needs a row in `METHODS`");
+            let is_read = verbs.split(' ').any(|verb| name.starts_with(verb))
+                || others.split(' ').any(|other| name == other);
+            assert_eq!(call.is_read(), is_read, "{name}");
+            assert_eq!(call.is_stream(), method.is_server_streaming(), "{name}");
+            assert!(is_read || needs.split(' ').any(|it| !it.ends_with(":read")), "{name}");
+        }
+        assert_eq!(METHODS.len(), methods.len(), "a row is repeated, or has no method");
+    }
+}
