@@ -2,13 +2,15 @@
 //!
 //! A standby passes calls on as plain HTTP/2 without decoding them.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::extract::{Request, State};
+use axum::extract::{ConnectInfo, Request, State};
+use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderName};
 use axum::response::Response;
 use http_body_util::BodyExt;
@@ -22,7 +24,7 @@ use tonic::transport::{Channel, ClientTlsConfig, Endpoint};
 use tonic::{Code, Status};
 use tower::ServiceExt;
 
-use crate::access::{Access, TOKEN_HEADER, Tokens};
+use crate::access::{Access, Holder, TOKEN_HEADER, Tokens};
 use crate::books::actions::{self, Begun};
 use crate::budget::Budget;
 use crate::instance::Instance;
@@ -103,21 +105,35 @@ impl Dispatcher {
         })
     }
 
-    async fn answer(self: Arc<Self>, mut request: Request) -> Result<Response, Status> {
-        self.await_token(request.headers()).await;
-        let call = self.tokens.admit(request.uri().path(), request.headers())?;
-        let budget = match self.tokens.access(request.headers()) {
-            Some(Access::Admin | Access::Keyholder) => &self.for_operators,
-            _ => &self.for_readers,
+    /// Lets a caller make the call at `path`, or says why not.
+    pub async fn admit(
+        &self,
+        path: &str,
+        parts: &mut Parts,
+    ) -> Result<(Call, Holder, &Budget), Status> {
+        if let Some(ConnectInfo(from)) = parts.extensions.get::<ConnectInfo<SocketAddr>>() {
+            self.tokens.note_address(&mut parts.headers, from.ip());
+        }
+        self.await_token(&parts.headers).await;
+        let (call, holder) = self.tokens.admit(path, &parts.headers)?;
+        let budget = match holder.access {
+            Access::Admin | Access::Keyholder => &self.for_operators,
+            Access::Read | Access::Fees => &self.for_readers,
         };
+        Ok((call, holder, budget))
+    }
+
+    async fn answer(self: Arc<Self>, request: Request) -> Result<Response, Status> {
+        let (mut parts, body) = request.into_parts();
+        let (call, holder, budget) = self.admit(parts.uri.clone().path(), &mut parts).await?;
+        let mut request = Request::from_parts(parts, body);
         let place = budget.enter()?;
         if !call.is_stream() {
             let (parts, body) = self.deliver(call, request, budget).await?.into_parts();
             let body = if call.is_read() { budget.send(body).await? } else { body };
             return Ok(Response::from_parts(parts, body));
         }
-        let headers = request.headers().clone();
-        let caller = (call == Call::Duplex && !headers.contains_key(PASSED_ON))
+        let caller = (call == Call::Duplex && !request.headers().contains_key(PASSED_ON))
             .then(|| self.instance.callers.introduce(self.instance.config.host, &mut request));
         let response = self.deliver(call, request, budget).await?;
         let epoch = self.epoch();
@@ -125,8 +141,8 @@ impl Dispatcher {
             let _held = (place, caller);
             loop {
                 sleep(LOOK_AGAIN_AFTER).await;
-                if self.tokens.access(&headers).is_none() {
-                    return Status::unauthenticated("the token has been revoked");
+                if let Some(status) = self.tokens.lapse(&holder) {
+                    return status;
                 } else if self.epoch() != epoch {
                     return Status::unavailable("another host has taken over; call again");
                 } else if let Some(status) = self.cut_off() {
@@ -206,13 +222,15 @@ impl Dispatcher {
                     continue;
                 }
                 // This host may have gone by its files, or by an older log, when the call came.
-                self.tokens.admit(parts.uri.path(), &parts.headers)?;
+                let (_, holder) = self.tokens.admit(parts.uri.path(), &parts.headers)?;
                 let action = if call.is_read() {
                     None
                 } else {
-                    self.record(&parts.headers, parts.uri.path(), &body)
+                    self.record(holder.name.clone(), parts.uri.path(), &body)
                 };
-                let response = self.answer_here(call, copy(), action, turn).await?;
+                let mut copy = copy();
+                copy.extensions_mut().insert(holder);
+                let response = self.answer_here(call, copy, action, turn).await?;
                 return check_repeat(response, may_have_acted, parts.uri.path());
             }
             drop(turn);
@@ -273,8 +291,8 @@ impl Dispatcher {
     }
 
     /// Urgent calls wait for no room, so a flood of them must not take it.
-    fn record(&self, headers: &HeaderMap, path: &str, body: &[u8]) -> Option<Begun> {
-        let (node, token) = (&self.instance.attached.get()?.node, self.tokens.name(headers));
+    fn record(&self, token: String, path: &str, body: &[u8]) -> Option<Begun> {
+        let node = &self.instance.attached.get()?.node;
         if !node.accounts().is_pressed_for_room() {
             self.urgent_bytes.store(0, Relaxed);
         } else if URGENT.contains(&path)

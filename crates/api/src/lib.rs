@@ -15,6 +15,7 @@ mod input;
 mod instance;
 mod lane;
 mod lnd;
+mod macaroon;
 mod methods;
 pub mod model;
 pub mod moving;

@@ -21,6 +21,7 @@ const WHOLE_NODE: &str = "info:write onchain:write offchain:write";
 /// Each method's path, its kind, and the permissions that it needs: LND's, if LND has the method.
 pub const METHODS: &[(&str, Call, &str)] = &[
     ("/lnrpc.Lightning/AddInvoice", Repeatable, "invoices:write"),
+    ("/lnrpc.Lightning/BakeMacaroon", Set, "macaroon:generate"),
     ("/lnrpc.Lightning/BatchOpenChannel", Spend, "onchain:write offchain:write"),
     ("/lnrpc.Lightning/ChannelAcceptor", Duplex, "onchain:write offchain:write"),
     ("/lnrpc.Lightning/ChannelBalance", Read, "offchain:read"),
@@ -28,6 +29,7 @@ pub const METHODS: &[(&str, Call, &str)] = &[
     // A dial may take long, and must not hold up the settings that wait their turn.
     ("/lnrpc.Lightning/ConnectPeer", Spend, "peers:write"),
     ("/lnrpc.Lightning/DecodePayReq", Read, "offchain:read"),
+    ("/lnrpc.Lightning/DeleteMacaroonID", Set, "macaroon:write"),
     ("/lnrpc.Lightning/DescribeGraph", Read, "info:read"),
     ("/lnrpc.Lightning/DisconnectPeer", Set, "peers:write"),
     ("/lnrpc.Lightning/FeeReport", Read, "offchain:read"),
@@ -39,8 +41,10 @@ pub const METHODS: &[(&str, Call, &str)] = &[
     ("/lnrpc.Lightning/GetTransactions", Read, "onchain:read"),
     ("/lnrpc.Lightning/ListChannels", Read, "offchain:read"),
     ("/lnrpc.Lightning/ListInvoices", Read, "invoices:read"),
+    ("/lnrpc.Lightning/ListMacaroonIDs", Read, "macaroon:read"),
     ("/lnrpc.Lightning/ListPayments", Read, "offchain:read"),
     ("/lnrpc.Lightning/ListPeers", Read, "peers:read"),
+    ("/lnrpc.Lightning/ListPermissions", Read, "info:read"),
     ("/lnrpc.Lightning/ListUnspent", Read, "onchain:read"),
     ("/lnrpc.Lightning/LookupInvoice", Read, "invoices:read"),
     ("/lnrpc.Lightning/NewAddress", Repeatable, "address:write"),

@@ -295,7 +295,7 @@ impl Operator for Operations {
 
     async fn revoke_token(&self, request: Request<RevokeTokenRequest>) -> Answer<Empty> {
         let revoke = move |choices: &mut Choices| {
-            choices.tokens.retain(|token| token.id() != request.get_ref().id);
+            choices.keep_tokens(|token| token.id() != request.get_ref().id);
             Ok(())
         };
         self.choose(revoke).await?;

@@ -10,6 +10,7 @@ use picket_config::{Config, Fees, SharedSettings, Values};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+use crate::macaroon::RootKeys;
 pub use crate::peer_limits::ChosenLimits;
 
 const OUTAGES_KEPT: usize = 64;
@@ -47,6 +48,9 @@ pub struct Choices {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub earlier_fees: Vec<(Fees, u32)>,
     pub(crate) tokens: Vec<Token>,
+    /// Of macaroons, from level 2.
+    #[serde(skip_serializing_if = "RootKeys::is_empty")]
+    pub(crate) root_keys: RootKeys,
     /// From level 2.
     #[serde(skip_serializing_if = "ChosenLimits::is_empty")]
     pub peer_limits: ChosenLimits,
@@ -205,7 +209,14 @@ impl Choices {
         self.tokens.retain(|old| *old != token && (keep_others || old.kind != token.kind));
         ensure!(self.tokens.len() < MAX_TOKENS, "there are {MAX_TOKENS} tokens; revoke some first");
         self.tokens.push(token);
+        self.keep_tokens(|_| true);
         Ok(())
+    }
+
+    /// Revokes the other tokens, and the macaroons that descend from none of these.
+    pub(crate) fn keep_tokens(&mut self, is_kept: impl Fn(&Token) -> bool) {
+        self.tokens.retain(is_kept);
+        self.root_keys.retain(|key| self.tokens.iter().any(|token| token.id() == key.token));
     }
 
     /// What a host's files say that has no effect, though whoever wrote it may expect one.

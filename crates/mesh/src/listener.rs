@@ -8,6 +8,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::extract::ConnectInfo;
 use axum::http::{HeaderMap, Request};
 use axum::{BoxError, Router};
 use http_body_util::BodyExt;
@@ -199,10 +200,11 @@ async fn converse(
 ) -> Result<(), BoxError> {
     stream.set_nodelay(true)?;
     let is_http2 = tls.as_ref().is_some_and(|tls| tls.alpn_protocols.contains(&b"h2".to_vec()));
-    let caller = Caller::default();
+    let (caller, from) = (Caller::default(), ConnectInfo(stream.peer_addr()?));
     let extension = is_http2.then(|| caller.clone());
     let service = TowerToHyperService::new(tower::service_fn(move |mut request: Request<_>| {
         extension.clone().map(|caller| request.extensions_mut().insert(caller));
+        request.extensions_mut().insert(from);
         let call = welcomes(request.headers()).map(|rank| {
             let (latest, mut calls) = (Instant::now(), last_welcomed.lock());
             let calls = calls.get_or_insert(Calls {

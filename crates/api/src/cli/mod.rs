@@ -6,6 +6,7 @@ mod cluster;
 mod entry;
 mod forwards;
 mod limits;
+mod macaroons;
 mod money;
 mod moving;
 mod outlook;
@@ -108,6 +109,8 @@ pub enum Command {
     Settings(With<shared::Settings>),
     /// List, replace or revoke the API's tokens. Editing a token file does none of that. Needs the seed
     Token(With<shared::Tokens>),
+    /// List, bake or revoke macaroons, for `lncli` and other tools
+    Macaroon(With<macaroons::Macaroons>),
 }
 
 /// The flags of every command.
@@ -202,6 +205,7 @@ async fn execute(command: Command, out: &mut dyn Write) -> Result<()> {
         Command::Limits(With { common, own }) => (common, own.access()),
         Command::Wallet(With { common, own }) => (common, own.access()),
         Command::Settings(With { common, own }) => (common, own.access()),
+        Command::Macaroon(With { common, own }) => (common, own.access()),
         Command::Token(With { common, .. }) => (common, Access::Keyholder),
     };
     let printer = Printer::new(common.format, out);
@@ -242,6 +246,7 @@ async fn execute(command: Command, out: &mut dyn Write) -> Result<()> {
         Command::Actions(with) => with.own.run(session, printer).await,
         Command::Import(with) => with.own.run(session, printer).await,
         Command::Settings(with) => with.own.run(session, printer).await,
+        Command::Macaroon(with) => with.own.run(session, printer).await,
         Command::Token(with) => with.own.run(session, printer).await,
     }
 }

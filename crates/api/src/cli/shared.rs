@@ -41,7 +41,8 @@ pub struct Tokens {
 #[derive(clap::Subcommand)]
 enum TokenAction {
     /// Make a new token, revoke the others of its kind, and write it to this host's token file.
-    /// Then copy that file to the other hosts and to your tools. Nothing needs a restart
+    /// Then copy that file to the other hosts and to your tools. Nothing needs a restart.
+    /// The macaroons that an admin token has baked are revoked with it
     Rotate {
         /// `fees` may read, and set what channels charge and carry. It cannot move money
         #[arg(value_parser = Token::KINDS)]

@@ -32,6 +32,7 @@ pub use self::seat::Seat;
 pub use self::transactions::{address, confirmations};
 use crate::input::{parse_node_id, parse_peer_address};
 use crate::instance::Instance;
+use crate::macaroon::service as macaroons;
 use crate::model::View;
 use crate::proto::lnrpc::lightning_server::Lightning;
 use crate::proto::lnrpc::*;
@@ -73,6 +74,34 @@ impl Lnd {
 
 #[tonic::async_trait]
 impl Lightning for Lnd {
+    async fn bake_macaroon(
+        &self,
+        request: Request<BakeMacaroonRequest>,
+    ) -> Answer<BakeMacaroonResponse> {
+        Ok(macaroons::bake(&self.0, request).await?.into())
+    }
+
+    async fn list_macaroon_i_ds(
+        &self,
+        _: Request<ListMacaroonIDsRequest>,
+    ) -> Answer<ListMacaroonIDsResponse> {
+        Ok(macaroons::list(&self.0).await?.into())
+    }
+
+    async fn delete_macaroon_id(
+        &self,
+        request: Request<DeleteMacaroonIdRequest>,
+    ) -> Answer<DeleteMacaroonIdResponse> {
+        Ok(macaroons::delete(&self.0, request.get_ref().root_key_id).await?.into())
+    }
+
+    async fn list_permissions(
+        &self,
+        _: Request<ListPermissionsRequest>,
+    ) -> Answer<ListPermissionsResponse> {
+        Ok(macaroons::permissions().into())
+    }
+
     async fn add_invoice(&self, request: Request<Invoice>) -> Answer<AddInvoiceResponse> {
         Ok(invoices::add(self.0.active()?, request.into_inner()).await?.into())
     }

@@ -11,6 +11,7 @@ mod graph;
 mod handover;
 mod limits;
 mod lnd;
+mod macaroons;
 mod paying;
 mod planned_stop;
 mod queries;

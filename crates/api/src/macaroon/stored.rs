@@ -1,0 +1,98 @@
+//! The root keys, as the log keeps them from level 2. Removing one revokes its macaroons.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+
+const MAX_ROOT_KEYS: usize = 256;
+/// Named keys get ids above those that people choose.
+const FIRST_NAMED_ID: u64 = 1_000_001;
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct RootKey {
+    /// LND's `root_key_id`. Several tokens may each have a key with one id.
+    pub id: u64,
+    /// Random, so that a key that is made again revives no macaroon. It is no secret.
+    pub salt: u64,
+    /// The id of the token from which its macaroons descend.
+    pub token: String,
+    /// A named key has one macaroon.
+    pub name: Option<String>,
+    pub expires_unix_s: Option<u64>,
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct RootKeys(Vec<RootKey>);
+
+impl RootKey {
+    fn has_expired(&self) -> bool {
+        let now = UNIX_EPOCH.elapsed().unwrap_or_default();
+        self.expires_unix_s.is_some_and(|end| Duration::from_secs(end) <= now)
+    }
+
+    /// What the record of actions calls it.
+    pub fn label(&self) -> String {
+        self.name.clone().unwrap_or_else(|| self.id.to_string())
+    }
+}
+
+impl RootKeys {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn valid(&self) -> impl Iterator<Item = &RootKey> {
+        self.0.iter().filter(|key| !key.has_expired())
+    }
+
+    /// The keys with these salts, if all are valid.
+    pub fn find(&self, lineage: &[u64]) -> Option<Vec<&RootKey>> {
+        let find = |salt: &u64| self.0.iter().find(|it| it.salt == *salt && !it.has_expired());
+        lineage.iter().map(find).collect()
+    }
+
+    pub fn retain(&mut self, is_kept: impl Fn(&RootKey) -> bool) {
+        self.0.retain(|key| is_kept(key) && !key.has_expired());
+    }
+
+    /// Adds `key`, unless it has no name and its token has one with its id. A named one gets its id here.
+    pub fn add(&mut self, mut key: RootKey) -> Result<()> {
+        self.retain(|_| true);
+        if let Some(name) = &key.name {
+            ensure!(
+                !self.0.iter().any(|it| it.name == key.name && it.token == key.token),
+                "there is a macaroon named {name}; choose another name, or run `picket macaroon \
+                 revoke {name}`"
+            );
+            let is_free = |id: &u64| self.0.iter().all(|it| it.id != *id);
+            key.id = (FIRST_NAMED_ID..).find(is_free).expect("there are few keys");
+        } else if let Some(name) =
+            self.0.iter().find_map(|it| it.name.as_ref().filter(|_| it.id == key.id))
+        {
+            anyhow::bail!("root key {} belongs to the macaroon {name}; choose another id", key.id);
+        } else if self.0.iter().any(|it| it.id == key.id && it.token == key.token) {
+            return Ok(());
+        }
+        ensure!(
+            self.0.len() < MAX_ROOT_KEYS,
+            "there are {MAX_ROOT_KEYS} root keys; revoke some with `picket macaroon revoke`"
+        );
+        self.0.push(key);
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn golden_root_keys() {
+        let golden = r#"[{"id":7,"salt":18446744073709551615,"token":"0123456789ab","name":"bos","expires_unix_s":99999999999},{"id":0,"salt":2,"token":"0123456789ab","name":null,"expires_unix_s":null}]"#;
+        let keys: RootKeys = serde_json::from_str(golden).unwrap();
+        let labels = keys.find(&[u64::MAX, 2]).unwrap().into_iter().map(RootKey::label);
+        assert_eq!(Vec::from_iter(labels), ["bos", "0"]);
+        assert_eq!(serde_json::to_string(&keys).unwrap(), golden);
+    }
+}

@@ -1,0 +1,211 @@
+//! Baking macaroons, what they allow, and how they end.
+
+use std::time::{Duration, SystemTime};
+
+use base64::Engine;
+use libmacaroon::{Format, Macaroon};
+use picket_api::model::Stage;
+use picket_api::proto::lnrpc::lightning_client::LightningClient;
+use picket_api::proto::lnrpc::*;
+use picket_api::proto::picket::Empty;
+use picket_api::proto::picket::operator_client::OperatorClient;
+use picket_config::HostId;
+use picket_log::Cause;
+use tonic::{Code, Status};
+
+use crate::fixture::Cluster;
+
+/// What `picket macaroon bake ARGUMENTS` writes.
+pub fn named(cluster: &Cluster, arguments: &str) -> Result<Vec<u8>, String> {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("it");
+    let printed = cluster.picket(&format!("macaroon bake {arguments} --out {}", path.display()));
+    assert_eq!(path.exists(), printed.is_ok());
+    printed.map(|_| std::fs::read(path).unwrap())
+}
+
+fn bake(cluster: &Cluster, baker: &[u8], id: u64, permissions: &str) -> Result<Vec<u8>, Status> {
+    let pairs = permissions.split(' ').filter_map(|it| it.split_once(':'));
+    let permissions = pairs.map(|(entity, action)| MacaroonPermission {
+        entity: entity.into(),
+        action: action.into(),
+    });
+    let request = BakeMacaroonRequest {
+        permissions: permissions.collect(),
+        root_key_id: id,
+        ..Default::default()
+    };
+    let mut lnd = LightningClient::new(cluster.connect(1, baker.into()));
+    Ok(hex::decode(cluster.wait(lnd.bake_macaroon(request))?.macaroon).unwrap())
+}
+
+pub fn with(file: &[u8], caveat: &str) -> Vec<u8> {
+    let mut macaroon = Macaroon::deserialize_binary(file).unwrap();
+    let text = macaroon.add_first_party_caveat(caveat).unwrap().serialize(Format::V2).unwrap();
+    base64::engine::general_purpose::URL_SAFE.decode(text).unwrap()
+}
+
+fn timeout(seconds: u64) -> String {
+    let end = SystemTime::now() + Duration::from_secs(seconds);
+    format!("time-before {}", humantime::format_rfc3339_nanos(end))
+}
+
+fn get_info(cluster: &Cluster, host: usize, file: &[u8]) -> Code {
+    let mut lnd = LightningClient::new(cluster.connect(host, file.into()));
+    cluster.wait(lnd.get_info(GetInfoRequest {})).map_or_else(|status| status.code(), |_| Code::Ok)
+}
+
+fn set_fees(cluster: &Cluster, file: &[u8]) -> Code {
+    let change = PolicyUpdateRequest { global: true, time_lock_delta: 80, ..Default::default() };
+    let mut lnd = LightningClient::new(cluster.connect(2, file.into()));
+    cluster.wait(lnd.update_channel_policy(change)).map_or_else(|it| it.code(), |_| Code::Ok)
+}
+
+#[test]
+fn a_macaroon_allows_its_permissions_and_no_more_and_its_holder_is_named() {
+    let cluster = Cluster::start(&[Stage::Active]);
+    for (arguments, reading, changing) in [
+        ("a readonly", Code::Ok, Code::PermissionDenied),
+        ("b invoice", Code::PermissionDenied, Code::PermissionDenied),
+        ("c uri:/lnrpc.Lightning/UpdateChannelPolicy", Code::PermissionDenied, Code::Ok),
+        ("d info:read offchain:write", Code::Ok, Code::Ok),
+    ] {
+        let file = named(&cluster, arguments).unwrap();
+        assert_eq!((get_info(&cluster, 1, &file), set_fees(&cluster, &file)), (reading, changing));
+    }
+    let admin = named(&cluster, "alice admin").unwrap();
+    assert_eq!(set_fees(&cluster, &bake(&cluster, &admin, 7, "offchain:write").unwrap()), Code::Ok);
+    let actions = cluster.json("actions --call UpdateChannelPolicy");
+    let mut holders =
+        Vec::from_iter(actions.as_array().unwrap().iter().map(|it| it["token"].to_string()));
+    holders.sort();
+    assert_eq!(holders.join(" ").replace('"', ""), "macaroon:alice:7 macaroon:c macaroon:d");
+
+    let listed = cluster.wait(OperatorClient::new(cluster.connect(0, admin)).list_tokens(Empty {}));
+    assert_eq!(listed.unwrap_err().code(), Code::PermissionDenied);
+}
+
+#[test]
+fn caveats_are_checked_on_every_host_and_unknown_ones_refused() {
+    let cluster = Cluster::start(&[]);
+    let file = named(&cluster, "a readonly").unwrap();
+    for (caveat, code) in [
+        (&*timeout(60), Code::Ok),
+        ("time-before 2999-01-01T00:00:00.5+02:00", Code::Ok),
+        ("time-before 2020-01-01T00:00:00Z", Code::Unauthenticated),
+        ("time-before 0001-01-01T00:00:00Z", Code::Unauthenticated),
+        ("time-before soon", Code::Unauthenticated),
+        ("ipaddr 127.0.0.1", Code::Ok),
+        ("ipaddr 192.0.2.1", Code::Unauthenticated),
+        ("iprange 127.0.0.0/8", Code::Ok),
+        ("iprange 192.0.2.0/24", Code::Unauthenticated),
+        ("lnd-custom account 7", Code::Unauthenticated),
+    ] {
+        assert_eq!(
+            [0, 1].map(|host| get_info(&cluster, host, &with(&file, caveat))),
+            [code; 2],
+            "{caveat}"
+        );
+    }
+    let mut edited = file.clone();
+    let at = edited.windows(4).position(|it| it == b"read").unwrap();
+    edited[at] = b'l';
+    let foreign = named(&Cluster::start(&[]), "a readonly").unwrap();
+    for file in [edited, foreign] {
+        assert_eq!(get_info(&cluster, 0, &file), Code::Unauthenticated);
+    }
+}
+
+#[test]
+fn a_caller_cannot_say_where_it_calls_from() {
+    let cluster = Cluster::start(&[]);
+    let locked = with(&named(&cluster, "a readonly").unwrap(), "ipaddr 192.0.2.1");
+    let mut request = tonic::Request::new(GetInfoRequest {});
+    let note = format!("192.0.2.1 {}", "00".repeat(32)).parse().unwrap();
+    request.metadata_mut().insert("picket-caller-address", note);
+    let refusal = cluster.wait(LightningClient::new(cluster.connect(0, locked)).get_info(request));
+    assert!(refusal.unwrap_err().message().contains("came from 127.0.0.1"));
+}
+
+#[test]
+fn nobody_bakes_more_than_they_have() {
+    let cluster = Cluster::start(&[]);
+    let baker = named(&cluster, "baker macaroon:generate info:read onchain:write").unwrap();
+    let readonly = std::fs::read(&cluster.configs[0].files.readonly_token).unwrap();
+    for (file, permissions, code) in [
+        (&baker, "offchain:write", Code::PermissionDenied),
+        (&baker, "uri:/lnrpc.Lightning/BatchOpenChannel", Code::PermissionDenied),
+        (&baker, "macaroon:generate", Code::PermissionDenied),
+        (&baker, "uri:/lnrpc.Lightning/BakeMacaroon", Code::PermissionDenied),
+        (&baker, "info:raed", Code::InvalidArgument),
+        (&baker, "", Code::InvalidArgument),
+        (&readonly, "info:read", Code::PermissionDenied),
+        (&cluster.admin_token(), "uri:/picket.Operator/AddToken", Code::PermissionDenied),
+    ] {
+        assert_eq!(bake(&cluster, file, 0, permissions).unwrap_err().code(), code, "{permissions}");
+    }
+    let taken = bake(&cluster, &baker, 1_000_001, "info:read").unwrap_err();
+    assert!(taken.message().contains("belongs to the macaroon baker"));
+    assert!(named(&cluster, "baker readonly").unwrap_err().contains("there is a macaroon named"));
+
+    // Only the timeout that `lncli` adds for one call is not passed on.
+    let lasting = [timeout(30), "iprange 127.0.0.0/8".into()];
+    let limited = with(&with(&with(&baker, &lasting[0]), &lasting[1]), &timeout(60));
+    let day = [timeout(86_400)];
+    for (baker, expected) in [(limited, &lasting[..]), (with(&baker, &day[0]), &day)] {
+        let baked = bake(&cluster, &baker, 0, "uri:/lnrpc.Lightning/GetInfo").unwrap();
+        assert_eq!(get_info(&cluster, 2, &baked), Code::Ok);
+        let baked = Macaroon::deserialize_binary(&baked).unwrap();
+        let caveats = baked.caveats().iter().map(|it| it.as_first_party().unwrap().predicate());
+        assert!(caveats.eq(expected.iter().map(String::as_bytes)));
+    }
+}
+
+#[test]
+fn a_macaroon_ends_with_its_root_key_its_baker_or_its_token_also_after_a_takeover() {
+    let cluster = Cluster::start(&[]);
+    let [alice, bob] = ["alice admin", "bob admin"].map(|it| named(&cluster, it).unwrap());
+    let [seventh, of_alice, of_bob] = [(&bob, 7), (&alice, 0), (&bob, 0)]
+        .map(|(by, id)| bake(&cluster, by, id, "info:read").unwrap());
+    let valid = || [&seventh, &of_alice, &of_bob].map(|it| get_info(&cluster, 2, it) == Code::Ok);
+    let mut lnd = LightningClient::new(cluster.connect(1, bob));
+    let ids = cluster.wait(lnd.list_macaroon_i_ds(ListMacaroonIDsRequest {})).unwrap().root_key_ids;
+    assert_eq!(ids, [0, 7, 1_000_001, 1_000_002]);
+    for deleted in [true, false] {
+        let answer =
+            cluster.wait(lnd.delete_macaroon_id(DeleteMacaroonIdRequest { root_key_id: 7 }));
+        assert_eq!(answer.unwrap().deleted, deleted);
+    }
+    cluster.world.lock().take_over(HostId::ALL[2], Cause::Handover);
+    bake(&cluster, &alice, 7, "info:read").unwrap();
+    assert_eq!(valid(), [false, true, true]);
+    cluster.picket("macaroon revoke alice").unwrap();
+    assert_eq!(valid(), [false, false, true]);
+    cluster.picket("token rotate readonly").unwrap();
+    cluster.picket("token rotate admin --keep-old").unwrap();
+    assert_eq!(valid(), [false, false, true]);
+    cluster.picket("token rotate admin").unwrap();
+    assert_eq!(valid(), [false; 3]);
+    assert_eq!(cluster.json("macaroon"), serde_json::json!([]));
+}
+
+#[test]
+fn an_expiry_ends_a_stream_and_what_was_baked_but_a_calls_timeout_does_not() {
+    let cluster = Cluster::start(&[]);
+    let brief = named(&cluster, "brief admin --expires 4s").unwrap();
+    let baked = bake(&cluster, &brief, 0, "info:read").unwrap();
+    let mut lnd = LightningClient::new(cluster.connect(1, with(&brief, &timeout(2))));
+    let mut offers = cluster.wait(lnd.channel_acceptor(futures_util::stream::pending())).unwrap();
+    let end = async { tokio::time::timeout(Duration::from_secs(20), offers.message()).await };
+    let end = cluster.runtime.block_on(end).unwrap().unwrap_err();
+    assert_eq!(end.message(), "the macaroon has expired or been revoked");
+    assert_eq!(get_info(&cluster, 0, &baked), Code::Unauthenticated);
+}
+
+#[test]
+fn nothing_is_baked_at_level_1() {
+    let cluster = Cluster::start(&[]);
+    cluster.world.lock().level = Some(picket_format::Level::ONE);
+    assert!(named(&cluster, "a admin").unwrap_err().contains("picket upgrade finish"));
+    assert!(!serde_json::to_string(&cluster.world.lock().choices).unwrap().contains("root_keys"));
+}
