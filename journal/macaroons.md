@@ -1,0 +1,27 @@
+# Macaroons
+
+## The problem
+
+`lncli` parses its macaroon file and adds a timeout to it before each call, so it could not read a token, which is 64 hex digits. There were
+only three kinds of token, so a shop that makes invoices had to hold the admin's, and the record of actions could not tell two people apart.
+
+## The options
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| The library | `libmacaroon` 0.3, a fork with releases in 2026, on RustCrypto. It adds 8 crates with itself | `macaroon` 0.3: last released in 2022, and it binds libsodium through `sodiumoxide` |
+| The signing key | One, from the seed. A macaroon's signed identifier names the random salts of its root keys, and the log lists the valid ones | A secret for each root key, as in LND: the log would hold credentials, where it now holds only hashes |
+| The first macaroon | `picket macaroon bake`, with the admin token | Making the token files macaroons: 0.6.0 and users' scripts read them as text, and an upgraded cluster would need the command anyway |
+| A stolen admin token | A root key belongs to the token that it descends from, and goes with it | Independent macaroons: the thief would bake one and survive the rotation, which 0.6.0 promised could not happen. The price is that a rotation means baking again |
+| An address lock behind a standby | The first host signs the address that it saw, under a key from the seed | Trusting a plain header from a host's address: a tool that runs on a host could then claim any address |
+| The format level | Baking needs level 2 | 0.6.0 keeps unknown JSON keys, but would refuse every macaroon after a takeover, and would not drop root keys with a revoked token |
+
+## The timeout that cannot be told apart
+
+"No caller bakes more than it has" includes time, so the first design copied the baker's caveats. But `lncli` adds `time-before` 60 s to every call,
+so all that it baked would have lived for a minute, and every stream would have ended after one. That caveat has the same form as an expiry from
+`bakemacaroon --timeout`, which the client also adds, after the server has answered. In an expiring macaroon's last minute no rule can separate them.
+
+So the last timeout is dropped if it ends within 90 s, and the rest are kept. The gap is closed from the other side: `--expires` is stored with the root key, where it binds all
+descendants, and a macaroon cannot pass on `macaroon:generate`, so `lncli bakemacaroon --timeout` never yields a baker. What remains is a baker that
+someone has limited with `constrainmacaroon --timeout`. In its last 90 s it can bake a macaroon that lasts as long as its root key. The manual says so.
