@@ -1,5 +1,7 @@
 //! A model check of moving in from LND: every interleaving of two operators' commands, each of which
 //! may be killed at any step, with LND starting whenever it can, and a store that is put back.
+//! A second world has one operator, who may give any command a copy of LND's database, and a peer that
+//! may prove any state old.
 //!
 //! This is a model of the design and shares no code with the node. All channels are one number, which
 //! each update raises, and which also serves as the digest.
@@ -11,6 +13,8 @@ const LATEST: &str = "Picket begins from LND's last state";
 const VOID_FIRST: &str = "Picket dials no peer while LND can start";
 const ONE_CAN: &str = "commands can always bring one of the two into service";
 const ONE_COMMAND: &str = "one command does, unless the store was put back";
+const NEVER_AGAIN: &str = "a refuted state is never proved again";
+const GOOD_ADVICE: &str = "an undo advises starting LND only if it can start, and is not refuted";
 
 /// One rule of the design, left out.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -26,6 +30,17 @@ enum Flaw {
     UndoesOnlyItsOwnAttempt,
     TakesOnlyItsOwnFinalMark,
     KeepsAnyAttemptUnderAFinalMark,
+    MarksACopy,
+    FinishesOnACopy,
+    UndoesOnACopy,
+    ProvesWhatWasRefuted,
+    AdvisesByThePhase,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum World {
+    Races,
+    Copies,
 }
 
 type Attempt = u8;
@@ -47,6 +62,7 @@ enum Phase {
     Awaiting,
     Proved,
     Trial,
+    Refuted,
     Committing,
     Live,
 }
@@ -56,6 +72,8 @@ struct Log {
     phase: Phase,
     attempt: Attempt,
     digest: Digest,
+    /// No undo drops this.
+    refuted: Option<Digest>,
 }
 
 type Receipt = (Mark, Digest);
@@ -80,6 +98,7 @@ enum Step {
     Void(Log, Receipt),
     BeginUnmark(Attempt),
     EndUnmark(Attempt),
+    Advise,
 }
 
 const COMMANDS: [Step; 4] = [Step::Export, Step::Try, Step::Commit, Step::Undo];
@@ -96,9 +115,19 @@ struct State {
     attempts: Attempt,
     was_put_back: bool,
     has_signed: bool,
+    /// Its `mark`, `marked` and `channels`.
+    copy: Option<(Mark, Digest, Digest)>,
+    is_given_the_copy: bool,
+    has_seen_refuted: bool,
+    was_misled: bool,
 }
 
 impl State {
+    fn swap_databases(&mut self) {
+        let copy = self.copy.replace((self.mark, self.marked, self.channels));
+        (self.mark, self.marked, self.channels) = copy.unwrap();
+    }
+
     fn receipt(&self) -> Receipt {
         (self.mark, if matches!(self.mark, Mark::Final(_)) { self.marked } else { self.channels })
     }
@@ -112,14 +141,34 @@ enum Action {
     LndUpdates,
     BackUpStore,
     PutBackStore,
+    CopyDatabase,
+    RunOnTheCopy(Step),
+    PeerRefutes,
 }
 
 #[derive(Clone, Copy)]
-struct Moving(Option<Flaw>);
+struct Moving(Option<Flaw>, World);
 
 impl Moving {
     fn has(self, flaw: Flaw) -> bool {
         self.0 == Some(flaw)
+    }
+
+    /// The exporter refuses any database but the one in which the running LND was stamped.
+    fn take_as_given(self, state: &mut State, step: Step) -> Option<Step> {
+        let flaw = match step {
+            _ if !state.is_given_the_copy => return self.take(state, step),
+            Step::Export | Step::BeginMark(_) | Step::EndMark(_) => Flaw::MarksACopy,
+            Step::Finish(_) => Flaw::FinishesOnACopy,
+            Step::ReadMark(_) | Step::BeginUnmark(_) | Step::EndUnmark(_) => Flaw::UndoesOnACopy,
+            _ => return self.take(state, step),
+        };
+        self.has(flaw).then(|| {
+            state.swap_databases();
+            let next = self.take(state, step);
+            state.swap_databases();
+            next
+        })?
     }
 
     /// Returns the next step, unless the command has ended or was refused.
@@ -132,9 +181,11 @@ impl Moving {
         };
         match (step, log.phase) {
             (Step::Export, _) => return Some(Step::Prove(channels)),
-            (Step::Prove(digest), Phase::Awaiting | Phase::Proved) => {
+            (Step::Prove(digest), Phase::Awaiting | Phase::Proved)
+                if log.refuted < Some(digest) || self.has(Flaw::ProvesWhatWasRefuted) =>
+            {
                 state.attempts += 1;
-                state.log = Log { phase: Phase::Proved, attempt: state.attempts, digest };
+                state.log = Log { phase: Phase::Proved, attempt: state.attempts, digest, ..log };
             }
             (Step::Try, Phase::Proved) => return Some(Step::BeginMark(log)),
             (Step::BeginMark(seen), _) => {
@@ -173,7 +224,10 @@ impl Moving {
             {
                 state.log.phase = Phase::Live;
             }
-            (Step::Undo, phase) if phase != Phase::Live => return Some(Step::ReadMark(log)),
+            (Step::Undo, phase) if phase != Phase::Live => {
+                state.has_seen_refuted = phase == Phase::Refuted;
+                return Some(Step::ReadMark(log));
+            }
             (Step::ReadMark(seen), _) if self.has(Flaw::UnmarksBeforeVoiding) => {
                 return Some(Step::BeginUnmark(seen.attempt));
             }
@@ -190,10 +244,23 @@ impl Moving {
             }
             (Step::EndUnmark(attempt), _) if mark == Mark::Undoing(attempt) => {
                 state.mark = Mark::Absent;
+                return self.advice();
+            }
+            (Step::Advise, _) => {
+                let is_forgetful = self.has(Flaw::AdvisesByThePhase);
+                let warns =
+                    if is_forgetful { state.has_seen_refuted } else { log.refuted.is_some() };
+                state.was_misled |=
+                    !warns && (mark != Mark::Absent || Some(channels) <= log.refuted);
             }
             _ => {}
         }
         None
+    }
+
+    /// A second operator could outdate any advice as it is printed.
+    fn advice(self) -> Option<Step> {
+        (self.1 == World::Copies).then_some(Step::Advise)
     }
 
     fn void(self, state: &mut State, seen: Log, (mark, digest): Receipt) -> Option<Step> {
@@ -206,8 +273,12 @@ impl Moving {
         {
             return None;
         }
-        state.log = Log::default();
-        let (Mark::Marking(of) | Mark::Marked(of) | Mark::Undoing(of)) = mark else { return None };
+        state.log = Log { refuted: log.refuted, ..Log::default() };
+        let of = match mark {
+            Mark::Absent => return self.advice(),
+            Mark::Final(_) => return None,
+            Mark::Marking(of) | Mark::Marked(of) | Mark::Undoing(of) => of,
+        };
         (of == log.attempt || !self.has(Flaw::UndoesOnlyItsOwnAttempt))
             .then_some(Step::BeginUnmark(of))
     }
@@ -236,20 +307,33 @@ impl Model for Moving {
     }
 
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
-        for operator in 0..2 {
+        for operator in 0..if self.1 == World::Races { 2 } else { 1 } {
             actions.extend(COMMANDS.map(|command| Action::Run(operator, command)));
             actions.push(Action::Continue(operator));
         }
-        actions.extend([Action::LndUpdates, Action::BackUpStore, Action::PutBackStore]);
+        actions.push(Action::LndUpdates);
+        if self.1 == World::Races {
+            actions.extend([Action::BackUpStore, Action::PutBackStore]);
+        } else {
+            actions.extend([Action::CopyDatabase, Action::PeerRefutes]);
+            actions.extend(COMMANDS.map(Action::RunOnTheCopy));
+        }
     }
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
         let mut state = *state;
         match action {
-            Action::Run(operator, step) => state.commands[operator] = self.take(&mut state, step),
+            Action::Run(operator, step) => {
+                state.is_given_the_copy = false;
+                state.commands[operator] = self.take(&mut state, step);
+            }
+            Action::RunOnTheCopy(step) if state.copy.is_some() => {
+                state.is_given_the_copy = true;
+                state.commands[0] = self.take_as_given(&mut state, step);
+            }
             Action::Continue(operator) => {
                 let step = state.commands[operator]?;
-                state.commands[operator] = self.take(&mut state, step);
+                state.commands[operator] = self.take_as_given(&mut state, step);
             }
             // One that runs against the rules is stopped only by the last fence.
             Action::LndUpdates if matches!(state.mark, Mark::Absent | Mark::Marking(_)) => {
@@ -257,10 +341,14 @@ impl Model for Moving {
             }
             Action::BackUpStore if state.backup.is_none() => state.backup = Some(state.log),
             Action::PutBackStore => (state.log, state.was_put_back) = (state.backup?, true),
+            Action::CopyDatabase => state.copy = Some((state.mark, state.marked, state.channels)),
+            Action::PeerRefutes if state.log.phase == Phase::Trial => {
+                (state.log.phase, state.log.refuted) = (Phase::Refuted, Some(state.log.digest));
+            }
             _ => return None,
         }
         state.has_signed |= state.log.phase == Phase::Live;
-        state.commands.sort_unstable();
+        state.commands.sort_unstable_by(|a, b| b.cmp(a));
         (state.channels <= 1 && state.attempts <= 2).then_some(state)
     }
 
@@ -279,8 +367,12 @@ impl Model for Moving {
             Property::always(ONE_COMMAND, |model: &Self, state: &State| {
                 state.was_put_back || model.is_within(1, state)
             }),
+            Property::always(NEVER_AGAIN, |_, state: &State| {
+                state.log.phase != Phase::Proved || state.log.refuted < Some(state.log.digest)
+            }),
+            Property::always(GOOD_ADVICE, |_, state: &State| !state.was_misled),
             Property::sometimes("a second import goes live", |_, state: &State| {
-                state.log == Log { phase: Phase::Live, attempt: 2, digest: 1 }
+                state.log == Log { phase: Phase::Live, attempt: 2, digest: 1, ..state.log }
             }),
         ]
     }
@@ -288,14 +380,16 @@ impl Model for Moving {
 
 #[test]
 fn never_two_act_and_one_always_can() {
-    let checker = Moving(None).checker().spawn_bfs().join();
-    println!("{} states", checker.unique_state_count());
-    checker.assert_properties();
+    for world in [World::Races, World::Copies] {
+        let checker = Moving(None, world).checker().spawn_bfs().join();
+        println!("{world:?}: {} states", checker.unique_state_count());
+        checker.assert_properties();
+    }
 }
 
 #[test]
 fn each_rule_is_needed() {
-    for (flaw, broken) in [
+    let races = [
         (Flaw::TriesWithoutAMark, VOID_FIRST),
         (Flaw::IgnoresTheDigest, LATEST),
         (Flaw::MarksAChangedState, LATEST),
@@ -307,8 +401,17 @@ fn each_rule_is_needed() {
         (Flaw::UndoesOnlyItsOwnAttempt, ONE_CAN),
         (Flaw::TakesOnlyItsOwnFinalMark, ONE_CAN),
         (Flaw::KeepsAnyAttemptUnderAFinalMark, ONE_CAN),
-    ] {
-        let checker = Moving(Some(flaw)).checker();
+    ];
+    let copies = [
+        (Flaw::MarksACopy, VOID_FIRST),
+        (Flaw::FinishesOnACopy, ONE_ACTS),
+        (Flaw::UndoesOnACopy, GOOD_ADVICE),
+        (Flaw::ProvesWhatWasRefuted, NEVER_AGAIN),
+        (Flaw::AdvisesByThePhase, GOOD_ADVICE),
+    ];
+    let races = races.map(|it| (World::Races, it)).into_iter();
+    for (world, (flaw, broken)) in races.chain(copies.map(|it| (World::Copies, it))) {
+        let checker = Moving(Some(flaw), world).checker();
         let checker =
             checker.finish_when(HasDiscoveries::AllOf([broken].into())).spawn_bfs().join();
         assert!(checker.discovery(broken).is_some(), "{flaw:?} does no harm");
