@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/lightningnetwork/lnd/kvdb"
-	"github.com/lightningnetwork/lnd/kvdb/etcd"
 	"github.com/lightningnetwork/lnd/kvdb/sqlbase"
 	"github.com/lightningnetwork/lnd/lncfg"
 	"github.com/lightningnetwork/lnd/sqldb"
@@ -21,6 +20,8 @@ const (
 	lockTimeout    = time.Second
 	connectTimeout = 10 * time.Second
 )
+
+var errInUse = errors.New("is in use")
 
 // Where each backend keeps one of LND's key-value databases.
 type place struct{ folder, boltFile, sqliteFile, namespace string }
@@ -51,7 +52,7 @@ func openBackend(config *lncfg.DB, at place, writes bool) (kvdb.Backend, error) 
 		}
 		return kvdb.Open(kvdb.PostgresBackendName, ctx, lncfg.GetPostgresConfigKVDB(config.Postgres), at.namespace)
 	case lncfg.EtcdBackend:
-		if err := requireEtcd(config.Etcd); err != nil {
+		if _, err := etcdCluster(config.Etcd); err != nil {
 			return nil, fmt.Errorf("reaching etcd at %q: %w", config.Etcd.Host, err)
 		}
 		return kvdb.Open(kvdb.EtcdBackendName, ctx, config.Etcd.CloneWithSubNamespace(at.namespace))
@@ -64,7 +65,7 @@ func openBackend(config *lncfg.DB, at place, writes bool) (kvdb.Backend, error) 
 	const noFreelistSync = false
 	backend, err := kvdb.Open(kvdb.BoltBackendName, path, noFreelistSync, lockTimeout, !writes)
 	if errors.Is(err, bbolt.ErrTimeout) {
-		return nil, fmt.Errorf("%s is in use; stop LND, or take keys and history from a snapshot", path)
+		return nil, fmt.Errorf("%s %w; stop LND, or take keys and history from a snapshot", path, errInUse)
 	}
 	return backend, err
 }
@@ -107,6 +108,15 @@ func requireFile(path string) error {
 }
 
 func requireTable(dsn, table string) error {
+	var exists bool
+	err := askPostgres(dsn, "SELECT to_regclass($1) IS NOT NULL", table, &exists)
+	if err == nil && !exists {
+		return missing(fmt.Errorf("no table %s", table))
+	}
+	return err
+}
+
+func askPostgres(dsn, query, argument string, row ...any) error {
 	db, err := sql.Open("pgx", dsn)
 	if err != nil {
 		return err
@@ -114,27 +124,10 @@ func requireTable(dsn, table string) error {
 	defer db.Close()
 	limited, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	var exists bool
-	if err := db.QueryRowContext(limited, "SELECT to_regclass($1) IS NOT NULL", table).Scan(&exists); err != nil {
+	if err := db.QueryRowContext(limited, query, argument).Scan(row...); err != nil {
 		return fmt.Errorf("reaching Postgres: %w", err)
 	}
-	if !exists {
-		return missing(fmt.Errorf("no table %s", table))
-	}
 	return nil
-}
-
-// LND's driver would wait for ever.
-func requireEtcd(config *etcd.Config) error {
-	limited, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
-	client, _, _, err := etcd.NewEtcdClient(limited, *config)
-	if err != nil {
-		return err
-	}
-	defer client.Close()
-	_, err = client.Get(limited, lncfg.NSChannelDB)
-	return err
 }
 
 var errReadOnly = errors.New("LND's code tried to write while it was only to read")

@@ -48,7 +48,7 @@ func newHub(t *testing.T) *hub {
 	folder, census, identity := t.TempDir(), must(readCensus(fixtures+"hub.census")), must(age.GenerateHybridIdentity())
 	require.NoError(t, exec.Command("tar", "--no-same-owner", "-xf", fixtures+"lnd.tar.xz", "-C", folder).Run())
 	finishHash, undoHash := sha256.Sum256(finishPermit), sha256.Sum256(undoPermit)
-	return &hub{
+	h := &hub{
 		T: t, folder: folder, identity: identity,
 		arguments: []string{"--lnddir", folder, "--wallet-unlock-password-file", folder + "/password", "--rpcserver", "unix://" + folder + "/none"},
 		request: &pb.Request{
@@ -57,6 +57,15 @@ func newHub(t *testing.T) *hub {
 			FinishPermitHash: finishHash[:], UndoPermitHash: undoHash[:],
 		},
 	}
+	h.stampAtRest()
+	return h
+}
+
+// The recorded stamp names a database that is gone.
+func (h *hub) stampAtRest() {
+	require.NoError(h, h.asLnd(func(db *channeldb.DB, _ *channeldb.OpenChannel) error {
+		return addInvoice(db, stampMemo+must(identify(h.options())), newToken(), 0)
+	}))
 }
 
 // Postgres and the native SQL tables need a server or an LND, and are in `lab/interop`.
@@ -89,13 +98,24 @@ func (h *hub) moveTo(backend string) {
 		h.Cleanup(stop)
 		h.arguments = append(h.arguments, "--db.etcd.host", server.Host, "--db.etcd.disabletls")
 	}
-	config := h.options().DB
-	for _, at := range []place{old.channelsPlace(), old.walletPlace()} {
-		from := must(openBackend(old.DB, at, false))
+	for _, at := range old.places() {
 		if backend == lncfg.SqliteBackend {
-			must(kvdb.Open(backend, ctx, lncfg.GetSqliteConfigKVDB(config.Sqlite), at.folder, at.sqliteFile, at.namespace)).Close()
+			must(kvdb.Open(backend, ctx, lncfg.GetSqliteConfigKVDB(h.options().DB.Sqlite), at.folder, at.sqliteFile, at.namespace)).Close()
 		}
-		to, source := must(openBackend(config, at, true)), must(from.BeginReadTx())
+	}
+	h.copyDatabases(old, h.options())
+	for _, at := range old.places() {
+		require.NoError(h, os.Remove(filepath.Join(at.folder, at.boltFile)))
+	}
+	h.stampAtRest()
+}
+
+func (o *options) places() []place { return []place{o.channelsPlace(), o.walletPlace()} }
+
+func (h *hub) copyDatabases(old, next *options) {
+	for i, at := range old.places() {
+		from, to := must(openBackend(old.DB, at, false)), must(openBackend(next.DB, next.places()[i], true))
+		source := must(from.BeginReadTx())
 		require.NoError(h, to.Update(func(tx kvdb.RwTx) error {
 			return source.ForEachBucket(func(name []byte) error {
 				return copyBucket(source.ReadBucket(name), must(tx.CreateTopLevelBucket(name)))
@@ -104,14 +124,16 @@ func (h *hub) moveTo(backend string) {
 		source.Rollback()
 		from.Close()
 		to.Close()
-		require.NoError(h, os.Remove(filepath.Join(at.folder, at.boltFile)))
 	}
 }
 
 func copyBucket(from kvdb.RBucket, to kvdb.RwBucket) error {
+	if err := to.SetSequence(from.Sequence()); err != nil {
+		return err
+	}
 	return from.ForEach(func(key, value []byte) error {
 		if inner := from.NestedReadBucket(key); inner != nil {
-			return copyBucket(inner, must(to.CreateBucket(key)))
+			return copyBucket(inner, must(to.CreateBucketIfNotExists(key)))
 		}
 		return to.Put(key, value)
 	})
@@ -131,7 +153,7 @@ func (h *hub) contents() []byte {
 			return nil
 		})
 	}
-	for _, at := range []place{o.channelsPlace(), o.walletPlace()} {
+	for _, at := range o.places() {
 		db := must(openBackend(o.DB, at, false))
 		tx := must(db.BeginReadTx())
 		require.NoError(h, tx.ForEachBucket(func(name []byte) error { return add(tx.ReadBucket(name)) }))

@@ -21,7 +21,7 @@ const usage = `[OPTIONS] VERB
 
 On a running LND:
   census   Says what can move to Picket. It changes nothing, and needs only readonly.macaroon
-  stamp    Adds an invoice to LND, by which an older copy of its database can be told
+  stamp    Adds an invoice to LND, by which any copy of its database can be told
 
 "picket import" runs the other verbs: keys, history, state, receipt, mark, finish and undo.
 Options that LND has too are read from lnd.conf. Repeat those that LND gets on its command line.`
@@ -33,16 +33,18 @@ var ctx = context.Background()
 type verb struct {
 	answer func(*node, *pb.Request, io.Writer) error
 	writes bool
-	// Those that end a move lack this, since a marked LND that is restarted answers for a moment.
-	needsLndStopped bool
+	// These need LND stopped. Those that end a move do not, since a marked LND that is restarted answers for a moment.
+	leadsToMark bool
+	// What these read never changes.
+	takesACopy bool
 }
 
 var verbs = map[string]verb{
-	"keys":    {answer: sealed(writeKeys)},
-	"history": {answer: sealed(writeHistory)},
-	"state":   {answer: sealed(writeState), needsLndStopped: true},
+	"keys":    {answer: sealed(writeKeys), takesACopy: true},
+	"history": {answer: sealed(writeHistory), takesACopy: true},
+	"state":   {answer: sealed(writeState), leadsToMark: true},
 	"receipt": {answer: writeReceipt},
-	"mark":    {answer: withReceipt(mark), writes: true, needsLndStopped: true},
+	"mark":    {answer: withReceipt(mark), writes: true, leadsToMark: true},
 	"finish":  {answer: withReceipt(finish), writes: true},
 	"undo":    {answer: withReceipt(undo), writes: true},
 }
@@ -76,7 +78,7 @@ func run(arguments []string, in io.Reader, out io.Writer) (err error) {
 	if err != nil {
 		return err
 	}
-	if verb.needsLndStopped && apiAnswers(options) {
+	if verb.leadsToMark && apiAnswers(options) {
 		return fmt.Errorf("LND answers at %s; stop it and its standbys, and keep them from restarting", options.RPCServer)
 	}
 	node, err := openNode(options, verb.writes)
@@ -86,6 +88,11 @@ func run(arguments []string, in io.Reader, out io.Writer) (err error) {
 	defer func() { err = errors.Join(err, node.close()) }()
 	if isKnown := name != "keys" || len(request.NodeId) > 0; isKnown && string(request.NodeId) != string(node.id()) {
 		return fmt.Errorf("this is the database of node %x, and Picket asked for %x", node.id(), request.NodeId)
+	}
+	if !verb.takesACopy {
+		if err := node.requireOriginal(options, verb.leadsToMark); err != nil {
+			return err
+		}
 	}
 	return verb.answer(node, request, out)
 }

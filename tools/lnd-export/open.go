@@ -51,10 +51,8 @@ func openNode(o *options, writes bool) (*node, error) {
 	if err == nil {
 		err = n.openWallet(o)
 	}
-	if err == nil && o.DB.UseNativeSQL {
-		err = n.openSQLStores(o)
-	} else if err == nil {
-		err = n.openKeyValueStores()
+	if err == nil {
+		err = n.openStores(o)
 	}
 	if err != nil {
 		return nil, errors.Join(err, n.close())
@@ -115,6 +113,13 @@ func (n *node) openWallet(o *options) error {
 		n.key = keys[0]
 	}
 	return err
+}
+
+func (n *node) openStores(o *options) error {
+	if o.DB.UseNativeSQL {
+		return n.openSQLStores(o)
+	}
+	return n.openKeyValueStores()
 }
 
 func (n *node) openKeyValueStores() error {

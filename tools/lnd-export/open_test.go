@@ -4,14 +4,9 @@ import (
 	"net"
 	"os"
 	"testing"
-	"time"
 
-	"github.com/btcsuite/btcd/chaincfg"
 	"github.com/lightningnetwork/lnd/channeldb"
-	"github.com/lightningnetwork/lnd/invoices"
 	"github.com/lightningnetwork/lnd/kvdb"
-	"github.com/lightningnetwork/lnd/lntypes"
-	"github.com/lightningnetwork/lnd/lnwire"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
@@ -92,25 +87,4 @@ func TestARunningLndIsNeitherExportedNorMarked(t *testing.T) {
 	h.arguments = append(h.arguments, "--rpcserver", api.Addr().String())
 	h.refuses("state", "LND answers")
 	h.refuses("mark", "LND answers")
-}
-
-func TestAStateNeedsAFreshStamp(t *testing.T) {
-	h := newHub(t)
-	h.request.Token[0]++
-	h.refuses("state", "lacks the census's stamp")
-
-	fresh, old := lntypes.Preimage{1}, lntypes.Preimage{2}
-	for token, age := range map[lntypes.Preimage]time.Duration{fresh: 50 * time.Minute, old: 70 * time.Minute} {
-		require.NoError(t, h.asLnd(func(db *channeldb.DB, _ *channeldb.OpenChannel) error {
-			terms := invoices.ContractTerm{PaymentPreimage: &token, Features: lnwire.EmptyFeatureVector()}
-			_, err := db.AddInvoice(ctx, &invoices.Invoice{CreationDate: time.Now().Add(-age), Terms: terms}, token.Hash())
-			return err
-		}))
-	}
-	h.withNode(func(n *node) {
-		n.network = &chaincfg.MainNetParams
-		require.NoError(t, n.requireStamp(fresh[:], false))
-		require.ErrorContains(t, n.requireStamp(old[:], false), "over an hour old")
-		require.NoError(t, n.requireStamp(old[:], true))
-	})
 }

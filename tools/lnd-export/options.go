@@ -27,6 +27,7 @@ type options struct {
 	Macaroon     string   `long:"macaroonpath" description:"census, stamp: the macaroon (default: readonly.macaroon, invoice.macaroon)"`
 	NoMacaroons  bool     `long:"no-macaroons" description:"census, stamp: LND asks for no macaroon"`
 	Census       string   `long:"census" description:"The file that census writes, and stamp reads"`
+	OnlyDatabase bool     `long:"only-database" description:"Vouch that LND can be started on no other database. It serves to commit or undo, never to mark"`
 
 	Bitcoin struct {
 		Mainnet  bool `long:"mainnet"`

@@ -1,22 +1,37 @@
 package main
 
 import (
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/btcsuite/btcd/chaincfg"
 	"github.com/lightningnetwork/lnd/invoices"
+	"github.com/lightningnetwork/lnd/lncfg"
 	"github.com/lightningnetwork/lnd/lnrpc"
+
+	"picket/tools/lnd-export/pb"
 )
 
-// The older a stamp is, the more copies of the database may hold it.
-const stampLife = time.Hour
+const (
+	// The older a stamp is, the likelier that LND has gone on elsewhere.
+	stampLife = time.Hour
+	// The database's identity follows.
+	stampMemo = "Moving to Picket from "
+	// The stamp must be among so many of the latest invoices.
+	latestInvoices = 100
+	stampAgain     = "start LND, run `census` and `stamp`, and stop it again"
+)
 
-// The stamp is an invoice whose preimage is the census's token. Nobody is given it to pay.
+var errNotRunning = errors.New("LND does not run on this database; give the --lnddir, --datadir and --db options that it runs with")
+
+// The stamp is an invoice whose preimage is the census's token, and whose memo names the database that
+// LND has open. Nobody is given it to pay.
 func runStamp(o *options, out io.Writer) error {
 	census, err := readCensus(o.Census)
 	if err != nil {
@@ -27,9 +42,12 @@ func runStamp(o *options, out io.Writer) error {
 		return err
 	}
 	defer connection.Close()
-	// LND may be set to delete an invoice as it expires.
-	invoice := &lnrpc.Invoice{Memo: "Moving to Picket", RPreimage: census.Token, Value: 1, Expiry: int64(stampLife.Seconds())}
-	_, err = lnrpc.NewLightningClient(connection).AddInvoice(ctx, invoice)
+	err = stamp(o, census.Token, func(memo string, preimage []byte) error {
+		// LND may be set to delete an invoice as it expires.
+		invoice := &lnrpc.Invoice{Memo: memo, RPreimage: preimage, Value: 1, Expiry: int64(stampLife.Seconds())}
+		_, err := lnrpc.NewLightningClient(connection).AddInvoice(ctx, invoice)
+		return err
+	})
 	if err != nil && strings.Contains(err.Error(), invoices.ErrDuplicateInvoice.Error()) {
 		return errors.New("LND has this census's stamp already; for a fresh stamp, take a new census")
 	} else if err != nil {
@@ -39,17 +57,92 @@ func runStamp(o *options, out io.Writer) error {
 	return err
 }
 
-func (n *node) requireStamp(token []byte, isMarked bool) error {
-	const again = "start LND, run `census` and `stamp`, and stop it again"
-	invoice, err := n.invoices.LookupInvoice(ctx, invoices.InvoiceRefByHash(sha256.Sum256(token)))
+// Has the running LND add an invoice.
+type invoicer func(memo string, preimage []byte) error
+
+func stamp(o *options, token []byte, add invoicer) error {
+	if err := requireInUse(o, add); err != nil {
+		return err
+	}
+	identity, err := identify(o)
+	if err != nil {
+		return err
+	}
+	return add(stampMemo+identity, token)
+}
+
+// LND holds bbolt's lock. On the other backends, an invoice that it adds must show.
+func requireInUse(o *options, add invoicer) error {
+	n := &node{network: o.network}
+	defer n.close()
+	err := n.openChannels(o, false)
+	switch {
+	case errors.Is(err, errInUse):
+		return nil
+	case err != nil:
+		return err
+	case o.DB.Backend == lncfg.BoltBackend:
+		return errNotRunning
+	}
+	probe := make([]byte, sha256.Size)
+	rand.Read(probe)
+	if err := errors.Join(n.openStores(o), add("Checking for Picket", probe)); err != nil {
+		return err
+	}
+	_, err = n.invoice(probe, errNotRunning)
+	return err
+}
+
+func (n *node) invoice(preimage []byte, ifAbsent error) (invoices.Invoice, error) {
+	invoice, err := n.invoices.LookupInvoice(ctx, invoices.InvoiceRefByHash(sha256.Sum256(preimage)))
 	if errors.Is(err, invoices.ErrInvoiceNotFound) || errors.Is(err, invoices.ErrNoInvoicesCreated) {
-		return errors.New("this database lacks the census's stamp. If it is a copy, never start LND on it. If it is the live one, " + again)
-	} else if err != nil {
+		err = ifAbsent
+	}
+	return invoice, err
+}
+
+func (n *node) requireStamp(token []byte, isMarked bool) error {
+	invoice, err := n.invoice(token, errors.New("this database lacks the census's stamp. If it is a copy, never start LND on it. If it is the live one, "+stampAgain))
+	if err != nil {
 		return err
 	}
 	// A marked LND can take no new stamp, and on regtest a recorded database may be imported at any time.
 	if !isMarked && n.network != &chaincfg.RegressionNetParams && time.Since(invoice.CreationDate) > stampLife {
-		return errors.New("the census's stamp is over an hour old; if this is the live database, " + again)
+		return errors.New("the census's stamp is over an hour old; if this is the live database, " + stampAgain)
 	}
 	return nil
+}
+
+// A mark on a copy would leave LND free to start beside Picket, and an undo on one would leave neither.
+// The operator's word serves only where no new stamp can: once the database is marked, or to undo.
+func (n *node) requireOriginal(o *options, leadsToMark bool) error {
+	mark, err := n.currentMark()
+	if err != nil {
+		return err
+	}
+	needsStamp := leadsToMark && mark.Stage == pb.Stage_STAGE_UNMARKED
+	if o.OnlyDatabase && (!needsStamp || n.network == &chaincfg.RegressionNetParams) {
+		return nil
+	}
+	identity, err := identify(o)
+	if err != nil {
+		return err
+	}
+	latest, err := n.invoices.QueryInvoices(ctx, invoices.InvoiceQuery{Reversed: true, NumMaxInvoices: latestInvoices})
+	if err != nil {
+		return err
+	}
+	for _, invoice := range slices.Backward(latest.Invoices) {
+		if stamped, isStamp := strings.CutPrefix(string(invoice.Memo), stampMemo); stamped == identity && isStamp {
+			return nil
+		} else if isStamp {
+			break
+		}
+	}
+	remedy := "repeat this with --only-database"
+	if needsStamp {
+		remedy = stampAgain
+	}
+	return errors.New("this is not the database that LND ran on when it was last stamped, or its machine or server has restarted since. " +
+		"If it is a copy, never start LND on it, and give the live one. If it is the only one that LND can be started on, " + remedy)
 }

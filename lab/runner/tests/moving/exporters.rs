@@ -30,6 +30,7 @@ pub fn real(site: &Site) -> Vec<String> {
         format!("--lnddir={lnd}"),
         format!("--wallet-unlock-password-file={lnd}/password"),
         format!("--rpcserver=unix://{lnd}/none"),
+        "--only-database".into(),
     ]
 }
 
