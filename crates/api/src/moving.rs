@@ -1,5 +1,6 @@
 //! What `picket import` and the active say to each other. Both must be of one release.
 
+use bitcoin::OutPoint;
 use picket_router::moving::{Arrival, Attempt, Cursor, Move, Past, Payments, Progress};
 use serde::{Deserialize, Serialize};
 use tonic::Status;
@@ -41,13 +42,16 @@ pub struct Standing {
     pub cursors: Vec<Cursor>,
     /// Which payments it has.
     pub payments: Payments,
+    /// [`Move::refuted`].
+    pub refuted: Option<OutPoint>,
 }
 
 impl Standing {
     /// That of `logged`.
     pub fn of(logged: &Move) -> Self {
         let cursors = logged.cursors().collect();
-        Self { progress: logged.progress(), cursors, payments: logged.payments() }
+        let (payments, refuted) = (logged.payments(), logged.refuted());
+        Self { progress: logged.progress(), cursors, payments, refuted }
     }
 }
 

@@ -69,6 +69,7 @@ impl<'a> Importer<'a> {
             }
             Request::Undo(seen, receipt) => {
                 let mark = self.read_mark(&receipt)?;
+                self.refute_if_proved_old();
                 self.change(|it| it.undo(seen, mark))?;
             }
         }
@@ -193,7 +194,7 @@ impl<'a> Importer<'a> {
 
     pub fn status(&self) -> Result<ImportStatus> {
         let keeper = &self.instance.moving;
-        let Standing { progress, cursors, payments } =
+        let Standing { progress, cursors, payments, .. } =
             keeper.read(Standing::of).context(NO_MOVE)?;
         let channels = match progress.phase {
             Phase::Awaiting => Vec::new(),

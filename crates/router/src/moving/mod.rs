@@ -10,8 +10,9 @@ mod stored;
 
 use std::collections::BTreeMap;
 
+use bitcoin::OutPoint;
 use bitcoin::hashes::{Hash, sha256};
-use picket_channel::ChannelKey;
+use picket_channel::{ChannelKey, CommitmentNumber};
 use picket_history::Entry;
 
 pub use self::past::{Paid, Past, Revoked};
@@ -28,6 +29,7 @@ pub struct Move {
     arrivals: BTreeMap<ChannelKey, Arrival>,
     cursors: BTreeMap<ChannelKey, Cursor>,
     payments: Payments,
+    refuted: BTreeMap<OutPoint, CommitmentNumber>,
 }
 
 /// What to log in one record.
@@ -53,6 +55,7 @@ impl Move {
             Step::Stage(arrival) => drop(self.arrivals.insert(arrival.channel.key(), *arrival)),
             Step::Revoked(key, cursor) => drop(self.cursors.insert(key, cursor)),
             Step::Paid(payments) => self.payments = payments,
+            Step::Refuted(channel, number) => drop(self.refuted.insert(channel, number)),
         }
     }
 
@@ -63,6 +66,7 @@ impl Move {
             .into_iter()
             .chain(self.arrivals.values().map(|it| Step::Stage(it.clone().into())))
             .chain(cursors)
+            .chain(self.refuted.iter().map(|(channel, number)| Step::Refuted(*channel, *number)))
     }
 
     /// How far it has come.
@@ -78,6 +82,11 @@ impl Move {
     /// How much the history has of each channel.
     pub fn cursors(&self) -> impl Iterator<Item = Cursor> {
         self.cursors.values().copied()
+    }
+
+    /// A channel whose peer has proved a state to be old, in any attempt.
+    pub fn refuted(&self) -> Option<OutPoint> {
+        self.refuted.keys().next().copied()
     }
 
     /// Which of LND's payments the history has.

@@ -39,6 +39,11 @@ pub enum Refusal {
     History(OutPoint, CommitmentNumber, CommitmentNumber),
     #[error("channel {0} has other secrets of its peer's than its history was proved with")]
     Secrets(OutPoint),
+    #[error(
+        "the peer of channel {0} has proved its state to be old, in an earlier trial; this \
+         database is an old copy, or LND has lost data"
+    )]
+    Refuted(OutPoint),
     #[error("LND's database does not have this attempt's mark; run `picket import undo`")]
     Unmarked,
     #[error("LND's channels have changed since they were proved; run `picket import undo`")]
@@ -125,6 +130,8 @@ impl Move {
                 return Err(Refusal::History(funding, channel.remote_number(), next));
             } else if secrets != channel.revocations_digest() {
                 return Err(Refusal::Secrets(funding));
+            } else if self.refuted.get(&funding) >= Some(&channel.local_number()) {
+                return Err(Refusal::Refuted(funding));
             }
         }
         Ok(Progress { phase: Phase::Proved, attempt: Some(attempt) }.into())
@@ -146,7 +153,10 @@ impl Move {
     /// A peer has proved that the state of `channel` is old.
     pub fn refute(&self, channel: OutPoint) -> Answer {
         self.require(&[Phase::Trial])?;
-        self.go(Phase::Refuted(channel))
+        let mut decision = self.go(Phase::Refuted(channel))?;
+        let old = self.arrivals().find(|it| it.channel.terms().funding == channel);
+        decision.steps.extend(old.map(|it| Step::Refuted(channel, it.channel.local_number())));
+        Ok(decision)
     }
 
     /// Once this has committed, the mark may be made final.

@@ -93,4 +93,6 @@ pub enum Step {
     Revoked(ChannelKey, Cursor),
     /// The history has these payments.
     Paid(Payments),
+    /// This channel's peer holds the secret of that commitment of ours. No undo drops this.
+    Refuted(OutPoint, CommitmentNumber),
 }

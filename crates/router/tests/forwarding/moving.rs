@@ -162,6 +162,7 @@ fn a_refuted_move_can_only_be_undone_and_a_second_needs_only_the_newer_history()
     assert_eq!(logged.ask(Move::commit), Err(Refusal::Phase(Phase::Refuted(funding))));
     logged.undo(FINAL).unwrap();
     assert_eq!((logged.0.progress(), logged.0.arrivals().len()), (Progress::default(), 0));
+    assert_eq!(logged.prove(&old), Err(Refusal::Refuted(funding)));
 
     forward(&mut node, 4);
     let new = export(&node);
@@ -178,6 +179,7 @@ fn a_refuted_move_can_only_be_undone_and_a_second_needs_only_the_newer_history()
     assert!(matches!(logged.prove(&old), Err(Refusal::History(..))));
     assert_eq!(logged.ask(|it| it.prove(ATTEMPT, fingerprint(&new))), Err(Refusal::Overtaken));
     logged.prove(&new).unwrap();
+    assert_eq!(logged.0.refuted(), Some(funding));
 }
 
 #[test]

@@ -125,7 +125,11 @@ fn an_old_export_and_an_old_receipt_are_refused() {
         assert_eq!(hub.ask("import try --wait 60", old_copy)[0]["phase"], "refuted");
         hub.kill_active();
         hub.refuses("import commit", old_copy, "has proved its state to be old");
-        assert!(hub.run("import undo", old_copy).2.contains("never start LND on it"));
+        for _ in 0..2 {
+            let said = hub.run("import undo", old_copy).2.to_lowercase();
+            assert!(said.contains("never start lnd") && !said.contains("start lnd now"), "{said}");
+        }
+        hub.refuses(&prove("hub.old"), old_copy, "in an earlier trial");
         hub.ask("import history", lnd);
         hub.refuses(&prove("hub.old"), old_copy, "the database is an old copy");
 

@@ -104,15 +104,18 @@ pub async fn commit(session: &mut Session, exporter: &Exporter) -> Result<()> {
 pub async fn undo(session: &mut Session, exporter: &Exporter) -> Result<()> {
     let seen = take(session, Request::Look).await?.progress;
     let (bytes, mark) = exporter.receipt(&session.config, "receipt", Default::default())?;
-    take(session, Request::Undo(seen, bytes)).await?;
+    let refuted = take(session, Request::Undo(seen, bytes)).await?.refuted;
     ensure!(mark.stage() != Stage::Final, ALREADY_FINAL);
     if mark.stage() != Stage::Unmarked {
         let request = permit(&session.config, UNDO, &mark.attempt)?;
         let (_, after) = exporter.receipt(&session.config, UNDO, request)?;
         ensure!(after.stage() == Stage::Unmarked, "the mark is still there; run this again");
     }
-    if matches!(seen.phase, Phase::Refuted(_)) {
-        eprintln!("A peer has proved this database old. If it is a copy, never start LND on it.");
+    if let Some(channel) = refuted {
+        eprintln!(
+            "In a trial, the peer of channel {channel} proved a database old. Never start LND on \
+             that one while a newer one exists. See \"A refuted database\" in the guide to moving in."
+        );
     } else {
         eprintln!("Start LND now, and give it back its reserve with `picket wallet send`.");
     }
