@@ -112,9 +112,41 @@ The cluster is new, at level 2, and made by `picket init --moving-in`. Its *phas
 A mark names the cluster, the attempt and the proved digest. It is complete only if the channels have that digest **as read again after the fence**. A *receipt* is the node key's signature over the mark and a challenge.
 A *permit* follows from the seed, the attempt and its purpose, and `picket import` uses it only after the phase has committed. The mark holds the hashes of the permits to finish and to undo. These guard against mistakes, and not against someone who holds the keys.
 
-**An old copy** can be exported and marked while the real database stays free. So a step of its own, the *stamp*, leaves the last census's random token in LND as an invoice. The export must hold it,
-and no channel may be older than that census saw it. The exporter also refuses while LND's API answers. A copy taken after the token remains possible, which is what the trial is for.
-**Nothing can stop a backup of LND that is restored later.** The runbook must have those destroyed.
+### Which database is LND's
+
+A copy can be exported and marked while the real database stays free. So a step of its own, the *stamp*, leaves the last census's random token in LND as an invoice. The export must hold it,
+and no channel may be older than that census saw it. The exporter also refuses while LND's API answers.
+
+We thought that the trial would catch a copy made after the stamp. [It does not](bugs/import-from-a-copy.md): a drained node does not change, so the peers agree with the copy.
+
+| Option | Verdict |
+|---|---|
+| Refuse a `--datadir` that LND's configuration does not name | A copy of the whole folder has its own `lnd.conf`, and paths differ in a container |
+| Have the operator see that LND refuses to start | It rests on the operator, and starts LND in just the case where that is wrong |
+| The machine's id, Postgres's system identifier, or etcd's cluster id alone | A clone of the machine, a base backup and a copied member all keep those |
+| **The stamp's memo has a hash of what no copy shares** | Chosen. It needs no change to the export, the receipt or the log |
+
+| Backend | Its identity | How `stamp` knows that LND has it open |
+|---|---|---|
+| bbolt | The boot id, and the file's device, inode and birth time | Its lock is held for writing |
+| SQLite | The same | An invoice that LND has just added shows in it |
+| Postgres | The server's start time, and the ids of the database and the table | The same, and it is no standby |
+| etcd | The cluster's id, its address and namespace, and the exporter's boot id | The same as SQLite |
+
+The memo is written only after that check, or a refused stamp would still name the copy. Only the latest stamp counts.
+
+The price is that a restart changes the identity. Before the mark, LND can start and take a new stamp. After it LND cannot, and refusing would leave nobody to act.
+So `--only-database` takes the operator's word for a marked database, and for an undo. It never begins a mark, except on regtest, where the tests unpack a recorded database.
+
+**A refutation** stays in the log as the channel and the number of our commitment, and `prove` refuses that one and all before it. The export's digest would not do, since one fee update on another channel changes it.
+Once there is one, `undo` never again says plainly to start LND, because an unmarked database gives no digest to compare. It still removes the mark: an LND that has really lost data must run, to have its peers close.
+
+What is left:
+
+- A logical replica or an etcd mirror that keeps up, if the operator gives it to `stamp` and to every later step. The same goes for a clone of a machine with its memory.
+- A backup that is written over the live file keeps its identity. It is then LND's database, and only the token, the trial and doubt can tell that it is old.
+- A store that is lost forgets a refutation.
+- **Nothing can stop a copy of LND that is started later.** The guide has those destroyed.
 
 ## What is stored
 

@@ -1,12 +1,22 @@
-# An import can mark a copy, and forgets a refutation
+# An import could mark a copy, and forgot a refutation
 
-Rank 1. Open, and in no release.
+Rank 1. Fixed, and in no release.
 
-**Found** by an independent tester, a model, from reading. None was reproduced, and no test shows them.
+**Found** by an independent tester, a model, from reading. With a real LND, `prove` then took a copy that was made after the stamp.
 
-1. A copy of LND's database that is made after the stamp passes every step, and the peers agree with it. The real one stays unmarked, so both programs can act.
-2. `undo` warns against starting LND only if it sees the phase `refuted`. Run again, it says to start LND on the same database.
-3. After that undo the same copy can be proved again, and committed while the refuting peer is away. Only doubt then guards its channels.
-4. `undo` on an unmarked copy says to start LND, while the real one is still marked.
+**Showed.**
 
-**Ideas.** Bind the mark to the database that the running LND used when it was stamped. Keep refuted digests in the log. Both need the model first.
+1. Such a copy passed every step, and the peers agreed with it. The real database stayed unmarked, so both programs could act.
+2. `undo` warned against starting LND only if it saw the phase `refuted`. Run again, it said to start LND on the same database.
+3. After that undo the same copy could be proved again, and committed while the refuting peer was away.
+4. `undo` on an unmarked copy said to start LND, while the real one was still marked.
+
+The model then showed a fifth: `commit` on a copy of the *marked* database went live while the real one's mark could still be removed.
+
+**Cause.** A database was known only by its contents, which a copy shares. A refutation was only a phase, which the undo ends. The model had one database and no peer.
+
+**Fix.** The stamp names the database that the running LND has open, and the exporter refuses any other in every verb but `keys` and `history`. The log keeps each refuted commitment.
+[The design](../moving-in.md#which-database-is-lnds) has the options, and what is left.
+
+**Test.** The world `Copies` in `lab/sim/tests/moving_model.rs`, where each of the five is a flaw that breaks a property. `tools/lnd-export/stamp_test.go` on bbolt, SQLite and etcd, the router's test of a refuted move,
+and the trial `moving` of `lab/interop`. Each was seen to fail.
