@@ -1,5 +1,6 @@
 """An LND that will move to Picket, and what its operator does to it beforehand."""
 
+import shutil
 import signal
 import time
 from pathlib import Path
@@ -32,6 +33,23 @@ def start_database(kind: str, machine: Machine, etcd: Path | None) -> str:
         until("Postgres", lambda: run(*machine.inside("pg_isready", "-h", "127.0.0.1")))
         lines += "db.postgres.dsn=postgres://postgres@127.0.0.1/postgres?sslmode=disable\n"
     return lines
+
+
+def copy_on_server(kind: str, machine: Machine, conf: Path, name: str) -> None:
+    """Copies the database of a stopped LND, if a server has it, and points `conf` at the copy."""
+    if kind.startswith("postgres"):
+        run(
+            *machine.inside("createdb", "-h", "127.0.0.1", "-U", "postgres", "-T", "postgres", name)
+        )
+        conf.write_text(conf.read_text().replace("/postgres?", f"/{name}?"))
+    elif kind == "etcd":
+        data, port = machine.folder.with_name(kind), 2400 + 2 * len(machine.programs)
+        urls = (f"--{it}-client-urls=http://127.0.0.1:{port}" for it in ("listen", "advertise"))
+        own = shutil.copytree(data, data.with_suffix(f".{name}"))
+        program = Path(f"/proc/{machine.programs['etcd'].pid}/exe").resolve()
+        peers = f"--listen-peer-urls=http://127.0.0.1:{port + 1}"
+        machine.start(f"etcd-{name}", program, f"--data-dir={own}", peers, *urls)
+        conf.write_text(conf.read_text().replace(":2379", f":{port}"))
 
 
 class Leaving(Lnd):

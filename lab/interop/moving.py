@@ -1,16 +1,20 @@
 """A real LND moves to Picket, by docs/operating/moving-in.md."""
 
 import copy
+import itertools
 import json
 import shutil
+import signal
+import subprocess
 import time
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
-from cluster import Cluster
+from cluster import SERVICES, Cluster
 from flows import FEES_SAT, Flows
 from incumbent import Incumbent
+from leaving import copy_on_server
 from load import Load
 from machines import FLOATING, Failure, expect, run, until
 from network import Network, together
@@ -51,7 +55,7 @@ class Move:
             "peers keep states with HTLCs": self.keep_old_states,
             "keys and history, while LND runs": self.go_ahead,
             "an HTLC and a coin are refused by name": self.refusals,
-            "a trial, a takeover and an undo": self.try_and_undo,
+            "a trial and an undo, through copies, the ceiling and kills": self.try_and_undo,
             "LND forwards again": self.old.forward,
             "an old copy is refused": self.old_copy,
             "the move": self.move,
@@ -59,9 +63,15 @@ class Move:
             "takeovers": lambda: take_over(self.network, takeovers, seed, fee_sat=0)[0],
             "closes by each side": self.closes,
             "states from before the move are punished": self.cheats,
+            "a total loss, and recovery from the safe": self.total_loss,
         }
 
     def step(self, verb: str, folder: Path | None = None, census: Path | None = None) -> Json:
+        return json.loads(run(*self.command(verb, folder, census)))[0]
+
+    def command(
+        self, verb: str, folder: Path | None = None, census: Path | None = None
+    ) -> list[str | Path]:
         config = self.picket.hosts[0].folder / "picket.toml"
         words: list[str | Path] = ["import", verb, "--json", "--config", config]
         if verb == "prove":
@@ -69,7 +79,7 @@ class Move:
         if verb == "try":
             words += ["--wait", "120"]
         exporter = [*self.lnd.exporter, f"--lnddir={folder or self.lnd.folder}"]
-        return json.loads(run(self.picket.program, *words, "--", *exporter))[0]
+        return [self.picket.program, *words, "--", *exporter]
 
     def keep_old_states(self) -> str:
         self.revoked = {flows: flows.keep_old_state() for flows in self.flows}
@@ -119,35 +129,75 @@ class Move:
         states = self.step("try")["states"]
         expect(states == f"{len(self.points)} agreed", states)
 
+    def copy_database(self, name: str) -> Path:
+        """Returns a folder whose lnd.conf names the copy."""
+        folder = self.lnd.snapshot(self.lnd.folder.with_suffix(f".{name}"))
+        copy_on_server(self.old.database, self.lnd.machine, folder / "lnd.conf", name)
+        return folder
+
+    def expect_copy_refused(self, folder: Path, verb: str) -> None:
+        expect_refusal(partial(self.step, verb, folder), "not the database that LND ran on")
+
     def try_and_undo(self) -> str:
         self.old.drain(self.picket.new_address())
         self.lnd.stop()
-        self.copy = self.lnd.snapshot(self.lnd.folder.with_suffix(".old"))
-        self.step("prove")
+        self.copy = self.copy_database("old")
+        self.expect_copy_refused(self.copy, "prove")
+        self.picket.ask("settings", "set", "funds.ceiling_sat=1000")
+        expect_refusal(partial(self.step, "prove"), "past its ceiling")
+        self.picket.ask("settings", "set", f"funds.ceiling_sat={10**11}")
+        kills = self.through_kills("prove")
+        self.expect_copy_refused(self.copy, "try")
+        kills += self.through_kills("try")
         self.hear_peers()
+        self.expect_copy_refused(self.copy, "undo")
+        self.expect_copy_refused(self.copy_database("marked"), "undo")
         self.expect_lnd_refuses()
         strike(self.picket, self.picket.active(), "crash")
         self.hear_peers()
-        self.step("undo")
+        kills += self.through_kills("undo")
         self.old.restart()
         self.expect_all_open()
-        return ""
+        return f"{kills} kills"
+
+    def through_kills(self, verb: str) -> int:
+        """Kills the command with its exporter, each time later, until it ends first."""
+        for kills in itertools.count():
+            seconds = f"{0.05 * 1.2**kills:.3f}"
+            command = ["timeout", "--signal=KILL", seconds, *self.command(verb)]
+            done = subprocess.run(command, capture_output=True, text=True, check=False)
+            if done.returncode != -signal.SIGKILL:
+                break
+        expect(done.returncode == 0, done.stderr)
+        return kills
 
     def old_copy(self) -> str:
-        """With its own census it passes every proof, and only the peers can tell."""
+        """Put back over the live files, it passes every proof, and only the peers can tell."""
         if self.old.database.startswith(("postgres", "etcd")):
             raise NotImplementedError("the database is not in LND's folder")
         self.lnd.take_census()
+        stamp = [*self.lnd.exporter, f"--datadir={self.copy}/data", "--census", self.lnd.census]
+        expect_refusal(partial(run, *stamp, "stamp"), "LND does not run on")
         self.lnd.stamp()
         self.lnd.stop()
-        expect_refusal(partial(self.step, "prove", self.copy), "lacks the census's stamp")
-        self.step("prove", self.copy, self.copy / "census")
-        states = self.step("try", self.copy)["states"]
-        expect_refusal(partial(self.step, "commit", self.copy), "proved its state to be old")
-        self.step("undo", self.copy)
+        live, census = self.copy_database("live"), self.copy / "census"
+        self.put_back(self.copy)
+        expect_refusal(partial(self.step, "prove"), "lacks the census's stamp")
+        self.step("prove", census=census)
+        states = self.step("try")["states"]
+        expect_refusal(partial(self.step, "commit"), "proved its state to be old")
+        for _ in range(2):
+            said = run("sh", "-c", '"$@" 2>&1', "sh", *self.command("undo"))
+            expect("Never start LND on" in said and "Start LND now" not in said, said)
+            strike(self.picket, self.picket.active(), "crash")
+        expect_refusal(partial(self.step, "prove", census=census), "proved its state to be old")
+        self.put_back(live)
         self.old.restart()
         self.expect_all_open()
         return str(states)
+
+    def put_back(self, folder: Path) -> None:
+        shutil.copytree(folder / "data", self.lnd.folder / "data", dirs_exist_ok=True)
 
     def move(self) -> str:
         self.old.drain(self.picket.new_address())
@@ -217,3 +267,30 @@ class Move:
     def cheats(self) -> str:
         self.network.mine(1)
         return ", ".join(f"{it.a.name}: {it.cheat(old)}" for it, old in self.revoked.items())
+
+    def total_loss(self) -> str:
+        """The cheats close with old balances, so only those with the others are due."""
+        picket, chain, first = self.picket, self.network.chain, self.flows[0]
+        honest = {peer.id for peer in self.network.peers} - {it.a.id for it in self.flows}
+        rows = picket.ask("channels")
+        due = sum(row["local_sat"] for row in rows if row["peer"] in honest)
+        host, address = picket.active(), chain.call("getnewaddress")
+        safe = host.folder.with_name("safe")
+        listed = shutil.copy(host.folder / "data/node/channels.json", safe)
+        for each in picket.hosts:
+            for service in SERVICES:
+                each.kill(service)
+            shutil.rmtree(each.folder)
+        for name in ("picket.unseal", "unseal.key"):
+            safe.with_name(name).unlink()
+        host = picket.hosts[0]
+        host.folder.mkdir()
+        files = ("--config", safe / "picket.toml", "--key", safe.with_name("recovery.key"))
+        order = ("--channels", listed, "--to", address, "--silent-hosts-are-off")
+        host.start("recover", picket.program, "recover", *files, "close-all", *order)
+        recovery = host.programs["recover"]
+        first.mine_until("the recovery", lambda: recovery.poll() is not None, 1, 200)
+        expect(recovery.returncode == 0, (host.folder / "recover.log").read_text())
+        swept = round(chain.call("getreceivedbyaddress", address) * 10**8)
+        expect(swept > due - len(rows) * FEES_SAT // 6, f"{swept} of {due} sat were swept")
+        return f"{len(rows)} channels, {swept} sat"
