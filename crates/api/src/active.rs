@@ -8,7 +8,7 @@ use bitcoin::{FeeRate, OutPoint};
 use picket_router::OpenRequest;
 use tokio::sync::{Mutex, Semaphore, watch};
 
-use crate::lnd::Seat;
+use crate::lnd::{Feeds, Seat};
 use crate::model::{PolicyChange, View};
 use crate::proto::picket::Activity;
 use crate::{Failure, Node, QueryLane};
@@ -40,6 +40,7 @@ pub struct Active {
     activity: watch::Sender<Option<Activity>>,
     pub acceptor: Seat<crate::lnd::Open>,
     pub interceptor: Seat<()>,
+    pub feeds: Feeds,
 }
 
 /// A value, when it was read, and after how many changes.
@@ -64,6 +65,7 @@ impl Active {
             activity,
             acceptor,
             interceptor,
+            feeds: Feeds::default(),
         }
     }
 

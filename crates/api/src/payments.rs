@@ -4,7 +4,9 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use picket_channel::{BlindedPath, PaymentHash};
-use picket_router::own::{Attempt, Invoice, NewInvoice, Order, Path, Payment, Reason, Refused};
+use picket_router::own::{
+    Attempt, Counters, Invoice, NewInvoice, Order, Path, Payment, Reason, Refused,
+};
 use tokio::sync::broadcast;
 use tonic::Status;
 
@@ -22,6 +24,8 @@ pub trait Payments: Send + Sync {
     async fn invoice(&self, hash: PaymentHash) -> Result<Option<Invoice>, Failure>;
     /// Invoices by index.
     async fn invoices(&self, page: Page) -> Result<Vec<Invoice>, Failure>;
+    /// The last index of each kind.
+    async fn counters(&self) -> Result<Counters, Failure>;
 
     /// Claims a hash that is neither paid nor in flight. The payment then stays in flight between
     /// attempts, until [`end`](Self::end), a takeover, or the end of `patience`. Gives its index.
@@ -52,15 +56,21 @@ pub trait Payments: Send + Sync {
     ) -> Result<Option<Payment>, Failure>;
     /// Payments by index, and how many there have been in all.
     async fn payments(&self, page: Page) -> Result<(Vec<Payment>, u64), Failure>;
-    /// A hint of each change to a payment from now on.
+    /// A hint of each change to a payment or an invoice from now on.
     fn changes(&self) -> Changes;
 }
 
-/// The hashes of payments that have changed.
+/// The hashes of payments and invoices that have changed.
 pub struct Changes(pub broadcast::Receiver<PaymentHash>);
 
 impl Changes {
-    /// Waits until the payment for `hash` may have changed.
+    /// Waits until anything may have changed, and takes all hints so far.
+    pub async fn any(&mut self) {
+        _ = self.0.recv().await;
+        self.0 = self.0.resubscribe();
+    }
+
+    /// Waits until the payment or invoice for `hash` may have changed.
     pub async fn of(&mut self, hash: PaymentHash) {
         while self.0.recv().await.is_ok_and(|changed| changed != hash) {}
     }

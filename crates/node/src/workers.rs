@@ -38,7 +38,7 @@ pub enum Task {
 #[derive(Clone)]
 pub struct Workers {
     pub directory: Arc<Directory>,
-    /// Each change to a payment of the node's own, once it is in the log.
+    /// Each change to a payment or an invoice of the node's own, once it is in the log.
     pub payments: broadcast::Sender<PaymentHash>,
     inboxes: Arc<[(Sender<Task>, Arc<Waker>)]>,
     undelivered: Arc<AtomicUsize>,

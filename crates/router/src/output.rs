@@ -25,7 +25,7 @@ pub struct Output {
     pub dials: Vec<(NodeId, Option<Vec<PeerAddress>>)>,
     /// For the chain service.
     pub chain: Vec<ToChain>,
-    /// Payments of the node's own that have changed.
+    /// Payments and invoices of the node's own that have changed.
     pub payments: Vec<PaymentHash>,
     /// For operators, once the shard's latest record has committed.
     pub events: Vec<HtlcEvent>,

@@ -31,7 +31,7 @@ pub fn list(view: &View, request: &ListChannelsRequest) -> Result<ListChannelsRe
     Ok(ListChannelsResponse { channels: channels.collect() })
 }
 
-fn describe(view: &View, channel: &model::Channel) -> Channel {
+pub fn describe(view: &View, channel: &model::Channel) -> Channel {
     let terms = &channel.terms;
     let flags = match channel.stage {
         Stage::InDoubt => IN_DOUBT,

@@ -142,7 +142,7 @@ impl Whole<'_> {
         }
     }
 
-    fn vertex(&self, id: &NodeId) -> Option<LightningNode> {
+    pub fn vertex(&self, id: &NodeId) -> Option<LightningNode> {
         let blank = |alias: &str, addresses, timestamp| Profile {
             timestamp,
             alias: alias.to_owned(),
@@ -187,24 +187,32 @@ fn color(rgb: [u8; 3]) -> String {
 }
 
 fn own_edge(view: &View, channel: &model::Channel) -> ChannelEdge {
+    edge((ShortChannelId(channel.id()), &as_any(view, channel)))
+}
+
+/// One of our channels, in the form of other nodes'.
+pub fn as_any(view: &View, channel: &model::Channel) -> picket_graph::Channel {
     let mut ends =
         [(view.snapshot.node_id, Some(channel.policy)), (channel.peer, channel.peer_policy)];
     ends.sort_by_key(|(id, _)| id.0);
-    let as_any = picket_graph::Channel {
+    picket_graph::Channel {
         ends: ends.map(|(id, _)| id),
         policies: ends.map(|(_, it)| it.map(policy)),
         funding: Funding::Unspent(channel.terms.funding, channel.terms.capacity),
         heard_at: 0,
-    };
-    edge((ShortChannelId(channel.id()), &as_any))
+    }
+}
+
+/// Zeros are what LND says of a channel that it has not looked up.
+pub fn funding_of(channel: &picket_graph::Channel) -> (OutPoint, i64) {
+    match channel.funding {
+        Funding::Unspent(funding, capacity) => (funding, sat(capacity)),
+        Funding::Claimed(_) | Funding::Unknown => (OutPoint::new(Txid::all_zeros(), 0), 0),
+    }
 }
 
 fn edge((scid, channel): (ShortChannelId, &picket_graph::Channel)) -> ChannelEdge {
-    let (funding, capacity) = match channel.funding {
-        Funding::Unspent(funding, capacity) => (funding, sat(capacity)),
-        // As LND says of a channel that it has not looked up.
-        Funding::Claimed(_) | Funding::Unknown => (OutPoint::new(Txid::all_zeros(), 0), 0),
-    };
+    let (funding, capacity) = funding_of(channel);
     let updates = channel.policies.iter().flatten().map(|policy| policy.timestamp);
     ChannelEdge {
         channel_id: scid.0,
@@ -231,7 +239,7 @@ pub fn policy(policy: model::Policy) -> Policy {
     }
 }
 
-fn routing_policy(policy: Policy) -> RoutingPolicy {
+pub fn routing_policy(policy: Policy) -> RoutingPolicy {
     RoutingPolicy {
         time_lock_delta: policy.expiry_delta.into(),
         min_htlc: signed(policy.min_htlc.0),

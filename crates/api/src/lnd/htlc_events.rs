@@ -19,9 +19,7 @@ pub fn subscribe(active: &Active) -> Events {
     let rounds = stream::unfold(active.node.accounts().subscribe(), |mut rounds| async {
         let events: Vec<_> = match rounds.recv().await {
             Ok(round) => round.iter().filter_map(event).map(Ok).collect(),
-            Err(_) => vec![Err(Status::resource_exhausted(
-                "this subscriber read too slowly, and has missed events; subscribe again",
-            ))],
+            Err(_) => vec![Err(super::subscriptions::too_slow())],
         };
         Some((stream::iter(events), rounds))
     });

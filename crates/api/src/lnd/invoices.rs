@@ -11,12 +11,15 @@ use tonic::{Request, Status};
 
 use super::payments::{page, parse_hash};
 use super::routes::either_unit;
+use super::subscriptions::{self, Events};
 use super::{Answer, Lnd, features, signed, whole_sat};
 use crate::active::Active;
 use crate::input::parse_node_id;
 use crate::model::{Channel, Stage, View};
 use crate::proto::invoicesrpc::invoices_server::Invoices;
-use crate::proto::invoicesrpc::{CancelInvoiceMsg, CancelInvoiceResp};
+use crate::proto::invoicesrpc::{
+    CancelInvoiceMsg, CancelInvoiceResp, SubscribeSingleInvoiceRequest,
+};
 use crate::proto::lnrpc::*;
 use crate::{Only, Payments};
 use picket_graph::feature_bits;
@@ -145,6 +148,16 @@ pub async fn list(
 
 #[tonic::async_trait]
 impl Invoices for Lnd {
+    type SubscribeSingleInvoiceStream = Events<Invoice>;
+
+    async fn subscribe_single_invoice(
+        &self,
+        request: Request<SubscribeSingleInvoiceRequest>,
+    ) -> Answer<Events<Invoice>> {
+        let hash = parse_hash(&request.get_ref().r_hash)?;
+        Ok(subscriptions::invoices::single(self.payments()?, hash).into())
+    }
+
     async fn cancel_invoice(
         &self,
         request: Request<CancelInvoiceMsg>,
@@ -157,7 +170,7 @@ impl Invoices for Lnd {
     }
 }
 
-fn invoice(own: &own::Invoice) -> Invoice {
+pub fn invoice(own: &own::Invoice) -> Invoice {
     let text = own.request.parse().ok().and_then(|signed| describe(&signed).ok());
     let text = text.expect("this node wrote the invoice");
     let (amount, received) = (own.amount.unwrap_or_default(), own.received());

@@ -17,6 +17,7 @@ mod routes;
 mod seat;
 mod sending;
 mod spending;
+mod subscriptions;
 mod transactions;
 mod version;
 
@@ -29,6 +30,8 @@ use tonic::{Request, Response, Status, Streaming};
 pub use self::acceptor::Open;
 pub use self::channels::{CLOSING, IN_DOUBT};
 pub use self::seat::Seat;
+use self::subscriptions::Events;
+pub use self::subscriptions::Feeds;
 pub use self::transactions::{address, confirmations};
 use crate::input::{parse_node_id, parse_peer_address};
 use crate::instance::Instance;
@@ -115,6 +118,52 @@ impl Lightning for Lnd {
         request: Request<ListInvoiceRequest>,
     ) -> Answer<ListInvoiceResponse> {
         Ok(invoices::list(&*self.payments()?, request.get_ref()).await?.into())
+    }
+
+    type SubscribeInvoicesStream = Events<Invoice>;
+
+    async fn subscribe_invoices(
+        &self,
+        request: Request<InvoiceSubscription>,
+    ) -> Answer<Events<Invoice>> {
+        Ok(subscriptions::invoices::all(self.payments()?, request.into_inner()).await?.into())
+    }
+
+    type SubscribeChannelEventsStream = Events<ChannelEventUpdate>;
+
+    async fn subscribe_channel_events(
+        &self,
+        _: Request<ChannelEventSubscription>,
+    ) -> Answer<Events<ChannelEventUpdate>> {
+        self.0.active()?.feeds.channels.subscribe(self).await
+    }
+
+    type SubscribePeerEventsStream = Events<PeerEvent>;
+
+    async fn subscribe_peer_events(
+        &self,
+        _: Request<PeerEventSubscription>,
+    ) -> Answer<Events<PeerEvent>> {
+        self.0.active()?.feeds.peers.subscribe(self).await
+    }
+
+    type SubscribeTransactionsStream = Events<Transaction>;
+
+    async fn subscribe_transactions(
+        &self,
+        request: Request<GetTransactionsRequest>,
+    ) -> Answer<Events<Transaction>> {
+        subscriptions::transactions::check(request.get_ref())?;
+        self.0.active()?.feeds.transactions.subscribe(self).await
+    }
+
+    type SubscribeChannelGraphStream = Events<GraphTopologyUpdate>;
+
+    async fn subscribe_channel_graph(
+        &self,
+        _: Request<GraphTopologySubscription>,
+    ) -> Answer<Events<GraphTopologyUpdate>> {
+        self.0.active()?.feeds.graph.subscribe(self).await
     }
 
     async fn decode_pay_req(&self, request: Request<PayReqString>) -> Answer<PayReq> {

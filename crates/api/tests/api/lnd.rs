@@ -50,7 +50,7 @@ fn a_closed_channel_that_its_peer_has_not_funded_holds_nothing_in_limbo() {
     assert_eq!((pending.pending_open_channels.len(), pending.total_limbo_balance), (1, 600_000));
 }
 
-fn confirmed_close(index: u64, kind: CloseKind, is_resolved: bool) -> Close {
+pub fn confirmed_close(index: u64, kind: CloseKind, is_resolved: bool) -> Close {
     let [limbo, recovered, capacity] = [70, 30, 1_000_000].map(Amount::from_sat);
     Close {
         peer: node_id(1),

@@ -16,4 +16,5 @@ mod paying;
 mod planned_stop;
 mod queries;
 mod relay;
+mod subscriptions;
 mod watch;

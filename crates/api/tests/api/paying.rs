@@ -33,6 +33,7 @@ pub struct Till {
     reason: Option<Reason>,
     /// The channels that the last invoice was to name.
     hinted: Vec<u64>,
+    pub invoices: Vec<Invoice>,
 }
 
 /// Every hash has a payment that found no route.
@@ -59,8 +60,17 @@ impl Payments for Cashier {
         Ok(None)
     }
 
-    async fn invoices(&self, _: Page) -> Result<Vec<Invoice>, Failure> {
-        Ok(Vec::new())
+    async fn invoices(&self, page: Page) -> Result<Vec<Invoice>, Failure> {
+        let mut all = self.0.lock().till.invoices.clone();
+        all.retain(|it| page.admits(it.index, 0, (it.state != InvoiceState::Open).then_some(true)));
+        Ok(page.cut(all, |it| it.index))
+    }
+
+    async fn counters(&self) -> Result<Counters, Failure> {
+        let (all, mut counters) = (&self.0.lock().till.invoices, Counters::default());
+        counters.invoices = all.len() as u64;
+        counters.receipts = all.iter().filter(|it| it.state != InvoiceState::Open).count() as u64;
+        Ok(counters)
     }
 
     async fn begin(&self, _: Order, _: Duration) -> Result<u64, PaymentError> {

@@ -10,7 +10,8 @@ use picket_channel::{BlindedPath, Keys, PaymentHash};
 use picket_history::{Archive, History, Own, OwnKind, OwnPage, clock};
 use picket_router::Shard;
 use picket_router::own::{
-    Attempt, HOME, Invoice, InvoiceState, NewInvoice, Order, Path, Payment, Reason, Refused,
+    Attempt, Counters, HOME, Invoice, InvoiceState, NewInvoice, Order, Path, Payment, Reason,
+    Refused,
 };
 use tokio::sync::{Mutex, MutexGuard, OnceCell};
 
@@ -253,6 +254,10 @@ impl Payments for Cashier {
         let open: Vec<_> = open.await;
         let all = [self.ended_page(OwnKind::Invoice, page.clone()).await?, open].concat();
         self.confirmed(page.cut(all, |invoice| invoice.index)).await
+    }
+
+    async fn counters(&self) -> Result<Counters, Failure> {
+        self.confirmed(self.home(|shard| shard.state().own().counters).await).await
     }
 
     async fn begin(&self, order: Order, patience: Duration) -> Result<u64, PaymentError> {

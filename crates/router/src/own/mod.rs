@@ -53,8 +53,10 @@ pub enum Refused {
 /// The last number given to each thing. None is given twice.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counters {
-    pub(crate) invoices: u64,
-    pub(crate) receipts: u64,
+    /// How many invoices have been added.
+    pub invoices: u64,
+    /// How many have been paid.
+    pub receipts: u64,
     /// How many payments have begun.
     pub payments: u64,
     pub(crate) attempts: u64,

@@ -36,6 +36,7 @@ impl Shard {
         self.check_room("invoices", invoices.values().map(Invoice::bytes).sum())?;
         invoice.index = self.count(|counters| &mut counters.invoices);
         self.change_own(Change::Invoice(invoice.hash, Some(invoice.clone().into())));
+        self.turn.output.payments.push(invoice.hash);
         Ok(invoice)
     }
 
@@ -46,6 +47,7 @@ impl Shard {
         let cancelled = Invoice { state: InvoiceState::Cancelled, ..open.clone() };
         self.remember(Entry::Own(cancelled.entry(self.now.unix_ms, false).into()));
         self.change_own(Change::Invoice(hash, None));
+        self.turn.output.payments.push(hash);
         self.review_parts(hash);
     }
 
@@ -110,6 +112,7 @@ impl Shard {
         let is_circular = ours.is_some_and(|payment| payment.is_to(self.settings.keys.node_id()));
         self.remember(Entry::Own(invoice.entry(unix_ms, is_circular).into()));
         self.change_own(Change::Invoice(hash, Some(invoice.into())));
+        self.turn.output.payments.push(hash);
         self.give_preimage(hash);
     }
 

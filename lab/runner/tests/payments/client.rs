@@ -80,9 +80,13 @@ impl Client {
         RouterClient::new(self.0.clone()).send_payment_v2(request).await.map(drop)
     }
 
+    pub fn invoices(&self) -> InvoicesClient<Transport> {
+        InvoicesClient::new(self.0.clone())
+    }
+
     pub async fn cancel(&self, hash: &[u8]) -> Result<()> {
         let request = CancelInvoiceMsg { payment_hash: hash.into() };
-        InvoicesClient::new(self.0.clone()).cancel_invoice(request).await.map(drop)
+        self.invoices().cancel_invoice(request).await.map(drop)
     }
 
     pub async fn send(self, payment_hash: Vec<u8>, route: Route) -> Result<HtlcAttempt> {

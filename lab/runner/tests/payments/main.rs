@@ -4,6 +4,7 @@
 mod archiving;
 mod books;
 mod client;
+mod subscriptions;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;

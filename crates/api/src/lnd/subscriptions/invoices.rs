@@ -1,0 +1,123 @@
+//! Streams of invoices. They are read by index from committed state, so a client that resumes
+//! anywhere misses nothing and gets nothing twice, and a slow one only falls behind.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use futures_util::stream::{self, StreamExt, TryStreamExt};
+use picket_channel::PaymentHash;
+use picket_router::own::{self, InvoiceState};
+use tonic::Status;
+
+use super::Events;
+use crate::lnd::invoices::invoice;
+use crate::proto::lnrpc::{Invoice, InvoiceSubscription};
+use crate::{Changes, Failure, Only, Page, Payments};
+
+/// The most invoices that a stream holds at once.
+const BATCH: u64 = 1_000;
+
+/// The last index of each kind that has been sent.
+struct Cursor {
+    payments: Arc<dyn Payments>,
+    changes: Changes,
+    added: u64,
+    settled: u64,
+}
+
+/// Each invoice once as it was added, and once more when it is paid. An index of 0 stands for now.
+pub async fn all(
+    payments: Arc<dyn Payments>,
+    from: InvoiceSubscription,
+) -> Result<Events<Invoice>, Status> {
+    let changes = payments.changes();
+    let counters = payments.counters().await?;
+    let start = |name: &str, given: u64, last: u64| match given {
+        0 => Ok(last),
+        _ if given <= last => Ok(given),
+        _ => Err(Status::out_of_range(format!(
+            "this node's last {name} is {last}; the indices of another node, or of LND before a move, do not apply"
+        ))),
+    };
+    let added = start("add_index", from.add_index, counters.invoices)?;
+    let settled = start("settle_index", from.settle_index, counters.receipts)?;
+    let batches =
+        stream::try_unfold(Cursor { payments, changes, added, settled }, async |mut cursor| {
+            let batch = cursor.next().await?.into_iter().map(|own| Ok(invoice(&own)));
+            Ok::<_, Status>(Some((stream::iter(batch), cursor)))
+        });
+    Ok(batches.try_flatten().boxed())
+}
+
+impl Cursor {
+    /// No invoice is sent as paid before all that were added by then, so a client's highest indices are right.
+    async fn next(&mut self) -> Result<Vec<own::Invoice>, Failure> {
+        let last = loop {
+            let last = self.payments.counters().await?;
+            if (last.invoices, last.receipts) != (self.added, self.settled) {
+                break last;
+            }
+            self.changes.any().await;
+        };
+        let mut batch = Vec::new();
+        if self.added < last.invoices {
+            let indices = advance(&mut self.added, last.invoices);
+            let added = self.payments.invoices(page(indices, Only::Any, BATCH)).await?;
+            batch.extend(
+                added.into_iter().map(|it| own::Invoice { state: InvoiceState::Open, ..it }),
+            );
+        }
+        if self.added == last.invoices && self.settled < last.receipts {
+            let receipts = advance(&mut self.settled, last.receipts);
+            batch.extend(self.paid(receipts).await?);
+        }
+        Ok(batch)
+    }
+
+    /// The invoices with these receipts. The history has them in order of adding, and is read from its end.
+    async fn paid(&self, receipts: RangeInclusive<u64>) -> Result<Vec<own::Invoice>, Failure> {
+        let count = receipts.clone().count();
+        let (mut found, mut until, mut limit) = (BTreeMap::new(), self.added, count as u64);
+        while found.len() < count {
+            let paid = self.payments.invoices(page(1..=until, Only::Paid, limit)).await?;
+            // The rest is in history that is written off.
+            let Some(first) = paid.first() else { break };
+            (until, limit) = (first.index - 1, BATCH.min(limit * 8));
+            found.extend(paid.into_iter().filter_map(|it| match &it.state {
+                InvoiceState::Paid(receipt) if receipts.contains(&receipt.index) => {
+                    Some((receipt.index, it))
+                }
+                _ => None,
+            }));
+        }
+        Ok(found.into_values().collect())
+    }
+}
+
+/// The next batch of indices after `sent`.
+fn advance(sent: &mut u64, last: u64) -> RangeInclusive<u64> {
+    let before = std::mem::replace(sent, last.min(*sent + BATCH));
+    before + 1..=*sent
+}
+
+fn page(indices: RangeInclusive<u64>, only: Only, limit: u64) -> Page {
+    Page { indices, created_unix_s: 0..=u64::MAX, only, limit: limit as usize, from_end: true }
+}
+
+/// One invoice as it is, or once it is added, and after each change, until it is paid or cancelled.
+pub fn single(payments: Arc<dyn Payments>, hash: PaymentHash) -> Events<Invoice> {
+    let start = (payments.changes(), payments, None);
+    let states = stream::try_unfold(start, move |(mut changes, payments, last)| async move {
+        while last.as_ref().is_none_or(|state| *state == InvoiceState::Open) {
+            match payments.invoice(hash).await?.filter(|now| Some(&now.state) != last.as_ref()) {
+                Some(now) => {
+                    return Ok(Some((invoice(&now), (changes, payments, Some(now.state)))));
+                }
+                None => changes.of(hash).await,
+            }
+        }
+        Ok(None)
+    });
+    states.boxed()
+}

@@ -1,0 +1,138 @@
+//! The streams of events, through a standby.
+
+use std::time::Duration;
+
+use bitcoin::hashes::Hash;
+use picket_api::model::{Fees, Stage};
+use picket_api::proto::lnrpc::channel_event_update::UpdateType::{self, *};
+use picket_api::proto::lnrpc::peer_event::EventType::*;
+use picket_api::proto::lnrpc::*;
+use picket_channel::{ChannelKey, Height, Keys};
+use picket_config::HostId;
+use picket_onchain::CloseKind;
+use picket_router::own::{self, InvoiceState, NewInvoice, Receipt};
+use tonic::{Code, Streaming};
+
+use crate::fixture::*;
+use crate::lnd::confirmed_close;
+
+fn next<T>(cluster: &Cluster, stream: &mut Streaming<T>) -> tonic::Result<T> {
+    let within = async { tokio::time::timeout(Duration::from_secs(30), stream.message()).await };
+    Ok(cluster.runtime.block_on(within).expect("an event comes")?.expect("the stream goes on"))
+}
+
+#[test]
+fn a_channels_life_is_told_once_and_in_order() {
+    let cluster = Cluster::start(&[Stage::Active]);
+    let subscribe = |host| {
+        cluster
+            .wait(cluster.lnd(host).subscribe_channel_events(ChannelEventSubscription {}))
+            .unwrap()
+    };
+    let mut streams = [1, 2].map(subscribe);
+    let mut step = |change: fn(&mut World), due: &[UpdateType]| {
+        change(&mut cluster.world.lock());
+        for stream in &mut streams {
+            let told = due.iter().map(|_| next(&cluster, stream).unwrap().r#type());
+            assert_eq!(told.collect::<Vec<_>>(), due);
+        }
+    };
+    step(|world| world.stages.push(Stage::Opening), &[PendingOpenChannel]);
+    step(|world| world.stages[1] = Stage::Active, &[OpenChannel, ActiveChannel]);
+    step(|world| world.stages[1] = Stage::Closed, &[InactiveChannel]);
+    step(
+        |world| {
+            _ = world.closes.insert(ChannelKey(1), confirmed_close(1, CloseKind::LocalForce, false))
+        },
+        &[ClosedChannel],
+    );
+    step(
+        |world| world.closes.get_mut(&ChannelKey(1)).unwrap().is_resolved = true,
+        &[FullyResolvedChannel],
+    );
+    let settles_between_looks = |world: &mut World| {
+        world.stages.clear();
+        world.closes.insert(ChannelKey(0), confirmed_close(0, CloseKind::LocalForce, true));
+    };
+    step(settles_between_looks, &[InactiveChannel, ClosedChannel, FullyResolvedChannel]);
+    cluster.world.lock().take_over(HostId::ALL[1], picket_log::Cause::Handover);
+    for stream in &mut streams {
+        assert_eq!(next(&cluster, stream).unwrap_err().code(), Code::Unavailable);
+    }
+}
+
+#[test]
+fn peers_policies_and_transactions_are_told_as_they_change() {
+    let cluster = Cluster::start(&[Stage::Active, Stage::Inactive, Stage::Active]);
+    let mut lnd = cluster.lnd(1);
+    let mut peers = cluster.wait(lnd.subscribe_peer_events(PeerEventSubscription {})).unwrap();
+    let mut graph =
+        cluster.wait(lnd.subscribe_channel_graph(GraphTopologySubscription {})).unwrap();
+    let mut wallet =
+        cluster.wait(lnd.subscribe_transactions(GetTransactionsRequest::default())).unwrap();
+    let sent = bitcoin::constants::genesis_block(bitcoin::Network::Regtest).txdata.remove(0);
+    let mut world = cluster.world.lock();
+    // Channel 1 is private.
+    world.stages = vec![Stage::Active, Stage::Active, Stage::Closed];
+    world.fees = [0, 1].map(|key| (ChannelKey(key), Fees { rate_ppm: 5, ..DEFAULT_FEES })).into();
+    world.accounts.unconfirmed.push(picket_history::Transaction {
+        raw: bitcoin::consensus::serialize(&sent),
+        kind: picket_history::Kind::Withdrawal,
+        amount_sat: -7,
+        fee_sat: None,
+        own_inputs: Vec::new(),
+        own_outputs: Vec::new(),
+    });
+    drop(world);
+
+    for (number, kind) in [(3, PeerOffline), (2, PeerOnline)] {
+        let event = next(&cluster, &mut peers).unwrap();
+        assert_eq!((event.r#type(), event.pub_key), (kind, node_id(number).to_string()));
+    }
+    let update = next(&cluster, &mut graph).unwrap();
+    let ([changed], [closed]) = (&update.channel_updates[..], &update.closed_chans[..]) else {
+        panic!("{update:?}")
+    };
+    assert_eq!((changed.chan_id, &changed.advertising_node), (scid(0), &node_id(0).to_string()));
+    assert_eq!(changed.routing_policy.unwrap().fee_rate_milli_msat, 5);
+    assert_eq!(
+        closed.chan_point.as_ref().unwrap().funding_txid_bytes,
+        funding(2).txid.to_byte_array()
+    );
+    let told = next(&cluster, &mut wallet).unwrap();
+    assert_eq!((told.tx_hash, told.amount), (sent.compute_txid().to_string(), -7));
+
+    let earlier = GetTransactionsRequest { start_height: 5, ..Default::default() };
+    let refused = cluster.wait(lnd.subscribe_transactions(earlier));
+    assert_eq!(refused.unwrap_err().code(), Code::InvalidArgument);
+}
+
+#[test]
+fn invoices_resume_from_any_index_though_the_oldest_were_paid_last() {
+    const COUNT: u64 = 1_100;
+    let cluster = Cluster::start(&[]);
+    let model = NewInvoice::default()
+        .sign(&Keys::from_seed(&[7; 32]), bitcoin::Network::Regtest, 9, [1; 32])
+        .unwrap();
+    let paid = |index| {
+        let receipt =
+            Receipt { index: COUNT + 1 - index, unix_ms: 0, height: Height(1), parts: Vec::new() };
+        own::Invoice { index, state: InvoiceState::Paid(receipt), ..model.clone() }
+    };
+    cluster.world.lock().till.invoices = (1..=COUNT).map(paid).collect();
+    let subscribe = |add_index, settle_index| {
+        cluster.wait(
+            cluster.lnd(1).subscribe_invoices(InvoiceSubscription { add_index, settle_index }),
+        )
+    };
+    for (added, settled) in [(1, 1), (COUNT, COUNT - 1)] {
+        let mut stream = subscribe(added, settled).unwrap();
+        let adds = (added + 1..=COUNT).map(|index| (index, 0));
+        for due in adds.chain((settled + 1..=COUNT).map(|index| (COUNT + 1 - index, index))) {
+            let told = next(&cluster, &mut stream).unwrap();
+            assert_eq!((told.add_index, told.settle_index), due);
+            assert_eq!(told.r_preimage.is_empty(), !told.settled);
+        }
+    }
+    assert_eq!(subscribe(1, COUNT + 1).unwrap_err().code(), Code::OutOfRange);
+}
