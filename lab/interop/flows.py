@@ -181,6 +181,7 @@ class Flows:
         return channels
 
     def cheat(self, revoked: list[Channel]) -> str:
+        expect(bool(revoked), "the old copy has no channel to cheat with")
         a, points = self.a, {channel.point for channel in revoked}
         until("the HTLCs to end", lambda: a.htlcs() == 0)
         due = self.wealth() + sum(it.balance_sat for it in a.channels() if it.point in points)

@@ -120,13 +120,12 @@ fn a_ticket_that_takes_a_notice_away_is_seen() {
 
 #[test]
 fn a_partial_checkpoint_that_misses_a_change_is_seen() {
-    let verdict =
-        first_violation("change_missed", "partial-payments", 0..200).expect("it went unnoticed");
-    // A later event may not fit the old image, which stops the load before any takeover.
-    assert!(verdict.contains("StaleResume") || verdict.contains("Panic"), "{verdict}");
+    // A later event may not fit the old image, which would end a run of all the seeds first.
+    let verdict = |seed| first_violation("change_missed", "partial-payments", seed..seed + 1);
+    assert!((0..200).filter_map(verdict).any(|verdict| verdict.contains("StaleResume")));
 }
 
 #[test]
 fn trimming_a_checkpoint_that_is_kept_is_seen() {
-    assert!(first_violation("kept_trimmed", "partial", 0..200).is_some());
+    assert_caught("kept_trimmed", "partial", "no instance is active");
 }

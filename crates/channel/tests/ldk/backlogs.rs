@@ -71,6 +71,19 @@ fn a_true_claim_stands_only_for_its_own_signatures_and_commitment() {
     assert!(matches!(network.hub.receive(ACCEPTED, good), Err(Violation::Fail(_))), "a replay");
 }
 
+#[test]
+fn a_true_claim_does_not_stand_for_a_commitment_that_has_changed_since() {
+    let mut network = Network::with(Setup::with_all_slots());
+    network.pay(ACCEPTED, Msat(5_000_000));
+    let signed = decode(&network.intercept(ACCEPTED, SIGNED)).unwrap();
+    answer(network.hub.ends[ACCEPTED].channel.delegate_check(&signed), &network.hub.settings.keys);
+    let channel_id = network.channel(ACCEPTED).id().into();
+    let fee = lightning::ln::msgs::UpdateFee { channel_id, feerate_per_kw: 1_234 };
+    network.hub.receive(ACCEPTED, Message::UpdateFee(fee)).unwrap();
+    let refused = network.hub.receive(ACCEPTED, signed);
+    assert!(matches!(&refused, Err(Violation::Fail(_))), "{refused:?}");
+}
+
 fn answer(errand: Option<Weak<Errand>>, keys: &Keys) {
     let errand = errand.unwrap().upgrade().unwrap();
     let question = postcard::to_stdvec(&errand.question).unwrap();

@@ -119,6 +119,24 @@ fn the_longest_payload_passes_but_an_absent_payer_is_kept_only_one() {
 }
 
 #[test]
+fn an_unknown_field_or_one_of_the_wrong_length_is_neither_logged_nor_passed_on() {
+    let run = |extras| {
+        let mut node = Fixture::new();
+        node.peers[RECEIVER].holds = true;
+        node.pay(Payment::new(2));
+        node.settle();
+        node.peers[RECEIVER].fulfil(0, Payment::new(2).preimage);
+        let (fulfil, signed) = (node.take_raw(RECEIVER), node.take_raw(RECEIVER));
+        node.send_raw(RECEIVER, [&fulfil[..74], Extras::bytes(&extras)].concat());
+        node.send_raw(RECEIVER, signed);
+        node.settle();
+        let is_kept = |it: &&Item| matches!(it, Item::Channel(_, Event::Extras(..)));
+        (heard_extras(&node).concat(), node.items().iter().filter(is_kept).count())
+    };
+    assert_eq!(run(Extras::new([(1, &[7; 919][..]), (9, &[7; 2])])), run(Extras::default()));
+}
+
+#[test]
 fn at_level_1_none_is_logged_or_passed_on() {
     let mut node = two_payments(Level::ONE, 272);
     node.settle();

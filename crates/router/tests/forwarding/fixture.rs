@@ -399,7 +399,9 @@ impl Fixture {
         assert_eq!(output.halt, None);
         for errand in output.errands.iter().filter_map(std::sync::Weak::upgrade) {
             if let Some(confirmed) = &mut self.confirmed {
-                errand.answer(errand.question.work_out(&self.settings.keys));
+                let answer = errand.question.work_out(&self.settings.keys);
+                assert_ne!(format!("{answer:?}"), "Answer(False)", "an honest peer's claim");
+                errand.answer(answer);
                 *confirmed += 1;
             }
         }

@@ -9,6 +9,7 @@ use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use bitcoin::Network;
 use bitcoin::constants::ChainHash;
 use bitcoin::secp256k1::PublicKey;
 use lightning::ln::msgs::{self, BaseMessageHandler, ChannelMessageHandler, RoutingMessageHandler};
@@ -64,11 +65,12 @@ impl Session {
     /// The initiator's side if the responder's key is given, and otherwise the responder's.
     pub fn new(
         keys: Arc<KeysManager>,
-        features: InitFeatures,
+        (network, features): (Network, InitFeatures),
         gossip: Option<Arc<dyn RoutingMessageHandler>>,
         responder: Option<PublicKey>,
     ) -> Self {
         let tap = Rc::new(Tap {
+            network,
             features,
             node_features: RefCell::new(NodeFeatures::empty()),
             remote: Cell::new(None),
@@ -169,6 +171,7 @@ impl SocketDescriptor for Pipe {
 
 /// Stands where the channel manager would, and queues messages in both directions.
 struct Tap {
+    network: Network,
     features: InitFeatures,
     node_features: RefCell<NodeFeatures>,
     remote: Cell<Option<PublicKey>>,
@@ -262,7 +265,7 @@ impl ChannelMessageHandler for Tap {
     }
 
     fn get_chain_hashes(&self) -> Option<Vec<ChainHash>> {
-        Some(vec![ChainHash::REGTEST, ChainHash::BITCOIN])
+        Some(vec![self.network.chain_hash()])
     }
 
     fn message_received(&self) {}
@@ -338,8 +341,10 @@ mod tests {
     fn every_message_of_a_large_read_is_heard_at_once() {
         let [ours, theirs] = [1, 2].map(|seed| Arc::new(KeysManager::new(&[seed; 32], 1, 1, true)));
         let responder = theirs.get_node_id(Recipient::Node).ok();
-        let mut sender = Session::new(ours, InitFeatures::empty(), None, responder);
-        let mut receiver = Session::new(theirs, InitFeatures::empty(), None, None);
+        let mut sender =
+            Session::new(ours, (Network::Regtest, InitFeatures::empty()), None, responder);
+        let mut receiver =
+            Session::new(theirs, (Network::Regtest, InitFeatures::empty()), None, None);
         for _ in 0..3 {
             receiver.receive(&sender.take_output());
             sender.receive(&receiver.take_output());

@@ -82,7 +82,8 @@ impl Peer {
         let mut features = self.ldk.manager.init_features();
         // It takes them, and ignores them.
         features.set_onion_messages_optional();
-        Session::new(self.ldk.keys.clone(), features, gossip, dialed.then(|| self.node_id()))
+        let init = (self.shared().options.network, features);
+        Session::new(self.ldk.keys.clone(), init, gossip, dialed.then(|| self.node_id()))
     }
 
     /// The real connect stands for the SYN's arrival, half a round trip after the dial.
