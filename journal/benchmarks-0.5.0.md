@@ -1,6 +1,6 @@
 # The benchmarks of 0.5.0
 
-Every run behind [Performance](../docs/performance.md), of `b601c41`. Two fresh virtual machines with 32 AMD EPYC cores (family 25) ran nothing else,
+Every run behind [the figures of 0.5.0](release-timings.md#takeovers-at-real-round-trips), of `b601c41`. Two fresh virtual machines with 32 AMD EPYC cores (family 25) ran nothing else,
 with release builds and no warm-up. The first ran `targets`, the graph and the pass over all channels, and the second the rest. Each part was one `make bench PARTS=…`.
 "Withheld" is how long the machine's CPUs waited for its host's. No run was left out or repeated, and no workload file was changed.
 Every safety count was 0, and the node failed no payment. Times are in seconds unless marked.

@@ -112,7 +112,7 @@ sent it, and so counted thousands of the active's relayed packets.
 
 ## Connections behind the tunnel, as built
 
-[Performance](../docs/performance.md#routed-zones) has the final runs. These are earlier ones at full size, on an idle machine of 32 cores, three at a time, with one part switched off in each.
+[Release timings](release-timings.md) has the final runs. These are earlier ones at full size, on an idle machine of 32 cores, three at a time, with one part switched off in each.
 A run had five losses of the active's zone with a move of 1 s, and wallets that redial in 5 s. Cells are the range over its faults.
 
 | Build | Added wait, p50 | p99 | Kept |
