@@ -47,3 +47,4 @@ That takes a restore of `/etc/picket` with the data on each machine that stayed,
 
 **Tests:** three searches in `model/rosters.rs`; `three_hosts_from_before_the_arbiters_wait_for_them`, `with_their_settings_put_back_too_they_stop_once_an_arbiter_is_heard`,
 `two_replaced_machines_give_no_floor_although_one_was_wiped`, `a_removed_arbiter_is_told_so_and_cannot_talk_its_way_back_in`.
+`they_also_wait_until_then` shows the limit, and is expected to fail.

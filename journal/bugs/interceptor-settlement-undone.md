@@ -18,3 +18,4 @@ closed the channel first, and one that met a stale chain for 90 s. Two kinds of 
 
 **What stays.** Questions are not logged. A successor admits afresh, and where a tool is required it spares inherited forwards the limits on their peer.
 A takeover together with a close, or with less room on the channel, still fails a forward that the tool was asked about. Asking again could have the tool pay for an HTLC that the node cannot collect.
+`a_close_and_a_takeover_together_spare_what_the_tool_was_asked_about` is expected to fail.

@@ -17,3 +17,4 @@ as it does when the other source disagrees. That claim now costs 157,630 sat. Th
 so a commitment may be paid for whose HTLCs then cost too much to claim. A second source ends both.
 
 **Test.** `nor_while_the_sound_source_gives_no_estimate` and `nor_on_a_node_that_has_no_other_source` in `crates/chain`, both seen to fail. `a_spike_is_met_near_a_deadline_while_the_other_source_is_down` bounds the cost.
+`that_claim_costs_only_what_blocks_need` is expected to fail.

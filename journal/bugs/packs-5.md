@@ -28,3 +28,4 @@ and no other is in doubt. `a_paid_hash_outlasts_its_segment_and_no_other_is_in_d
 
 **Left.** Where the hashes themselves are lost on all three hosts, the rule of dates is all there is, with its flaw. That is a segment of level 1, a block of the Hashes table,
 or a segment that stayed lost while 25,000 later hashes pushed its own out of the log.
+`a_paid_hash_outlasts_a_segment_of_level_1` is expected to fail. It shows the lost hash, and not the second payment.

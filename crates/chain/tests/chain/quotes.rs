@@ -97,15 +97,26 @@ fn nor_while_the_sound_source_gives_no_estimate() {
     }
 }
 
-#[test]
-fn nor_on_a_node_that_has_no_other_source() {
-    let (blocks, sat) = World::open(false).time_out(|world| {
+/// The blocks and the fees that a claim takes, on the word of the only source.
+fn claim_on_a_lone_estimate() -> (u32, u64) {
+    World::open(false).time_out(|world| {
         world.hosts[US].options.endpoints.truncate(1);
         world.hosts[US].take_over();
         world.set_fees(1, 2, 2);
         world.quote(0, 1, ABSURD);
-    });
+    })
+}
+
+#[test]
+fn nor_on_a_node_that_has_no_other_source() {
+    let (blocks, sat) = claim_on_a_lone_estimate();
     assert!(blocks == 2 && sat < 200_000, "{blocks} blocks and {sat} sat");
+}
+
+#[test]
+#[should_panic(expected = "known bug lone-estimate-burns-a-claim")]
+fn that_claim_costs_only_what_blocks_need() {
+    assert!(claim_on_a_lone_estimate().1 < 2_000, "known bug lone-estimate-burns-a-claim");
 }
 
 #[test]

@@ -112,6 +112,14 @@ fn any_hash_may_have_been_paid_in_a_segment_of_level_1_that_is_written_off() {
     }
 }
 
+/// Only the invoice's date then keeps it from being paid again, and the payee chose that.
+#[test]
+#[should_panic(expected = "known bug packs 5")]
+fn a_paid_hash_outlasts_a_segment_of_level_1() {
+    let known = after_a_write_off(false).payment(1);
+    assert!(matches!(known, Err(Error::PaidWrittenOff)), "known bug packs 5");
+}
+
 #[test]
 fn no_lost_run_makes_a_paid_hash_look_new() {
     for table in [TableId::Hashes, TableId::Own, TableId::Forwards, TableId::Penalty] {

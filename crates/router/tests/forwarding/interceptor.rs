@@ -191,3 +191,18 @@ fn a_stop_and_a_takeover_spare_what_the_tool_was_asked_about() {
     let questions = seat_tool(&mut node);
     assert_eq!((settle_all(&mut node, &questions), collected(&node)), (1, 1));
 }
+
+#[test]
+#[should_panic(expected = "known bug interceptor-settlement-undone")]
+fn a_close_and_a_takeover_together_spare_what_the_tool_was_asked_about() {
+    let mut node = limited(PeerLimits { needs_interceptor: true, ..PeerLimits::default() });
+    let question = intercept(&mut node, Payment::new(2));
+    node.turn(PAYER, |shard| shard.handle_finding(question.source.channel, Finding::Spent));
+    node.settle();
+    node.take_over();
+    let _questions = seat_tool(&mut node);
+    node.wait(5);
+    rule(&mut node, &question, Ruling::Settle(Payment::new(2).preimage));
+    let is_collected = node.channel(PAYER).incoming().any(|it| it.preimage().is_some());
+    assert!(is_collected, "known bug interceptor-settlement-undone");
+}

@@ -217,6 +217,14 @@ fn with_their_settings_put_back_too_they_stop_once_an_arbiter_is_heard() {
 }
 
 #[test]
+#[should_panic(expected = "known bug former-members-run-again")]
+fn they_also_wait_until_then() {
+    let store = put_back_from_before_the_arbiters(true);
+    let has_resumed = |id| store.quorum.status(id).unwrap().phase == Phase::Whole;
+    assert!(!HOSTS.into_iter().any(has_resumed), "known bug former-members-run-again");
+}
+
+#[test]
 fn two_replaced_machines_give_no_floor_although_one_was_wiped() {
     let ([a, b, c], store) = (HOSTS, &mut store(8, Members::THREE));
     let backup = store.quorum.back_up(a);
