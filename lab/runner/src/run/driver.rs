@@ -117,6 +117,21 @@ impl<'a> Driver<'a> {
         }
         self.record.end = self.clock.now();
         inputs.try_iter().for_each(|input| self.hear(input));
+        self.note_short_drain();
+    }
+
+    /// What is still open counts as lost. This tells a node that is stuck from one that is behind.
+    fn note_short_drain(&mut self) {
+        let record = &mut *self.record;
+        let open = self.open.values().filter(|route| !record.involves_cheater(**route)).count();
+        let is_last = |payment: &&Payment| payment.ended_at() > Some(record.end - 1.0);
+        let ended = record.payments.iter().filter(is_last).count();
+        if open > 0 && record.cutoff().is_none() {
+            record.notes.push(format!(
+                "the drain ran out with {open} payments open, and {ended} ended in its last second; \
+                 a longer `drain_s` shows whether they are late or lost"
+            ));
+        }
     }
 
     fn plan(&mut self, at: Seconds, task: Task) {
