@@ -55,6 +55,7 @@ fn fail(error: anyhow::Error) -> ! {
 fn live(args: Args) -> Result<()> {
     let signals = Signals::new([SIGINT, SIGTERM])?;
     let config = args.config.load()?;
+    crate::side_by_side::start()?;
     crate::unsealing::receive(&config)?;
     // The parent stops the service if this machine is replaced.
     picket_store::follow_roster(config.member(), || {})?;

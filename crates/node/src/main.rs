@@ -35,6 +35,7 @@ mod replica;
 mod restored;
 mod seed;
 mod shared;
+mod side_by_side;
 mod takeover;
 mod unsealing;
 mod upgrade;

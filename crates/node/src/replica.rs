@@ -12,7 +12,7 @@ use rayon::prelude::*;
 
 use crate::history::Historian;
 use crate::reach::{Targets, sample};
-use crate::shared;
+use crate::{shared, side_by_side};
 
 /// Fewer bytes of records than this are not worth waking other threads for.
 const SIDE_BY_SIDE_FROM_BYTES: usize = 512 << 10;
@@ -22,6 +22,10 @@ pub struct Replica {
     pub watchlist: picket_chain::Watchlist,
     /// The batch that completed the last record.
     batch: Sequence,
+    /// Whether records were applied side by side since the last tick.
+    has_freed_much: bool,
+    /// Whether the list of channels has been shown kept images, which come before the chain's height.
+    owes_heights: bool,
     pub chain: picket_chain::State,
     pub routes: picket_transport::floating::Routes,
     history: Arc<Historian>,
@@ -48,6 +52,8 @@ impl Replica {
             router,
             watchlist,
             batch,
+            has_freed_much: false,
+            owes_heights: false,
             chain,
             routes,
             history,
@@ -78,6 +84,15 @@ impl picket_log::Replica for Replica {
 
     fn tick(&mut self) {
         self.router.prepare(|key, watch| self.watchlist.set(key, watch));
+        if std::mem::take(&mut self.has_freed_much) {
+            side_by_side::release_memory();
+        }
+        if let Some((tip, _)) = self.chain.tip()
+            && std::mem::take(&mut self.owes_heights)
+        {
+            let channels = self.router.links().map(|link| &link.channel);
+            channels.for_each(|channel| self.channel_list.note_channel(channel, || Some(tip)));
+        }
         if self.targets.are_due() {
             self.targets.replace(&[sample(self.router.peers(), self.router.directory())]);
         }
@@ -113,6 +128,7 @@ impl picket_log::Replica for Replica {
         if records.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() < SIDE_BY_SIDE_FROM_BYTES {
             return self.apply_decoded(records.iter().map(decode).collect::<Result<Vec<_>, _>>()?);
         }
+        self.has_freed_much = true;
         let mut decoded = records.par_iter().map(decode).collect::<Result<Vec<_>, _>>()?;
         // The connections' records are many, and bear on nothing else.
         let is_route = |item: &mut Item| matches!(item, Item::Endpoints(_));
@@ -141,6 +157,7 @@ impl Replica {
                 if batch.is_some_and(|batch| std::mem::replace(&mut self.batch, batch) != batch) {
                     router.begin_batch();
                 }
+                self.owes_heights |= batch.is_none();
                 for item in items {
                     self.channel_list.note(&item, || self.chain.tip().map(|(height, _)| height));
                     match item {

@@ -77,7 +77,8 @@ impl Keeper {
         lock(&self.fault).clone()
     }
 
-    fn note_channel(&self, channel: &Channel, tip: impl FnOnce() -> Option<Height>) {
+    /// Looks at one channel. `tip` gives the chain's height.
+    pub fn note_channel(&self, channel: &Channel, tip: impl FnOnce() -> Option<Height>) {
         if !lock(&self.sent).contains(&channel.key()) {
             // A replay can meet a channel before the chain. It is then sent again with its height.
             let listed = Listed::of(channel, tip());

@@ -12,6 +12,7 @@ mod flood;
 mod full_store;
 mod mass_close;
 mod opening;
+mod partial_checkpoints;
 mod penalties;
 #[path = "../field_reports/small_store.rs"]
 mod small_store;
