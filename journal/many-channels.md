@@ -80,11 +80,37 @@ Reaching 1.2 GB needs the list and the gossip to stop copying, and the API to st
 The state may take an eighth of the quota, at 1,300 bytes a channel. Giving it a fifth would have left a quarter to spare, and stopped the reading of peers during each whole checkpoint. So the default is now 4,096 MB.
 The log's length follows the state and not the quota, so a small node stores no more.
 
-## Not yet seen
+## Partial checkpoints on a cluster
 
-No partial checkpoint has been written on a real cluster. At 8,000, 10,000 and 41,100 channels an epoch's second checkpoint was whole, and the cause is unknown.
-The simulation begins them itself, so it does not test the trigger.
+At first none was seen: at 8,000, 10,000 and 41,100 channels an epoch's second checkpoint was whole. The trigger was suspected. A log of its inputs showed that it was right, and that the lab's channels were not idle.
+The first checkpoint comes while they still open. And LDK signs a new `channel_update` every sixth block of a channel's first week, which with the lab's two blocks a second is every 3 s.
+With 15,200 channels and two payments a second, the node logged 5,000 such updates a second, and every channel counted as changed. Peers with 20 channels each sent 60 a second in all; why so few was not traced.
 
-One starved run, with 54% of its payments started late, ended with 8,077 accepted payments unresolved and 2,040 balances that did not match. The same build passed with cores of its own. It has not been traced.
+With 6,000 idle channels on 300 peers, and 95% of the payments on 100 others, a whole checkpoint took 7 to 8.5 MB. Up to three partial ones of 2 to 3.5 MB followed each. Three runs, of 90 to 205 s at 400 and 550 payments a second, passed every check.
+
+| While the log began with a partial checkpoint | Times |
+|---|---|
+| The active was killed, handed over, or lost with its disk | 3 |
+| All three instances were killed; all three hosts lost power | 1; 1 |
+| A standby lost power, or came back with an empty disk or an old one | 4 |
+
+`picket recover --old-data` read a copy of one host with 2,506 channels and no `channels.json`. It swept them all, and punished two revoked commitments with their HTLCs. That was run once, and took too long for the suite.
+`partial_checkpoints.rs` in `lab/runner/tests/on_chain` has a wiped host load one and take over. It fails if kept images are dropped, and it shows [one bug](bugs/no-height-after-a-partial-checkpoint.md).
+
+No fault is known to have struck a cluster during the 0.3 s that a partial checkpoint takes. Only the simulation covers that.
+
+## A starved run that seemed to lose payments
+
+One run with 41,100 channels, and 54% of its payments started late, ended with 8,077 accepted payments unresolved and 2,040 balances that did not match. It had 22,228 updates in flight 10 s before its load ended, and a drain of 20 s.
+Its report names five of each, and all were only pending. Its folders were not kept, so it was repeated on too few cores, with a drain of up to 900 s.
+
+| Channels; cores | Payments open when the load ended; 20 s later | The drain took | Lost; mismatches |
+|---|---|---|---|
+| 4,100; 3 | About 11,800; 3,835 | 30 s | 0; 0 |
+| 41,100, the same workload; 6 | About 25,000; 21,356 | 60 s | 0; 0 |
+
+So the lab had stopped counting. It still counts an open payment as lost, and its report now says how many were open and how many ended in the drain's last second.
+
+## Taken out again
 
 Putting off a checkpoint that would not halve the log was taken out again, after two tests of small stores failed with it. The figures above were measured with it.
