@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use axum::http::HeaderMap;
+use axum::http::{HeaderMap, HeaderValue};
 use bitcoin::hashes::{Hash, sha256};
 use itertools::Itertools;
 use picket_config::Config;
@@ -17,6 +17,8 @@ use crate::shared::Token;
 
 /// LND's clients send the bytes of their macaroon file under this key, in hex.
 pub const TOKEN_HEADER: &str = "macaroon";
+/// The same over REST.
+const REST_TOKEN_HEADER: &str = "grpc-metadata-macaroon";
 /// The address from which a call came to its first host, and that host's signature.
 const ADDRESS_HEADER: &str = "picket-caller-address";
 
@@ -47,6 +49,10 @@ pub struct Holder {
 
 pub fn keyholder_token(config: &Config) -> anyhow::Result<String> {
     Ok(hex::encode(config.seed()?.derive("api keyholder")))
+}
+
+pub fn presented(headers: &HeaderMap) -> Option<&HeaderValue> {
+    headers.get(TOKEN_HEADER).or_else(|| headers.get(REST_TOKEN_HEADER))
 }
 
 pub struct Tokens {
@@ -86,8 +92,7 @@ impl Tokens {
     }
 
     fn recognise(&self, headers: &HeaderMap) -> Result<Holder, String> {
-        let file =
-            headers.get(TOKEN_HEADER).and_then(|it| hex::decode(it).ok()).unwrap_or_default();
+        let file = presented(headers).and_then(|it| hex::decode(it).ok()).unwrap_or_default();
         self.token_holder(&file).map(Ok).unwrap_or_else(|| {
             self.macaroon_holder(self.oven.open(&file).ok_or(
                 "the token is unknown or revoked; give a macaroon, or this cluster's present \

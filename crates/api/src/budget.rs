@@ -90,6 +90,15 @@ impl Budget {
         Ok(Bytes::from_owner(Counted { message, _share: share }))
     }
 
+    /// Counts an answer of this size, until the result is dropped.
+    pub fn hold(&self, bytes: usize) -> Result<Share, Status> {
+        let mut share = Share(self.large_bytes.clone(), 0);
+        if bytes > SMALL_BYTES {
+            share.grow(bytes, MAX_LARGE_BYTES)?;
+        }
+        Ok(share)
+    }
+
     /// An answer that is no stream, counted until its caller has taken it.
     pub async fn send(&self, body: Body) -> Result<Body, Status> {
         if http_body::Body::is_end_stream(&body) {
@@ -97,10 +106,8 @@ impl Budget {
         }
         let all = body.collect().await.map_err(|error| Status::internal(error.to_string()))?;
         let trailers = all.trailers().cloned().map(Ok::<_, Infallible>);
-        let (message, mut share) = (all.to_bytes(), Share(self.large_bytes.clone(), 0));
-        if message.len() > SMALL_BYTES {
-            share.grow(message.len(), MAX_LARGE_BYTES)?;
-        }
+        let message = all.to_bytes();
+        let share = self.hold(message.len())?;
         let message = Full::new(Bytes::from_owner(Counted { message, _share: share }));
         Ok(Body::new(message.with_trailers(std::future::ready(trailers))))
     }

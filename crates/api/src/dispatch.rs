@@ -24,7 +24,7 @@ use tonic::transport::{Channel, ClientTlsConfig, Endpoint};
 use tonic::{Code, Status};
 use tower::ServiceExt;
 
-use crate::access::{Access, Holder, TOKEN_HEADER, Tokens};
+use crate::access::{Access, Holder, Tokens, presented};
 use crate::books::actions::{self, Begun};
 use crate::budget::Budget;
 use crate::instance::Instance;
@@ -47,6 +47,8 @@ const NEW_TOKEN_WITHIN: Duration = Duration::from_millis(500);
 const LAST_ANSWER_WITHIN: Duration = Duration::from_millis(250);
 /// A call that spends and has no stamp starts only while its caller has answered within this time.
 const CALLER_WITHIN: Duration = Duration::from_secs(5);
+const CALLER_SILENT: &str = "nothing was done, as the caller may have left: it did not answer an HTTP/2 PING within 5 s, \
+    or connected by HTTP/1 longer ago than that";
 const LOOK_FIRST: &str = "it may have taken effect, so look before you repeat it";
 const CONNECT_WITHIN: Duration = Duration::from_secs(2);
 /// An eighth of what the smallest quota keeps for claims.
@@ -210,7 +212,7 @@ impl Dispatcher {
             if let Some(caller) = caller.filter(|_| Instant::now() >= wanted_until) {
                 wanted_until = Instant::now() + CALLER_WITHIN;
                 if !caller.answers_within(CALLER_WITHIN).await {
-                    return Err(unstarted("the caller did not answer an HTTP/2 PING in time"));
+                    return Err(unstarted(CALLER_SILENT));
                 }
                 continue;
             }
@@ -315,7 +317,7 @@ impl Dispatcher {
 
     async fn await_token(&self, headers: &HeaderMap) {
         let came = Instant::now();
-        while headers.contains_key(TOKEN_HEADER) && self.tokens.access(headers).is_none() {
+        while presented(headers).is_some() && self.tokens.access(headers).is_none() {
             let patience = match self.instance.member.status().role {
                 Role::Loading => PATIENCE,
                 Role::Standby => NEW_TOKEN_WITHIN,

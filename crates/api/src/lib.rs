@@ -26,6 +26,7 @@ mod peer_limits;
 mod planned_stop;
 mod pooled;
 mod resend;
+mod rest;
 mod server;
 pub mod shared;
 mod short_id;

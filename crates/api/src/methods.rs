@@ -2,13 +2,13 @@
 
 use std::sync::LazyLock;
 
-use prost_reflect::DescriptorPool;
+use prost_reflect::{DescriptorPool, MethodDescriptor};
 use tonic::Status;
 
 use self::Call::{Duplex, Local, Read, Repeatable, Set, Spend, SpendStream, Stream};
 
 /// The definitions in `proto/`.
-pub static PROTOS: LazyLock<DescriptorPool> = LazyLock::new(|| {
+static PROTOS: LazyLock<DescriptorPool> = LazyLock::new(|| {
     let protos = tonic::include_file_descriptor_set!("protos");
     DescriptorPool::decode(&protos[..]).expect("the build made it")
 });
@@ -163,6 +163,11 @@ impl Call {
 pub fn find(path: &str) -> Result<(Call, &'static str), Status> {
     let row = METHODS.iter().find(|row| row.0 == path).map(|&(_, call, needs)| (call, needs));
     row.ok_or_else(|| Status::unimplemented(format!("Picket does not implement {path}")))
+}
+
+pub fn descriptor(path: &str) -> Option<MethodDescriptor> {
+    let (service, method) = path.strip_prefix('/')?.split_once('/')?;
+    PROTOS.get_service_by_name(service)?.methods().find(|it| it.name() == method)
 }
 
 #[cfg(test)]

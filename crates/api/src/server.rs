@@ -14,7 +14,7 @@ use tonic::service::Routes;
 use crate::active::Active;
 use crate::books::Bookkeeper;
 use crate::callers::CALLER_PATH;
-use crate::dispatch::{Dispatcher, dispatch};
+use crate::dispatch::Dispatcher;
 use crate::instance::{HOST_PATH, Instance};
 use crate::lnd::Lnd;
 use crate::operator::Operations;
@@ -32,7 +32,7 @@ const THREADS: usize = 2;
 /// More than the lanes of [`Active`] have, so that the calls outside them always find one.
 const BLOCKING_THREADS: usize = 256;
 
-/// An instance's gRPC and health listeners, on threads of their own. Dropping it stops them.
+/// An instance's API and health listeners, on threads of their own. Dropping it stops them.
 pub struct Api {
     instance: Arc<Instance>,
     runtime: Runtime,
@@ -75,7 +75,7 @@ impl Api {
         let dispatcher = Arc::new(dispatcher);
         let grpc = Port {
             tls: Some(server_tls(&tls)?),
-            router: Router::new().fallback(dispatch).with_state(dispatcher.clone()),
+            router: crate::rest::routes(dispatcher.clone()),
             welcomes: Arc::new(move |headers| dispatcher.tokens.access(headers).map(|it| it as u8)),
             door: instance.door.clone(),
         };
@@ -120,6 +120,6 @@ fn server_tls(tls: &Tls) -> anyhow::Result<Arc<ServerConfig>> {
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
         .with_cert_resolver(mutual.cert_resolver.clone());
-    server.alpn_protocols = vec![b"h2".to_vec()];
+    server.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
     Ok(Arc::new(server))
 }

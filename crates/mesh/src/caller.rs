@@ -3,12 +3,15 @@
 //! The caller's own process must answer, and the answer comes behind all that it sent before. So a
 //! call that has not been cancelled by then was still wanted when the question went out. The HTTP
 //! library lets a server send no `PING`, so one is put between its frames.
+//!
+//! HTTP/1 has no such question. There a connection carries one request, which was still wanted
+//! when the connection was accepted, as its TLS handshake came after that.
 
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -24,7 +27,7 @@ const HEADERS: u8 = 1;
 const CONTINUATION: u8 = 9;
 const END_HEADERS: u8 = 4;
 
-/// The other end of an HTTP/2 connection. Each request on it has one among its extensions.
+/// The other end of a connection to a port that offers HTTP/2. Each request on it has one among its extensions.
 #[derive(Clone, Default)]
 pub struct Caller(Arc<Shared>);
 
@@ -33,12 +36,21 @@ struct Shared {
     /// The number of the latest question, and the task that sends it.
     asked: Mutex<(u32, Option<Waker>)>,
     answered: watch::Sender<u32>,
+    /// When it was accepted, if it speaks HTTP/1.
+    unaskable_since: Option<Instant>,
 }
 
 impl Caller {
+    pub(crate) fn unaskable(accepted: Instant) -> Self {
+        Self(Arc::new(Shared { unaskable_since: Some(accepted), ..Shared::default() }))
+    }
+
     /// Whether it answers a question that is asked now. A request that it has cancelled before that
-    /// is dropped within this call.
+    /// is dropped within this call. With HTTP/1, whether it has connected within this time.
     pub async fn answers_within(&self, time: Duration) -> bool {
+        if let Some(accepted) = self.0.unaskable_since {
+            return accepted.elapsed() < time;
+        }
         let number = {
             let (number, waker) = &mut *self.0.asked.lock();
             *number += 1;

@@ -17,7 +17,7 @@ use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use rustls::ServerConfig;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::select;
 use tokio::sync::watch;
@@ -28,6 +28,7 @@ use tower::ServiceExt;
 
 use crate::caller::{Caller, Questioned};
 
+const H2: &[u8] = b"h2";
 const MAX_CONNECTIONS: usize = 256;
 /// How long a new connection is safe from making room, so that a burst of callers takes turns.
 const GRACE: Duration = Duration::from_millis(100);
@@ -50,7 +51,7 @@ pub type Welcomes = dyn Fn(&HeaderMap) -> Option<u8> + Send + Sync;
 /// What a port serves.
 #[derive(Clone)]
 pub struct Port {
-    /// The port speaks HTTP/2 if this offers it, and otherwise HTTP/1.
+    /// The port speaks HTTP/1, and also HTTP/2 if this offers it.
     pub tls: Option<Arc<ServerConfig>>,
     /// Answers every request, welcome or not.
     pub router: Router,
@@ -199,11 +200,14 @@ async fn converse(
     last_welcomed: Welcomed,
 ) -> Result<(), BoxError> {
     stream.set_nodelay(true)?;
-    let is_http2 = tls.as_ref().is_some_and(|tls| tls.alpn_protocols.contains(&b"h2".to_vec()));
-    let (caller, from) = (Caller::default(), ConnectInfo(stream.peer_addr()?));
-    let extension = is_http2.then(|| caller.clone());
+    let from = ConnectInfo(stream.peer_addr()?);
+    let (stream, caller, is_http2): (Box<dyn Stream>, _, _) = match &tls {
+        None => (Box::new(stream), None, false),
+        Some(tls) => timeout(SPEAK_WITHIN, greet(stream, tls.clone())).await??,
+    };
+    let is_single = caller.is_some() && !is_http2;
     let service = TowerToHyperService::new(tower::service_fn(move |mut request: Request<_>| {
-        extension.clone().map(|caller| request.extensions_mut().insert(caller));
+        caller.clone().map(|caller| request.extensions_mut().insert(caller));
         request.extensions_mut().insert(from);
         let call = welcomes(request.headers()).map(|rank| {
             let (latest, mut calls) = (Instant::now(), last_welcomed.lock());
@@ -220,19 +224,18 @@ async fn converse(
         async move { answer.await.map(|it| it.map(|body| body.map_err(move |error| (error, &call).0))) }
     }));
     let mut http = auto::Builder::new(TokioExecutor::new());
-    let Some(tls) = tls else {
-        http.http1().timer(TokioTimer::new()).header_read_timeout(SPEAK_WITHIN);
+    if tls.is_none() || is_single {
+        http.http1()
+            .timer(TokioTimer::new())
+            .header_read_timeout(SPEAK_WITHIN)
+            .keep_alive(!is_single);
+    }
+    if tls.is_none() {
         return http.http1_only().serve_connection(TokioIo::new(stream), service).await;
-    };
+    }
     // gRPC clients may go minutes without reading, so only a long silence counts.
     http.http2().timer(TokioTimer::new()).keep_alive_interval(SPEAK_WITHIN * 60);
-    if is_http2 {
-        notice_dead_machine(&stream)?;
-    }
     let http = if is_http2 { http.http2_only() } else { http.http1_only() };
-    let stream = timeout(SPEAK_WITHIN, TlsAcceptor::from(tls).accept(stream)).await??;
-    let stream: Box<dyn Stream> =
-        if is_http2 { Box::new(Questioned::new(stream, caller)) } else { Box::new(stream) };
     let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
     let mut watched = door.0.subscribe();
     select! {
@@ -242,6 +245,30 @@ async fn converse(
             connection.await
         }
     }
+}
+
+/// Shakes hands. On a port that offers HTTP/2 there is a [`Caller`], and the flag says whether it
+/// speaks that.
+async fn greet(
+    stream: TcpStream,
+    tls: Arc<ServerConfig>,
+) -> io::Result<(Box<dyn Stream>, Option<Caller>, bool)> {
+    if !tls.alpn_protocols.iter().any(|protocol| protocol == H2) {
+        return Ok((Box::new(TlsAcceptor::from(tls).accept(stream).await?), None, false));
+    }
+    notice_dead_machine(&stream)?;
+    let accepted = std::time::Instant::now();
+    let mut stream = TlsAcceptor::from(tls).accept(stream).await?;
+    // Some clients of each version name no protocol.
+    let is_http2 = match stream.get_ref().1.alpn_protocol() {
+        Some(protocol) => protocol == H2,
+        None => stream.fill_buf().await?.starts_with(b"PRI "),
+    };
+    if !is_http2 {
+        return Ok((Box::new(stream), Some(Caller::unaskable(accepted)), false));
+    }
+    let caller = Caller::default();
+    Ok((Box::new(Questioned::new(stream, caller.clone())), Some(caller), true))
 }
 
 /// A caller that loses power closes nothing, and its streams would keep what they hold. A live

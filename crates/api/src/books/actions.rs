@@ -7,7 +7,7 @@ use prost_reflect::{DynamicMessage, FieldDescriptor, Value};
 use tonic::{Code, Status};
 
 use crate::Node;
-use crate::methods::{PRICING, PROTOS};
+use crate::methods::{PRICING, descriptor};
 
 /// Of a request, and of an error.
 const MAX_TEXT_BYTES: usize = 2_000;
@@ -23,8 +23,8 @@ pub fn most_bytes(body: &[u8]) -> usize {
 
 /// Puts a call in the host's own log, when the store has no room for its record.
 pub fn note_unrecorded(token: &str, path: &str, body: &[u8]) {
-    let (service, call) = path.trim_start_matches('/').split_once('/').unwrap_or_default();
-    let request = shorten(describe(service, call, body).unwrap_or_default());
+    let call = path.rsplit('/').next().unwrap_or_default();
+    let request = shorten(describe(path, body).unwrap_or_default());
     tracing::warn!(token, call, ?request, "the store has no room to record this action");
 }
 
@@ -40,8 +40,8 @@ impl Begun {
     /// Appends the call to the log. All that the call goes on to do is appended later, and the log
     /// commits in order, so nothing takes effect without its record.
     pub fn new(node: Arc<dyn Node>, token: String, path: &str, body: &[u8]) -> Self {
-        let (service, call) = path.trim_start_matches('/').split_once('/').unwrap_or_default();
-        let request = shorten(describe(service, call, body).unwrap_or_default());
+        let call = path.rsplit('/').next().unwrap_or_default();
+        let request = shorten(describe(path, body).unwrap_or_default());
         let unix_ms = clock::unix_ms();
         let (id, call) = (rand::random(), call.to_owned());
         node.accounts().remember(Entry::Action(Action { id, unix_ms, token, call, request }));
@@ -69,8 +69,8 @@ fn shorten(mut text: String) -> String {
     text
 }
 
-fn describe(service: &str, call: &str, body: &[u8]) -> Option<String> {
-    let method = PROTOS.get_service_by_name(service)?.methods().find(|it| it.name() == call)?;
+fn describe(path: &str, body: &[u8]) -> Option<String> {
+    let method = descriptor(path)?;
     Some(fields(&DynamicMessage::decode(method.input(), body.get(FRAME_HEADER_BYTES..)?).ok()?))
 }
 

@@ -16,5 +16,6 @@ mod paying;
 mod planned_stop;
 mod queries;
 mod relay;
+mod rest;
 mod subscriptions;
 mod watch;
