@@ -25,6 +25,7 @@ var picketFeatures = []lnwire.FeatureBit{
 	lnwire.TLVOnionPayloadOptional, lnwire.StaticRemoteKeyOptional, lnwire.PaymentAddrOptional, lnwire.MPPOptional,
 	lnwire.WumboChannelsOptional, lnwire.AnchorsZeroFeeHtlcTxOptional, lnwire.ShutdownAnySegwitOptional,
 	lnwire.ExplicitChannelTypeOptional, lnwire.ScidAliasOptional, lnwire.RouteBlindingOptional, lnwire.OnionMessagesOptional,
+	lnwire.ZeroConfOptional,
 }
 
 // The census, for the operator.

@@ -46,13 +46,14 @@ pub fn parse_opening(
     capacity_sat: u64,
     push_sat: u64,
     private: bool,
+    zero_conf: bool,
 ) -> Result<OpenRequest, Status> {
     let capacity = parse_amount(capacity_sat)?;
     let address = address.map(parse_peer_address).transpose()?;
     if push_sat > capacity_sat {
         return Err(Status::invalid_argument("the push exceeds the capacity"));
     }
-    let proposal = Proposal { capacity, push: Msat(push_sat * 1000), public: !private };
+    let proposal = Proposal { capacity, push: Msat(push_sat * 1000), public: !private, zero_conf };
     Ok(OpenRequest { peer, address, proposal, feerate: None, batch: None })
 }
 

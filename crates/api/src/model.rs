@@ -162,7 +162,7 @@ impl Channel {
     }
 
     pub(crate) fn id(&self) -> u64 {
-        self.scid.map_or(0, |scid| scid.0)
+        self.terms.usable_id(self.scid, self.alias).map_or(0, |scid| scid.0)
     }
 }
 
@@ -174,7 +174,7 @@ impl View {
         for (index, channel) in snapshot.channels.iter().enumerate() {
             by_scid.extend(channel.scid.into_iter().chain([channel.alias]).map(|id| (id, index)));
             // Anyone can name a real channel's output in an opening that will never confirm.
-            if channel.stage != Stage::Opening || !by_funding.contains_key(&channel.terms.funding) {
+            if channel.scid.is_some() || !by_funding.contains_key(&channel.terms.funding) {
                 by_funding.insert(channel.terms.funding, index);
             }
             by_peer.entry(channel.peer).or_default().push(index);

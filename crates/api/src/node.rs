@@ -139,7 +139,12 @@ pub trait Node: Send + Sync {
     /// Soon lets the settings alone decide again, unless applicants are asked for. It never blocks.
     fn end_screening(&self);
     /// Accepts an applicant, or refuses it for a reason. It never blocks.
-    fn judge(&self, peer: NodeId, key: ChannelKey, verdict: Result<(), String>);
+    fn judge(
+        &self,
+        peer: NodeId,
+        key: ChannelKey,
+        verdict: Result<picket_channel::Acceptance, String>,
+    );
     /// Has every forward wait for the ruling of a tool, or says that the tool has left. It never blocks.
     fn set_interceptor(&self, tool: Option<Interceptor>);
     /// Waits until all that the workers have done so far has committed.

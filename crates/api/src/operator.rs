@@ -134,13 +134,14 @@ impl Operator for Operations {
 
     async fn open_channels(&self, request: Request<OpenManyRequest>) -> Answer<OpenedMany> {
         let OpenManyRequest { channels, sat_per_vb } = request.into_inner();
-        let parse = |OpenRequest { peer, address, capacity_sat, push_sat, private }| {
+        let parse = |OpenRequest { peer, address, capacity_sat, push_sat, private, zero_conf }| {
             parse_opening(
                 parse_node_id(&peer)?,
                 address.as_deref(),
                 capacity_sat,
                 push_sat,
                 private,
+                zero_conf,
             )
         };
         let requests = channels.into_iter().map(parse).collect::<Result<_, _>>()?;

@@ -25,7 +25,12 @@ impl<'a> Pair<'a> {
     fn open(envs: [Env<'a>; 2]) -> Self {
         let ([a, b], key, fx) = (&envs, ChannelKey(0), &mut Effects::default());
         let last = |fx: &mut Effects| decode(&fx.messages.pop().unwrap()).unwrap();
-        let proposal = Proposal { capacity: Amount::ONE_BTC, push: Msat::ZERO, public: false };
+        let proposal = Proposal {
+            capacity: Amount::ONE_BTC,
+            push: Msat::ZERO,
+            public: false,
+            zero_conf: false,
+        };
         let mut funder = Opening::propose(a, key, b.keys.node_id(), proposal, fx).unwrap();
         let Message::OpenChannel(open) = last(fx) else { unreachable!() };
         let mut fundee = Opening::accept(b, key, a.keys.node_id(), &open, fx).unwrap();

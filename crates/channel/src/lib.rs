@@ -69,7 +69,7 @@ pub use message::{
 };
 pub use onion::Onion;
 pub use onion::untrusted::read_untrusted;
-pub use opening::{Opening, Progress, Proposal};
+pub use opening::{Acceptance, Opening, Progress, Proposal};
 pub use payer::{Fault, Hop, Path, Sealed};
 pub use revocations::Revocations;
 pub use terms::{Basepoints, Party, Side, Terms};

@@ -42,6 +42,10 @@ pub struct Limits {
     pub deny_peers: Vec<PublicKey>,
     /// Confirmations before a channel is used.
     pub confirmations: Option<u32>,
+    /// These nodes may open channels that are used before they confirm.
+    pub zero_conf_peers: Vec<PublicKey>,
+    /// The most that all such channels may hold, until they confirm.
+    pub max_zero_conf_sat: u64,
     /// For how long the peer's own commitment locks its coins: our time to punish it.
     pub contest_delay_blocks: Option<u16>,
     /// The longest such lock accepted on our own coins.
@@ -73,6 +77,8 @@ impl Default for Limits {
             allow_peers: Vec::new(),
             deny_peers: Vec::new(),
             confirmations: None,
+            zero_conf_peers: Vec::new(),
+            max_zero_conf_sat: 10_000_000,
             contest_delay_blocks: None,
             max_own_delay_blocks: MAX_CONTEST_DELAY,
             max_htlcs: None,
@@ -119,6 +125,7 @@ impl Limits {
         within("min_capacity_sat", Some(smallest), MIN_CAPACITY_SAT, all)?;
         within("max_capacity_sat", Some(self.max_capacity_sat), smallest, all)?;
         within("confirmations", self.confirmations, 1, MAX_CONFIRMATIONS.into())?;
+        within("max_zero_conf_sat", Some(self.max_zero_conf_sat), 0, all)?;
         within("contest_delay_blocks", self.contest_delay_blocks, shortest, longest)?;
         within("max_own_delay_blocks", Some(self.max_own_delay_blocks), shortest, u16::MAX.into())?;
         within("max_htlcs", self.max_htlcs, MIN_HTLCS.into(), MAX_HTLCS.into())?;
@@ -135,8 +142,12 @@ impl Limits {
     }
 
     pub(crate) fn admits(&self, peer: NodeId) -> bool {
-        let lists = |list: &[PublicKey]| list.iter().any(|key| key.serialize() == peer.0);
-        !lists(&self.deny_peers) && (self.allow_peers.is_empty() || lists(&self.allow_peers))
+        let (allowed, denied) = (&self.allow_peers, &self.deny_peers);
+        !lists(denied, peer) && (allowed.is_empty() || lists(allowed, peer))
+    }
+
+    pub(crate) fn trusts(&self, peer: NodeId) -> bool {
+        lists(&self.zero_conf_peers, peer)
     }
 
     /// Undoing the funding of a large channel must cost more in block rewards than it holds.
@@ -181,6 +192,10 @@ impl Limits {
         let scaled = (capacity.to_sat() / 400).clamp(10_000, MAX_USUAL_DUST_SAT);
         Amount::from_sat(self.max_dust_sat.unwrap_or(scaled)).into()
     }
+}
+
+fn lists(list: &[PublicKey], peer: NodeId) -> bool {
+    list.iter().any(|key| key.serialize() == peer.0)
 }
 
 #[cfg(test)]

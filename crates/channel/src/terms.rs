@@ -5,7 +5,7 @@ use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxOut};
 use serde::{Deserialize, Serialize};
 
 use crate::commitment::funding_script;
-use crate::{CommitmentNumber, Msat, Point};
+use crate::{CommitmentNumber, Limits, Msat, Point, ShortChannelId};
 
 /// One of a channel's two ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -77,7 +77,7 @@ pub struct Terms {
     pub public: bool,
     /// Whether it may be addressed by its alias only (`option_scid_alias`).
     pub alias_only: bool,
-    /// Confirmations before it is used.
+    /// Confirmations before it is used. Zero takes format level 2.
     pub minimum_depth: u32,
     /// This node.
     pub local: Party,
@@ -86,6 +86,28 @@ pub struct Terms {
 }
 
 impl Terms {
+    /// Whether the channel is used on trust, before its funding confirms.
+    pub fn is_zero_conf(&self) -> bool {
+        self.minimum_depth == 0
+    }
+
+    /// Confirmations after which the funding output is taken to stay where it is.
+    pub fn confirmations(&self) -> u32 {
+        match self.is_zero_conf() {
+            true => Limits::default().confirmations_for(self.capacity),
+            false => self.minimum_depth,
+        }
+    }
+
+    /// See [`Channel::usable_id`](crate::Channel::usable_id).
+    pub fn usable_id(
+        &self,
+        scid: Option<ShortChannelId>,
+        alias: ShortChannelId,
+    ) -> Option<ShortChannelId> {
+        scid.or(self.is_zero_conf().then_some(alias))
+    }
+
     /// The higher of the two sides' dust limits.
     pub fn dust_limit(&self) -> Amount {
         self.local.dust_limit.max(self.remote.dust_limit)

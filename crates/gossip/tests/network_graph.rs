@@ -61,7 +61,12 @@ fn open(peer: u8, scid: ShortChannelId) -> [Channel; 2] {
     });
     let (key, fx) = (ChannelKey(scid.0), &mut Effects::default());
     let last = |fx: &mut Effects| decode(&fx.messages.pop().unwrap()).unwrap();
-    let proposal = Proposal { capacity: Amount::from_sat(900_000), push: Msat::ZERO, public: true };
+    let proposal = Proposal {
+        capacity: Amount::from_sat(900_000),
+        push: Msat::ZERO,
+        public: true,
+        zero_conf: false,
+    };
     let mut funder = Opening::propose(&ours, key, nodes[1].node_id(), proposal, fx).unwrap();
     let Message::OpenChannel(open) = last(fx) else { unreachable!() };
     let mut fundee = Opening::accept(&theirs, key, nodes[0].node_id(), &open, fx).unwrap();

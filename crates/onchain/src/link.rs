@@ -63,7 +63,7 @@ pub struct Watch {
     pub worth: Msat,
     /// Who pays for it.
     pub funder: Side,
-    /// Confirmations before the channel may be used.
+    /// Confirmations before its shard is told where it is.
     pub depth: u32,
     /// Where the shard already knows it to be.
     pub scid: Option<ShortChannelId>,
@@ -79,7 +79,7 @@ impl Watch {
             output: terms.funding_output(),
             worth: channel.first_worth(),
             funder: terms.funder,
-            depth: terms.minimum_depth,
+            depth: terms.confirmations(),
             scid: channel.scid(),
         }
     }

@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 
 use crate::admission::{Allowance, Burdens};
 use crate::changes::Changes;
+use crate::trust::Trust;
 use crate::{Link, Replays, own};
 
 /// The index of a shard and of its worker.
@@ -27,7 +28,7 @@ pub struct Directory {
     /// The shards of the peers that were dealt one, for their many channels.
     hubs: HashMap<NodeId, ShardId>,
     entries: RwLock<Entries>,
-    /// Of each peer's channels that have confirmed and not closed.
+    /// Of each peer's channels that have come into use and not closed.
     capacities: RwLock<HashMap<NodeId, Amount>>,
     /// Any shard may be asked about any announced channel.
     pub(crate) catalog: RwLock<Catalog>,
@@ -42,6 +43,7 @@ pub struct Directory {
     pub(crate) changes: Vec<Mutex<Changes>>,
     /// The size of each shard's state.
     bytes: Mutex<Vec<usize>>,
+    pub(crate) trust: Trust,
     /// Each shard's channels whose peers are away, and waited for.
     awaited: RwLock<Vec<HashSet<ChannelKey>>>,
 }
@@ -55,6 +57,7 @@ struct Entries {
     names: HashMap<ShortChannelId, SmallVec<[ChannelKey; 1]>>,
     /// Channels that payers may know only by their alias, with that.
     alias_only: HashMap<ChannelKey, ShortChannelId>,
+    /// Each channel's [usable id](Channel::usable_id).
     scids: ByKey<ShortChannelId>,
     open: foldhash::HashSet<ChannelKey>,
     /// Channels whose funding output is gone, whether or not their shards may close them.
@@ -131,6 +134,7 @@ impl Directory {
             shards,
             entries,
             capacities: RwLock::default(),
+            trust: Trust::default(),
             catalog,
             replays,
             allowance,
@@ -168,8 +172,7 @@ impl Directory {
     pub fn find(&self, scid: ShortChannelId) -> Option<(ShardId, ChannelKey)> {
         let entries = self.entries.read();
         let key = entries.bearer(scid)?;
-        let is_hidden =
-            entries.alias_only.contains_key(&key) && entries.scids.get(&key) == Some(&scid);
+        let is_hidden = entries.alias_only.get(&key).is_some_and(|alias| *alias != scid);
         (!is_hidden).then_some((*entries.owners.get(&key)?, key))
     }
 
@@ -225,7 +228,7 @@ impl Directory {
         all.filter_map(|(key, value)| Some((*entries.peers.get(&key)?, value))).collect()
     }
 
-    /// Where a channel is in the chain.
+    /// A channel's [usable id](Channel::usable_id).
     pub fn scid_of(&self, key: ChannelKey) -> Option<ShortChannelId> {
         self.entries.read().scids.get(&key).copied()
     }
@@ -295,13 +298,15 @@ impl Directory {
 
     /// Adds a channel, or brings its entries up to date.
     pub(crate) fn insert(&self, channel: &Channel) {
-        let is_real = channel.scid().is_some() && !channel.is_closed();
+        self.trust.note(channel);
+        let is_real = channel.usable_id().is_some() && !channel.is_closed();
         self.set_capacity(channel, is_real.then_some(channel.terms().capacity));
         let mut entries = self.entries.write();
         entries.owners.insert(channel.key(), self.shard_of_peer(&channel.peer()));
         entries.peers.insert(channel.key(), channel.peer());
         entries.by_peer.insert((channel.peer(), channel.key()));
-        if let Some(before) = channel.scid().and_then(|it| entries.scids.insert(channel.key(), it))
+        if let Some(before) =
+            channel.usable_id().and_then(|it| entries.scids.insert(channel.key(), it))
         {
             entries.unname(before, channel.key());
         }
@@ -327,7 +332,7 @@ impl Directory {
         }
     }
 
-    /// The capacity of `peer`'s channels that have confirmed and not closed.
+    /// The capacity of `peer`'s channels that have come into use and not closed.
     pub fn capacity_with(&self, peer: &NodeId) -> Amount {
         self.capacities.read().get(peer).copied().unwrap_or_default()
     }
@@ -337,7 +342,7 @@ impl Directory {
         let entries = self.entries.read();
         links.retain(|Link { channel, .. }| {
             !entries.peers.contains_key(&channel.key())
-                || entries.scids.get(&channel.key()).copied() != channel.scid()
+                || entries.scids.get(&channel.key()).copied() != channel.usable_id()
                 || entries.open.contains(&channel.key()) == channel.is_closed()
         });
     }
@@ -371,6 +376,7 @@ impl Directory {
     }
 
     pub(crate) fn remove(&self, channel: &Channel) {
+        self.trust.release(channel.key());
         let mut entries = self.entries.write();
         entries.owners.remove(&channel.key());
         entries.peers.remove(&channel.key());

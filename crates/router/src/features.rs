@@ -11,6 +11,7 @@ const LATER: &[(Level, SetFeature)] = &[
     (Level::TWO, InitFeatures::set_onion_messages_optional),
     (Level::TWO, InitFeatures::set_route_blinding_optional),
     (Level::TWO, set_attribution_data_optional),
+    (Level::TWO, InitFeatures::set_zero_conf_optional),
 ];
 
 type SetFeature = fn(&mut InitFeatures);

@@ -29,6 +29,7 @@ mod shard;
 mod stale;
 mod state;
 mod stored;
+mod trust;
 mod uptime;
 
 pub use admission::{Intercepted, Interceptor, Losses, PeerLimits, PeerRules, Ruling};

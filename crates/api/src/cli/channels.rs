@@ -37,6 +37,9 @@ pub struct Open {
     /// Do not announce the channels
     #[arg(long)]
     private: bool,
+    /// Use the channel before it confirms. The peer must agree, and it must be opened alone
+    #[arg(long)]
+    zero_conf: bool,
 }
 
 #[derive(clap::Args)]
@@ -180,7 +183,7 @@ async fn list_closed(mut session: Session, printer: Printer<'_>) -> Result<()> {
 
 impl Open {
     pub async fn run(self, mut session: Session, printer: Printer<'_>) -> Result<()> {
-        let Self { channels, fee_rate: sat_per_vb, push_sat, private } = self;
+        let Self { channels, fee_rate: sat_per_vb, push_sat, private, zero_conf } = self;
         let request = |pair: &[String]| {
             let capacity_sat = pair.get(1).and_then(|sat| sat.parse().ok());
             let capacity_sat = capacity_sat.with_context(|| {
@@ -188,7 +191,7 @@ impl Open {
             })?;
             let mut parts = pair[0].splitn(2, '@').map(String::from);
             let (peer, address) = (parts.next().unwrap_or_default(), parts.next());
-            Ok(OpenRequest { peer, address, capacity_sat, push_sat, private })
+            Ok(OpenRequest { peer, address, capacity_sat, push_sat, private, zero_conf })
         };
         let mut channels = channels.chunks(2).map(request).collect::<Result<Vec<_>>>()?;
         let opened = if channels.len() == 1 && sat_per_vb.is_none() {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::stream::{BoxStream, StreamExt, unfold};
+use picket_channel::Acceptance;
 use picket_router::{Applicant, SCREENING_WITHIN};
 use tokio::sync::mpsc::{self, Sender};
 use tonic::{Request, Status, Streaming};
@@ -117,14 +118,17 @@ fn question(name: [u8; 32], Applicant { peer, offer, .. }: &Applicant) -> Channe
         max_accepted_htlcs: terms.max_accepted_htlcs.into(),
         channel_flags: terms.channel_flags.into(),
         commitment_type: CommitmentType::Anchors.into(),
+        wants_zero_conf: terms.channel_type.as_ref().is_some_and(|it| it.requires_zero_conf()),
         wants_scid_alias: terms.channel_type.as_ref().is_some_and(|it| it.requires_scid_privacy()),
     }
 }
 
-fn verdict(answer: ChannelAcceptResponse) -> Result<(), String> {
-    let pending_chan_id = answer.pending_chan_id.clone();
-    if answer == (ChannelAcceptResponse { accept: true, pending_chan_id, ..Default::default() }) {
-        return Ok(());
+fn verdict(answer: ChannelAcceptResponse) -> Result<Acceptance, String> {
+    let (pending_chan_id, zero_conf) = (answer.pending_chan_id.clone(), answer.zero_conf);
+    let plain =
+        ChannelAcceptResponse { accept: true, pending_chan_id, zero_conf, ..Default::default() };
+    if answer == plain {
+        return Ok(if zero_conf { Acceptance::ZeroConf } else { Acceptance::AsListed });
     }
     if answer.accept {
         tracing::warn!("refused a channel, because the tool that accepted it set terms of its own");

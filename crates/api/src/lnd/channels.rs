@@ -67,6 +67,11 @@ pub fn describe(view: &View, channel: &model::Channel) -> Channel {
         local_constraints: Some(constraints(terms, Side::Local)),
         remote_constraints: Some(constraints(terms, Side::Remote)),
         alias_scids: vec![channel.alias.0],
+        zero_conf: terms.is_zero_conf(),
+        zero_conf_confirmed_scid: channel
+            .scid
+            .filter(|_| terms.is_zero_conf())
+            .map_or(0, |it| it.0),
         peer_alias: view.alias_of(&channel.peer),
     }
 }

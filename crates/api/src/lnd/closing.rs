@@ -33,7 +33,7 @@ pub fn pending(
         let summary = Some(summarise(channel));
         let confirmed = closes.get(&channel.key).and_then(|close| Some((close, close.confirmed?)));
         // A peer that never funds its channel has none to close, and owes us nothing.
-        let may_be_unfunded = channel.terms.funder == Side::Remote && channel.scid.is_none();
+        let may_be_unfunded = channel.terms.funder == Side::Remote && channel.id() == 0;
         let stage =
             if may_be_unfunded && confirmed.is_none() { Stage::Opening } else { channel.stage };
         match (stage, confirmed) {

@@ -22,6 +22,7 @@ pub fn described(bits: impl IntoIterator<Item = u16>) -> HashMap<u32, Feature> {
             44 => "explicit-commitment-type",
             46 => "scid-alias",
             48 => "payment-metadata",
+            50 => "zero-conf",
             262 => "bolt-11-blinded-paths",
             _ => "unknown",
         };

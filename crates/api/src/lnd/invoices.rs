@@ -72,8 +72,9 @@ pub async fn add(active: &Active, request: Invoice) -> Result<AddInvoiceResponse
 /// The private channels that can bring the most. An invoice outlasts an absence, so those whose
 /// peers are away fill the places that are left, first those that may only be reconnecting.
 fn own_hints(view: &View) -> Vec<bolt11::RouteHint> {
-    let is_usable =
-        |channel: &&Channel| channel.stage != Stage::ShuttingDown && !channel.terms.public;
+    let is_usable = |channel: &&Channel| {
+        channel.stage != Stage::ShuttingDown && (!channel.terms.public || channel.scid.is_none())
+    };
     let mut channels: Vec<_> = view.open_channels().filter(is_usable).collect();
     channels.sort_by_key(|it| {
         let is_absent = view.snapshot.peers.get(&it.peer).is_some_and(|peer| peer.is_absent);

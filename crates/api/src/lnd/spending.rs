@@ -61,23 +61,32 @@ impl Lnd {
     ) -> Answer<BatchOpenChannelResponse> {
         check_min_confs(request.min_confs)?;
         let opening = |channel: &BatchOpenChannel| {
-            let BatchOpenChannel { local_funding_amount, push_sat, private, .. } = *channel;
+            let BatchOpenChannel { local_funding_amount, push_sat, private, zero_conf, .. } =
+                *channel;
             let plain = BatchOpenChannel {
                 node_pubkey: channel.node_pubkey.clone(),
                 local_funding_amount,
                 push_sat,
                 private,
+                zero_conf,
                 commitment_type: channel.commitment_type().into(),
                 ..Default::default()
             };
             if *channel != plain {
                 return Err(Status::unimplemented(
-                    "a channel takes a peer, an amount, a push and `private`; its other terms come \
-                     from `picket settings`",
+                    "a channel takes a peer, an amount, a push, `private` and `zero_conf`; its other \
+                     terms come from `picket settings`",
                 ));
             }
             let peer = parse_node_id(&hex::encode(&channel.node_pubkey))?;
-            parse_opening(peer, None, local_funding_amount as u64, push_sat as u64, private)
+            parse_opening(
+                peer,
+                None,
+                local_funding_amount as u64,
+                push_sat as u64,
+                private,
+                zero_conf,
+            )
         };
         let openings = request.channels.iter().map(opening).collect::<Result<_, _>>()?;
         let rate = self.rate(request.target_conf.into(), [request.sat_per_vbyte, 0]).await?;

@@ -565,7 +565,7 @@ impl Node for Scripted {
         self.1.lock().rulings.push((scid.0, htlc.0, ruling));
     }
 
-    fn judge(&self, _: NodeId, _: ChannelKey, _: Result<(), String>) {}
+    fn judge(&self, _: NodeId, _: ChannelKey, _: Result<picket_channel::Acceptance, String>) {}
 
     fn fee_market(&self) -> Result<Feerates, Failure> {
         let [floor, normal, urgent] = [253, 2_500, 10_000].map(FeeRate::from_sat_per_kwu);

@@ -24,5 +24,6 @@ mod tricks;
 mod twins;
 mod wallet;
 mod world;
+mod zero_conf;
 
 const POLICY: picket_simchain::Policy = picket_simchain::Policy::Core28;

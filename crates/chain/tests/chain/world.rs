@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 use bitcoin::{Amount, FeeRate, OutPoint, Transaction, TxOut};
 use picket_channel::commitment::ANCHOR;
 use picket_channel::{
-    Channel, ChannelKey, Height, HtlcId, Msat, NewHtlc, Onion, Opening, Outcome, Preimage,
-    Progress, Proposal, Source, decode,
+    Acceptance, Channel, ChannelKey, Height, HtlcId, Msat, NewHtlc, Onion, Opening, Outcome,
+    Preimage, Progress, Proposal, Source, decode,
 };
 use picket_onchain::{CloseKind, ToChain};
 use picket_simchain::{Args, Client, Fees, Found, Server};
@@ -49,6 +49,8 @@ pub struct World {
     pub funding: OutPoint,
     /// What a new channel gives the peer.
     pub push: Amount,
+    /// Whether it is used before it confirms.
+    pub zero_conf: bool,
     takeovers: bool,
     /// How many have been made. Each one's preimage follows from that.
     pub payments: u16,
@@ -72,6 +74,7 @@ impl World {
             chain,
             funding: OutPoint::null(),
             push: Amount::from_sat(CAPACITY / 2),
+            zero_conf: false,
             takeovers,
             payments: 0,
             logged: 0,
@@ -175,7 +178,9 @@ impl World {
         pay: impl FnOnce(&mut World, TxOut) -> OutPoint,
     ) -> OutPoint {
         let key = self.hosts[US].key;
-        let proposal = Proposal { capacity, push: self.push.into(), public: false };
+        let (push, zero_conf) = (self.push.into(), self.zero_conf);
+        let acceptance = if zero_conf { Acceptance::ZeroConf } else { Acceptance::AsListed };
+        let proposal = Proposal { capacity, push, public: false, zero_conf };
         let ids = [US, PEER].map(|host| self.hosts[host].keys.node_id());
         let mut ours = self.hosts[US]
             .with_env(|_, env, effects| Opening::propose(env, key, ids[PEER], proposal, effects))
@@ -184,7 +189,10 @@ impl World {
             panic!("no open_channel")
         };
         let mut theirs = self.hosts[PEER]
-            .with_env(|_, env, effects| Opening::accept(env, key, ids[US], &open, effects))
+            .with_env(|_, env, effects| {
+                let mut opening = Opening::consider(env, key, ids[US], &open)?;
+                opening.answer(env, acceptance, effects).map(|()| opening)
+            })
             .unwrap();
         let Progress::NeedsFunding(output) = self.advance(US, &mut ours) else {
             panic!("no output")

@@ -59,7 +59,7 @@ impl Channel {
         if self.scid == Some(scid) || self.is_closed() {
             return;
         }
-        let first_time = self.scid.is_none();
+        let first_time = self.usable_id().is_none();
         self.emit(Event::FundingConfirmed(scid), effects);
         if first_time && (self.is_reestablished() || self.is_ready_ahead_of_reestablish()) {
             self.send_channel_ready(&env.keys.channel(self.key), effects);
@@ -73,8 +73,8 @@ impl Channel {
         }
     }
 
-    pub(super) fn send_channel_ready(&self, secrets: &ChannelSecrets, effects: &mut Effects) {
-        if self.scid.is_some() {
+    pub(crate) fn send_channel_ready(&self, secrets: &ChannelSecrets, effects: &mut Effects) {
+        if self.usable_id().is_some() {
             let secret = secrets.commitment_secret(CommitmentNumber(1));
             effects.messages.push(encode(&ChannelReady {
                 channel_id: self.id().into(),

@@ -224,6 +224,12 @@ impl Channel {
         self.scid
     }
 
+    /// Its name in the ledger and to tools, once it may be used: its short id, or for a zero-conf
+    /// channel that has none yet, its alias.
+    pub fn usable_id(&self) -> Option<ShortChannelId> {
+        self.terms.usable_id(self.scid, self.alias)
+    }
+
     /// The alias in our `channel_ready`, by which payers may name the channel to us.
     pub fn alias(&self) -> ShortChannelId {
         self.alias
@@ -257,7 +263,7 @@ impl Channel {
 
     /// Whether both sides have sent `channel_ready`.
     pub fn is_ready(&self) -> bool {
-        self.scid.is_some() && self.remote.next_point.is_some()
+        self.usable_id().is_some() && self.remote.next_point.is_some()
     }
 
     /// Whether either side has sent `shutdown`.

@@ -37,12 +37,12 @@ impl Channel {
         self.is_closed() || is_steady && !is_unsigned && offers.is_empty() && revealed.is_empty()
     }
 
-    /// Whether it is open for payments, and neither side has anything under way on it.
+    /// Whether it is confirmed and open for payments, and neither side has anything under way on it.
     pub fn is_idle(&self) -> bool {
         let is_open = self.is_ready() && !self.is_closed() && !self.is_shutting_down();
         let has_htlcs = !self.incoming.is_empty() || !self.outgoing.is_empty();
         let is_in_step = self.local.feerate == self.remote.feerate && !self.awaits_revocation();
-        is_open && !self.stopped && !has_htlcs && is_in_step
+        is_open && self.scid.is_some() && !self.stopped && !has_htlcs && is_in_step
     }
 
     /// Frees a kilobyte, which its next payment works out again.

@@ -1,5 +1,7 @@
 //! What a channel is worth to us, for the books.
 
+use bitcoin::Amount;
+
 use super::Channel;
 use super::view::View;
 use crate::commitment::Contents;
@@ -27,6 +29,13 @@ impl Channel {
             Side::Local => Msat::from(self.terms.capacity) - self.terms.pushed,
             Side::Remote => self.terms.pushed,
         }
+    }
+
+    /// The most that it can cost if its funding never confirms, or does so too late for an HTLC.
+    pub fn on_trust(&self) -> Amount {
+        let is_unused = self.counters.incoming_htlcs + self.counters.outgoing_htlcs == 0;
+        let is_at_stake = self.scid.is_none() && !(self.is_closed() && is_unused);
+        if self.terms.is_zero_conf() && is_at_stake { self.terms.capacity } else { Amount::ZERO }
     }
 
     /// What an unrevoked commitment settles.

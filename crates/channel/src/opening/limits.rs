@@ -22,7 +22,7 @@ impl Opening {
         env: &Env,
         (key, peer): (ChannelKey, NodeId),
         funder: Side,
-        Proposal { capacity, push, public }: Proposal,
+        Proposal { capacity, push, public, zero_conf }: Proposal,
         feerate: Feerate,
     ) -> Result<Opening, Violation> {
         let limits = env.limits;
@@ -56,9 +56,10 @@ impl Opening {
             local: ours.clone(),
             remote: ours,
         };
-        let awaiting = if funder == Side::Local { Step::Accept } else { Step::FundingCreated };
+        let awaiting = if funder == Side::Local { Step::Accept } else { Step::Answer };
         let id = env.keys.temporary_id(key);
-        Ok(Opening { key, peer, temporary_id: id, id, feerate, terms, peer_point: peer, awaiting })
+        let (temporary_id, peer_point) = (id, peer);
+        Ok(Opening { key, peer, temporary_id, id, feerate, terms, zero_conf, peer_point, awaiting })
     }
 
     /// Whether the operator's policy lets the peer open this channel.

@@ -10,6 +10,7 @@ use bitcoin::{Amount, OutPoint, TxOut};
 use lightning::ln::msgs;
 
 pub(crate) use self::limits::DUST_LIMIT_SAT;
+pub use self::offers::Acceptance;
 use crate::channel::{sign_commitment, verify_commitment};
 use crate::commitment::{Commitment, Contents, Keyring};
 use crate::effects::require;
@@ -31,12 +32,15 @@ pub struct Opening {
     feerate: Feerate,
     /// Filled in as the messages arrive.
     terms: Terms,
+    /// Whether the channel type has `option_zeroconf`.
+    zero_conf: bool,
     peer_point: Point,
     awaiting: Step,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Step {
+    Answer,
     Accept,
     Wallet,
     FundingCreated,
@@ -52,6 +56,8 @@ pub struct Proposal {
     pub push: Msat,
     /// Whether to announce it.
     pub public: bool,
+    /// Whether to use it before it confirms.
+    pub zero_conf: bool,
 }
 
 /// What an [`Opening`] needs next.
@@ -68,6 +74,11 @@ impl Opening {
     /// What the peer gives us, if it is the funder.
     pub fn pushed_to_us(&self) -> Msat {
         if self.terms.funder == Side::Remote { self.terms.pushed } else { Msat::ZERO }
+    }
+
+    /// What [`Channel::on_trust`] will be.
+    pub fn on_trust(&self) -> Amount {
+        if self.terms.is_zero_conf() { self.terms.capacity } else { Amount::ZERO }
     }
 
     /// The node's own name for the channel.
@@ -101,10 +112,13 @@ impl Opening {
                 let channel = self.funded(env, &created.signature)?;
                 let (channel_id, signature) = (channel.id().into(), self.sign_first(env));
                 effects.messages.push(encode(&msgs::FundingSigned { channel_id, signature }));
+                channel.send_channel_ready(&env.keys.channel(self.key), effects);
                 Ok(Progress::Funded(channel))
             }
             (Step::FundingSigned, Message::FundingSigned(signed)) => {
-                self.funded(env, &signed.signature).map(Progress::Funded)
+                let channel = self.funded(env, &signed.signature)?;
+                channel.send_channel_ready(&env.keys.channel(self.key), effects);
+                Ok(Progress::Funded(channel))
             }
             (_, Message::Error(msgs::ErrorMessage { data, .. }))
             | (_, Message::Warning(msgs::WarningMessage { data, .. })) => {

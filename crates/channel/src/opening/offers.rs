@@ -3,6 +3,7 @@
 use bitcoin::{Amount, ScriptBuf};
 use lightning::ln::msgs;
 use lightning::types::features::ChannelTypeFeatures;
+use picket_format::Level;
 
 use super::{FIRST, Opening, Progress, Proposal, Step};
 use crate::effects::require;
@@ -13,6 +14,16 @@ use crate::{
 };
 
 const ANNOUNCE: u8 = 1;
+
+/// How far a peer's channel is trusted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Acceptance {
+    /// It is zero-conf only if the peer asks for that, and is one of
+    /// [`Limits::zero_conf_peers`](crate::Limits::zero_conf_peers).
+    AsListed,
+    /// It is zero-conf, on the word of the operator's tool.
+    ZeroConf,
+}
 
 /// Reads the peer's keys and limits from the fields that both of its first messages have.
 macro_rules! peer_party {
@@ -54,7 +65,7 @@ macro_rules! our_fields {
             htlc_basepoint: ours.keys.htlc.key(),
             first_per_commitment_point: curve::public_key(&secrets.commitment_secret(FIRST)),
             shutdown_scriptpubkey: Some(ScriptBuf::new()),
-            channel_type: Some(channel_type($opening.terms.alias_only)),
+            channel_type: Some(channel_type($opening.terms.alias_only, $opening.zero_conf)),
             $($rest)*
         }
     }};
@@ -69,18 +80,33 @@ impl Opening {
         open: &msgs::OpenChannel,
         effects: &mut Effects,
     ) -> Result<Opening, Violation> {
+        let mut opening = Opening::consider(env, key, peer, open)?;
+        opening.answer(env, Acceptance::AsListed, effects)?;
+        Ok(opening)
+    }
+
+    /// Checks the terms of a peer's `open_channel`. [`Opening::answer`] must follow.
+    pub fn consider(
+        env: &Env,
+        key: ChannelKey,
+        peer: NodeId,
+        open: &msgs::OpenChannel,
+    ) -> Result<Opening, Violation> {
         let fields = &open.common_fields;
+        let zero_conf = fields.channel_type.as_ref().is_some_and(|it| it.requires_zero_conf());
         let proposal = Proposal {
             capacity: Amount::from_sat(fields.funding_satoshis),
             push: Msat(open.push_msat),
             public: fields.channel_flags & ANNOUNCE != 0,
+            zero_conf,
         };
         let feerate = Feerate(fields.commitment_feerate_sat_per_1000_weight);
         require!(fields.chain_hash == env.chain_hash, "this node is on another chain");
-        let alias_only = !proposal.public && fields.channel_type == Some(channel_type(true));
+        let alias_only =
+            !proposal.public && fields.channel_type == Some(channel_type(true, zero_conf));
         require!(
-            fields.channel_type == Some(channel_type(alias_only)),
-            "this node accepts only anchor channels that wait for confirmation"
+            fields.channel_type == Some(channel_type(alias_only, zero_conf)),
+            "this node accepts only anchor channels"
         );
 
         let mut opening = Opening::new(env, (key, peer), Side::Remote, proposal, feerate)?;
@@ -96,13 +122,31 @@ impl Opening {
         terms.local.delay = fields.to_self_delay;
         terms.local.dust_limit = terms.local.dust_limit.min(terms.local.reserve);
         opening.check_peer(env)?;
-
-        let minimum_depth = opening.terms.minimum_depth;
-        effects.messages.push(encode(&msgs::AcceptChannel {
-            common_fields: our_fields!(CommonAcceptChannelFields, opening, env, { minimum_depth }),
-            channel_reserve_satoshis: opening.terms.remote.reserve.to_sat(),
-        }));
         Ok(opening)
+    }
+
+    /// Sends `accept_channel`, unless the peer asks for more trust than it has.
+    pub fn answer(
+        &mut self,
+        env: &Env,
+        acceptance: Acceptance,
+        effects: &mut Effects,
+    ) -> Result<(), Violation> {
+        let is_approved = acceptance == Acceptance::ZeroConf;
+        if self.zero_conf || is_approved {
+            require!(
+                env.level >= Level::TWO && (is_approved || env.limits.trusts(self.peer)),
+                "this node takes a channel from you only if it waits for confirmation"
+            );
+            self.terms.minimum_depth = 0;
+        }
+        let minimum_depth = self.terms.minimum_depth;
+        effects.messages.push(encode(&msgs::AcceptChannel {
+            common_fields: our_fields!(CommonAcceptChannelFields, self, env, { minimum_depth }),
+            channel_reserve_satoshis: self.terms.remote.reserve.to_sat(),
+        }));
+        self.awaiting = Step::FundingCreated;
+        Ok(())
     }
 
     /// Sends `open_channel`. An error says what is wrong with the proposal, and is not for the peer.
@@ -116,7 +160,11 @@ impl Opening {
         let balance = proposal.capacity.to_sat().saturating_sub(proposal.push.0 / 1000);
         let slots = env.limits.htlcs_for(proposal.capacity);
         let feerate = env.opening_feerate(slots, Amount::from_sat(balance));
-        let opening = Opening::new(env, (key, peer), Side::Local, proposal, feerate)?;
+        let mut opening = Opening::new(env, (key, peer), Side::Local, proposal, feerate)?;
+        if proposal.zero_conf {
+            require!(env.level >= Level::TWO, "a zero-conf channel needs `picket upgrade finish`");
+            opening.terms.minimum_depth = 0;
+        }
         effects.messages.push(encode(&msgs::OpenChannel {
             common_fields: our_fields!(CommonOpenChannelFields, opening, env, {
                 chain_hash: env.chain_hash,
@@ -136,7 +184,12 @@ impl Opening {
         accept: &msgs::AcceptChannel,
     ) -> Result<Progress, Violation> {
         let (fields, terms) = (&accept.common_fields, &mut self.terms);
-        require!(fields.channel_type == Some(channel_type(false)), "the channel type was changed");
+        let proposed = channel_type(false, self.zero_conf);
+        require!(fields.channel_type == Some(proposed), "the channel type was changed");
+        require!(
+            !self.zero_conf || fields.minimum_depth == 0,
+            "the peer wants confirmations for a zero-conf channel"
+        );
         require!(
             fields.minimum_depth <= MAX_CONFIRMATIONS,
             "`minimum_depth` must be at most {MAX_CONFIRMATIONS}"
@@ -152,10 +205,13 @@ impl Opening {
     }
 }
 
-fn channel_type(alias_only: bool) -> ChannelTypeFeatures {
+fn channel_type(alias_only: bool, zero_conf: bool) -> ChannelTypeFeatures {
     let mut features = ChannelTypeFeatures::anchors_zero_htlc_fee_and_dependencies();
     if alias_only {
         features.set_scid_privacy_required();
+    }
+    if zero_conf {
+        features.set_zero_conf_required();
     }
     features
 }

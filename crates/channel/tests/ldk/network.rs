@@ -98,7 +98,12 @@ pub fn open(setup: &Setup, peer: &Peer, link: usize) -> (Channel, Transaction) {
         let (capacity, push) = (setup.capacity.to_sat(), setup.push.0);
         peer.manager.create_channel(peer.hub, capacity, push, 0, None, None).unwrap();
     } else {
-        let proposal = Proposal { capacity: setup.capacity, push: setup.push, public: false };
+        let proposal = Proposal {
+            capacity: setup.capacity,
+            push: setup.push,
+            public: false,
+            zero_conf: false,
+        };
         opening = Some(Opening::propose(&env, key, id, proposal, &mut effects).unwrap());
     }
     while channel.is_none() || !effects.messages.is_empty() {

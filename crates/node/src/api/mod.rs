@@ -201,7 +201,12 @@ impl Node for Ties {
         workers.shards().for_each(|shard| workers.tell(shard, Shard::end_screening));
     }
 
-    fn judge(&self, peer: NodeId, key: ChannelKey, verdict: Result<(), String>) {
+    fn judge(
+        &self,
+        peer: NodeId,
+        key: ChannelKey,
+        verdict: Result<picket_channel::Acceptance, String>,
+    ) {
         let workers = &self.active().workers;
         workers
             .tell(workers.directory.shard_of_peer(&peer), move |shard| shard.judge(key, verdict));

@@ -133,7 +133,7 @@ fn channel(shard: &Shard, link: &Link) -> Channel {
 pub fn stage(shard: &Shard, link: &Link) -> Stage {
     match &link.channel {
         channel if channel.is_closed() => Stage::Closed,
-        channel if link.is_in_doubt() && channel.scid().is_some() => Stage::InDoubt,
+        channel if link.is_in_doubt() && channel.usable_id().is_some() => Stage::InDoubt,
         channel if !channel.is_ready() => Stage::Opening,
         channel if channel.is_shutting_down() => Stage::ShuttingDown,
         channel if channel.is_live() && !shard.is_stalled(channel) => Stage::Active,

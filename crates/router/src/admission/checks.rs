@@ -17,7 +17,7 @@ pub(super) fn usable<'a>(context: &Context<'a>) -> Result<&'a Link, Grounds> {
     let link @ Link { channel, .. } = context.link.ok_or(FailureCode::UnknownNextPeer)?;
     if channel.is_closed() {
         Err(FailureCode::PermanentChannelFailure.into())
-    } else if channel.scid().is_none() {
+    } else if channel.usable_id().is_none() {
         Err(FailureCode::UnknownNextPeer.into())
     } else if channel.is_shutting_down() || channel.is_stopped() || channel.is_failed_by_peer() {
         Err(FailureCode::ChannelDisabled.into())

@@ -122,7 +122,7 @@ fn question(channel: &Channel, htlc: &IncomingHtlc) -> Option<Intercepted> {
     let Route::Forward { scid, amount, expiry, onion } = htlc.route()? else { return None };
     Some(Intercepted {
         source: Source { channel: channel.key(), htlc: htlc.id },
-        scids: [channel.scid()?, *scid],
+        scids: [channel.usable_id()?, *scid],
         hash: htlc.hash,
         legs: Legs { incoming: (htlc.amount, htlc.expiry), outgoing: (*amount, *expiry) },
         onion: onion.clone(),

@@ -37,7 +37,7 @@ pub(super) struct Announcing {
     reviewed: Option<ChannelKey>,
     /// Channels whose peer has our `announcement_signatures` on its present connection.
     signed: BTreeSet<ChannelKey>,
-    /// `announcement_signatures` that came before their channel was ready.
+    /// `announcement_signatures` that came before their channel was ready and confirmed.
     early: BTreeMap<ChannelKey, AnnouncementSignatures>,
     /// Channels whose peer has reconnected, and may have missed our last update.
     pub(super) untold: BTreeSet<ChannelKey>,
@@ -65,7 +65,7 @@ impl Shard {
         self.announcing.untold.insert(key);
     }
 
-    /// Both sides have sent `channel_ready`.
+    /// Both sides have sent `channel_ready`, or a zero-conf channel has confirmed since.
     pub(super) fn channel_ready(&mut self, key: ChannelKey) {
         if let Some(theirs) = self.announcing.early.remove(&key) {
             self.learn_signatures(self.state.links[&key].channel.peer(), &theirs);
@@ -171,7 +171,12 @@ impl Shard {
 
     fn current_update(&self, link: &Link) -> Option<Update> {
         let (channel, terms, unix_s) = (&link.channel, link.channel.terms(), self.gossip_time());
-        let scid = if terms.alias_only { channel.peer_alias() } else { channel.scid() };
+        // LND knows a private zero-conf channel by its alias for good.
+        let scid = match (terms.alias_only, terms.is_zero_conf() && !terms.public) {
+            (true, _) => channel.peer_alias(),
+            (_, true) => channel.peer_alias().or(channel.scid()),
+            _ => channel.scid().or(channel.peer_alias()),
+        };
         let policy = link.policy().unwrap_or(self.settings.policy);
         let is_absent = self.state.peers.get(&channel.peer()).is_some_and(|peer| peer.absent);
         let may_disable = link.update.is_none_or(|last| {
@@ -230,7 +235,8 @@ impl Shard {
         let Some(link) = self.state.link(key).filter(|link| link.channel.is_live()) else { return };
         let (peer, settings) = (link.channel.peer(), &self.settings);
         // LND keeps the first of two updates that differ only in `dont_forward`, and passes that on.
-        let update = link.update.map(|ours| Update { public: link.channel.terms().public, ..ours });
+        let public = link.channel.terms().public && link.channel.scid().is_some();
+        let update = link.update.map(|ours| Update { public, ..ours });
         let update = update.map(|ours| ours.sign(&settings.keys, settings.chain_hash, peer));
         let is_public = link.update.is_some_and(|ours| ours.public);
         let node = self.directory.catalog.read().node().map(|(_, bytes)| bytes.to_vec());
@@ -256,7 +262,7 @@ impl Shard {
         let Some(&key) = self.peers.contacts[&peer].channels.get(&id) else { return };
         let channel = &self.state.links[&key].channel;
         // The peer may see blocks first, and Core Lightning's can overtake its `channel_ready`.
-        if !channel.is_ready() {
+        if !channel.is_ready() || channel.scid().is_none() {
             self.announcing.early.insert(key, theirs.clone());
             return;
         }

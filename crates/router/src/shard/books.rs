@@ -147,7 +147,7 @@ impl Shard {
         change_msat: i64,
         hash: Option<PaymentHash>,
     ) -> Line {
-        let scid = self.channel(key).and_then(|channel| channel.scid()).map(|scid| scid.0);
+        let scid = self.channel(key).and_then(|channel| channel.usable_id()).map(|scid| scid.0);
         Line {
             scid,
             reference: hash.map(|hash| hash.0),

@@ -75,8 +75,8 @@ impl Shard {
             Finding::FundingLost => {
                 let Some(channel) = self.channel(key) else { return };
                 self.directory.note_unfunded(key);
-                // No commitment of a channel that was never funded can have been revoked.
-                if channel.scid().is_none() {
+                // No commitment of a channel that was never used can have been revoked.
+                if channel.usable_id().is_none() {
                     self.vouch(key);
                 }
                 self.close_if_unfunded(key);

@@ -188,11 +188,11 @@ impl Shard {
     }
 
     /// Whether real coins tie us to `peer`. A channel that it says it funded proves nothing until
-    /// it confirms.
+    /// it confirms, unless it is trusted.
     pub(super) fn has_real_channel(&self, peer: NodeId) -> bool {
         let is_real = |key: &ChannelKey| {
             self.channel(*key).is_some_and(|channel| {
-                channel.scid().is_some() || channel.terms().funder == Side::Local
+                channel.usable_id().is_some() || channel.terms().funder == Side::Local
             })
         };
         self.peers.contacts.get(&peer).is_some_and(|contact| contact.channels.values().any(is_real))

@@ -163,7 +163,7 @@ impl Shard {
         let Route::Forward { amount, .. } = incoming.route()? else { return None };
         Some(picket_history::Forward {
             unix_ms: self.now.unix_ms,
-            incoming_scid: channel.scid()?.0,
+            incoming_scid: channel.usable_id()?.0,
             outgoing_scid: outgoing?.0,
             amount_msat: amount.0,
             fee_msat: incoming.amount.saturating_sub(*amount).0,

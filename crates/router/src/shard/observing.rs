@@ -79,7 +79,7 @@ impl Shard {
             HtlcEvent {
                 unix_ms: self.now.unix_ms,
                 incoming,
-                outgoing: channel.scid(),
+                outgoing: channel.usable_id(),
                 step,
                 limit: None,
             }
@@ -97,7 +97,7 @@ impl Shard {
             Outcome::Fulfilled(preimage) => Some(*preimage),
             Outcome::Failed(_) => None,
         };
-        let scid = self.channel(key).and_then(|channel| channel.scid());
+        let scid = self.channel(key).and_then(|channel| channel.usable_id());
         self.observe(source, scid, HtlcStep::Resolved(id, preimage), None);
     }
 

@@ -92,7 +92,8 @@ impl Shard {
             Next::Channel(scid) => {
                 let key = self.directory.bearer(scid)?;
                 // The true id of an unannounced channel would show a prober whose it is.
-                let is_alias = self.directory.scid_of(key) != Some(scid);
+                let is_alias =
+                    self.directory.scid_of(key) != Some(scid) || self.directory.trust.counts(key);
                 let is_known = is_alias || self.directory.catalog.read().get(scid).is_some();
                 self.directory.peer_of(key).filter(|_| is_known)?
             }

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lightning::ln::msgs::OpenChannel;
 use picket_channel::{
-    Channel, ChannelId, ChannelKey, Effects, Message, NodeId, Opening, Progress, ShortChannelId,
-    Side, Violation,
+    Acceptance, Channel, ChannelId, ChannelKey, Effects, Message, NodeId, Opening, Progress,
+    ShortChannelId, Side, Violation,
 };
 use rand::Rng;
 
@@ -86,12 +86,16 @@ impl Shard {
 
     /// The funding output is deep enough, at `scid`, with the agreed script and value.
     pub(super) fn funding_confirmed(&mut self, key: ChannelKey, scid: ShortChannelId) {
+        let is_in_use = self.channel(key).is_some_and(Channel::is_ready);
         self.decide(key, |channel, env, effects| channel.funding_confirmed(env, scid, effects));
         let Some(link) = self.state.link(key) else { return };
         let peer = link.channel.peer();
         self.directory.insert(&link.channel);
         self.openings.unconfirmed.remove(&(peer, key));
         self.keep_connected(peer);
+        if is_in_use {
+            self.channel_ready(key);
+        }
     }
 
     pub(super) fn accept_channel(&mut self, peer: NodeId, id: ChannelId, open: &OpenChannel) {
@@ -109,10 +113,9 @@ impl Shard {
         if !self.openings.has_room(peer, is_partner, self.directory.shards()) {
             return self.refuse_opening(peer, id, "too many channels are waiting for funding");
         }
-        let (key, mut effects) = (ChannelKey(self.rng.random()), Effects::default());
-        let env = self.settings.env(&self.chain);
+        let (key, env) = (ChannelKey(self.rng.random()), self.settings.env(&self.chain));
         let checked = self.check_not_reflected(&open.common_fields.funding_pubkey);
-        match checked.and_then(|()| Opening::accept(&env, key, peer, open, &mut effects)) {
+        match checked.and_then(|()| Opening::consider(&env, key, peer, open)) {
             Ok(opening) => {
                 if let Err(reason) = self.settings.ceiling.admit(opening.pushed_to_us()) {
                     tracing::debug!(%peer, %reason, "no room for a channel");
@@ -123,7 +126,21 @@ impl Shard {
                     );
                 }
                 self.openings.insert(peer, opening);
-                self.screen(Applicant { peer, key, offer: open.clone() }, id, effects.messages);
+                self.screen(Applicant { peer, key, offer: open.clone() }, id);
+            }
+            Err(violation) => self.refuse_opening(peer, id, &violation.to_string()),
+        }
+    }
+
+    /// Answers an offer that the settings allow, and that no tool has refused.
+    pub(super) fn answer_offer(&mut self, peer: NodeId, id: ChannelId, acceptance: Acceptance) {
+        let Some(mut opening) = self.openings.take(peer, id) else { return };
+        let (env, mut effects) = (self.settings.env(&self.chain), Effects::default());
+        let answered = opening.answer(&env, acceptance, &mut effects);
+        match answered.and_then(|()| self.directory.trust.check(opening.on_trust(), env.limits)) {
+            Ok(()) => {
+                self.openings.insert(peer, opening);
+                self.send_all(peer, effects.messages);
             }
             Err(violation) => self.refuse_opening(peer, id, &violation.to_string()),
         }
@@ -164,6 +181,7 @@ impl Shard {
         if self.peers.contacts[&peer].channels.contains_key(&channel.id()) {
             return Err(Violation::Fail("that output already funds a channel".into()));
         }
+        self.directory.trust.take(&channel, &self.settings.limits)?;
         if !self.state.peers.contains_key(&peer) {
             let introduction = self.session(peer).map(|session| session.introduction.clone());
             self.change(introduction.unwrap_or_default().item(peer));

@@ -156,14 +156,14 @@ impl Shard {
         extras: Extras,
     ) {
         self.collected.insert(source);
-        let scid = self.channel(key).and_then(|channel| channel.scid());
+        let scid = self.channel(key).and_then(|channel| channel.usable_id());
         let outcome = Outcome::Fulfilled(preimage);
         self.tell_source(Settle { source, outcome, extras, scid, keeper: None });
     }
 
     /// Reports an outcome that the link keeps.
     pub(super) fn report_outcome(&mut self, key: ChannelKey, source: Source, outcome: Outcome) {
-        let scid = self.channel(key).and_then(|channel| channel.scid());
+        let scid = self.channel(key).and_then(|channel| channel.usable_id());
         let extras = self.state.link(key).and_then(|link| link.outcome_extras.get(&source));
         let (extras, keeper) = (extras.cloned().unwrap_or_default(), Some((self.id, key)));
         self.tell_source(Settle { source, outcome, extras, scid, keeper });

@@ -117,7 +117,11 @@ impl Shard {
     }
 
     fn propose(&mut self, key: ChannelKey, request: OpenRequest) {
-        let OpenRequest { peer, address, proposal, .. } = request;
+        let OpenRequest { peer, address, proposal, batch, .. } = request;
+        // A batch is dropped if another of its peers fails, and this channel would be in use by then.
+        if proposal.zero_conf && batch.is_some() {
+            return self.end_proposal(key, "a zero-conf channel must be opened alone");
+        }
         if !self.chain.is_fresh {
             return self.end_proposal(key, "the node is not in step with the chain");
         }
@@ -134,7 +138,11 @@ impl Shard {
         let funding_key = curve::public_key(&self.settings.keys.channel(key).funding);
         self.directory.proposed.lock().insert(key, funding_key);
         let mut effects = Effects::default();
-        match Opening::propose(&self.settings.env(&self.chain), key, peer, proposal, &mut effects) {
+        let (env, trust) = (self.settings.env(&self.chain), &self.directory.trust);
+        match Opening::propose(&env, key, peer, proposal, &mut effects) {
+            Ok(opening) if trust.check(opening.on_trust(), env.limits).is_err() => {
+                self.end_proposal(key, "it would pass `channels.max_zero_conf_sat`")
+            }
             Ok(opening) => self.await_peer(peer, opening, effects),
             Err(violation) => self.end_proposal(key, &violation.to_string()),
         }

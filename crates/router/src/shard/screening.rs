@@ -5,7 +5,7 @@ use std::mem;
 use std::time::Duration;
 
 use lightning::ln::msgs::OpenChannel;
-use picket_channel::{ChannelId, ChannelKey, NodeId};
+use picket_channel::{Acceptance, ChannelId, ChannelKey, NodeId};
 
 use super::Shard;
 
@@ -35,7 +35,6 @@ pub(super) struct Screening {
 struct Held {
     peer: NodeId,
     id: ChannelId,
-    acceptance: Vec<Vec<u8>>,
     since: Duration,
 }
 
@@ -52,14 +51,13 @@ impl Shard {
     }
 
     /// Accepts an offer, or refuses it with a reason for the peer.
-    pub fn judge(&mut self, key: ChannelKey, verdict: Result<(), String>) {
-        let Some(Held { peer, id, acceptance, .. }) = self.openings.screening.held.remove(&key)
-        else {
+    pub fn judge(&mut self, key: ChannelKey, verdict: Result<Acceptance, String>) {
+        let Some(Held { peer, id, .. }) = self.openings.screening.held.remove(&key) else {
             return;
         };
         match verdict {
             _ if self.openings.key_of(peer, id) != Some(key) => {}
-            Ok(()) => self.send_all(peer, acceptance),
+            Ok(acceptance) => self.answer_offer(peer, id, acceptance),
             Err(reason) => {
                 self.openings.take(peer, id);
                 self.refuse_opening(peer, id, &reason);
@@ -67,14 +65,14 @@ impl Shard {
         }
     }
 
-    /// Sends our `acceptance` of an offer, or holds it for a verdict.
-    pub(super) fn screen(&mut self, applicant: Applicant, id: ChannelId, acceptance: Vec<Vec<u8>>) {
+    /// Answers an offer, or holds it for a verdict.
+    pub(super) fn screen(&mut self, applicant: Applicant, id: ChannelId) {
         let (screening, since, peer) =
             (&mut self.openings.screening, self.now.online, applicant.peer);
         if since >= screening.until {
-            return self.send_all(peer, acceptance);
+            return self.answer_offer(peer, id, Acceptance::AsListed);
         }
-        screening.held.insert(applicant.key, Held { peer, id, acceptance, since });
+        screening.held.insert(applicant.key, Held { peer, id, since });
         screening.unseen.push(applicant);
     }
 

@@ -130,7 +130,7 @@ impl Shard {
             let key = channel.key();
             let has_quarrel = self.peers.stalls.quarrels.contains_key(&key);
             // LND reestablishes a channel only once it has confirmed.
-            let is_expected = channel.is_ready() || has_quarrel && channel.scid().is_some();
+            let is_expected = channel.is_ready() || has_quarrel && channel.usable_id().is_some();
             let is_up = channel.is_reestablished();
             if !is_expected || is_up && !has_quarrel || channel.is_closed() || channel.is_stopped()
             {

@@ -34,7 +34,8 @@ fn past_the_ceiling_no_channel_is_accepted_or_opened() {
     leave_room(&node, -1);
     assert!(!accepts(&mut node, PAYER, 0));
     let peer = node.channel(PAYER).peer();
-    let proposal = Proposal { capacity: CAPACITY, push: Msat::ZERO, public: false };
+    let proposal =
+        Proposal { capacity: CAPACITY, push: Msat::ZERO, public: false, zero_conf: false };
     let shard = &mut node.shards[PAYER];
     let key = shard.open(OpenRequest { peer, address: None, proposal, feerate: None, batch: None });
     assert!(shard.open_outcome(key).unwrap().unwrap_err().contains("`funds.ceiling_sat`"));

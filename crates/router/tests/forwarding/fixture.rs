@@ -302,7 +302,8 @@ impl Fixture {
     pub fn open_channel(&self, number: u64) -> Vec<u8> {
         let (view, mut effects) = (view(TIP, true), Effects::default());
         let (keys, limits) = (&self.peers[PAYER].keys, &self.settings.limits);
-        let proposal = Proposal { capacity: CAPACITY, push: Msat::ZERO, public: false };
+        let proposal =
+            Proposal { capacity: CAPACITY, push: Msat::ZERO, public: false, zero_conf: false };
         let node = self.settings.keys.node_id();
         Opening::propose(
             &env(keys, limits, &view),

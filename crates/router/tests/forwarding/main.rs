@@ -32,6 +32,7 @@ mod unanswered;
 mod unclaimable;
 mod uptime;
 mod waiting;
+mod zero_conf;
 
 use fixture::*;
 use picket_channel::{ChannelKey, FailureCode, Height, Msat, Outcome, ShortChannelId};

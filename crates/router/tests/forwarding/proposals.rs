@@ -40,7 +40,8 @@ fn after_funding_created(test: impl FnOnce(&mut Shard, ChannelKey, &Env, Opening
         )
     });
     assert!(greeting[0].starts_with(&GOSSIP_TIMESTAMP_FILTER), "a stranger is asked who it is");
-    let proposal = Proposal { capacity: CAPACITY, push: Msat::ZERO, public: true };
+    let proposal =
+        Proposal { capacity: CAPACITY, push: Msat::ZERO, public: true, zero_conf: false };
     let key = shard.open(OpenRequest {
         peer,
         address: Some(LISTENING.into()),
@@ -192,7 +193,8 @@ fn a_peer_cannot_reflect_an_opening_back_at_the_node() {
         let mut node = Fixture::new();
         let [peer, mirror] = [PAYER, mirror].map(|index| node.channel(index).peer());
         let shard = &mut node.shards[PAYER];
-        let proposal = Proposal { capacity: CAPACITY, push: Msat::ZERO, public: false };
+        let proposal =
+            Proposal { capacity: CAPACITY, push: Msat::ZERO, public: false, zero_conf: false };
         let request = OpenRequest { peer, address: None, proposal, feerate: None, batch: None };
         let [key, _] = [request.clone(), request].map(|request| shard.open(request));
         let mut opens = answer(shard, |_| ());

@@ -157,7 +157,8 @@ impl Payments {
             connect(shard, id, LinkId(0));
         }
         let (node, effects) = (self.settings.keys.node_id(), &mut Effects::default());
-        let proposal = Proposal { capacity: Amount::ONE_BTC, push, public: false };
+        let proposal =
+            Proposal { capacity: Amount::ONE_BTC, push, public: false, zero_conf: false };
         let mut opening = Opening::propose(&env, key, node, proposal, effects).unwrap();
         opening.handle(&env, exchange(shard, effects).unwrap().unwrap(), effects).unwrap();
         opening
