@@ -359,6 +359,8 @@ impl Host {
                 Finding::Confirmed(scid) => {
                     self.act(|channel, env, effects| channel.funding_confirmed(env, scid, effects))
                 }
+                // Each review repeats it until `Forget` has arrived, and a shard ignores that too.
+                Finding::FundingLost if self.is_resolved => {}
                 Finding::FundingLost => self.force_close(),
                 Finding::Spent => self.act(|channel, _, effects| channel.closed_on_chain(effects)),
                 Finding::HtlcResolved(id, outcome) => {
