@@ -150,6 +150,8 @@ impl Record {
 #[derive(Clone, Debug)]
 pub struct Payment {
     pub route: Route,
+    /// The outgoing channel in its onion. The route has the one that it arrived on.
+    pub named: usize,
     pub intent: Answer,
     /// The index in `samples`, for a payment that is not part of the load.
     pub sample: Option<usize>,
@@ -177,6 +179,7 @@ impl Payment {
     pub fn new(route: Route, intent: Answer, scheduled: Seconds) -> Self {
         Self {
             route,
+            named: route.to,
             intent,
             sample: None,
             scheduled,

@@ -158,7 +158,7 @@ impl Transcript {
         let is_blinded = |id: &usize| routing(&record.workload, *id) != Routing::Direct;
         let blinded = Vec::from_iter((0..record.payments.len()).filter(is_blinded).map(hash));
         let payments = record.payments.iter().enumerate().map(|(id, payment)| {
-            (hash(id), payment.route.from, payment.route.to, self.unix(clock.0) + payment.scheduled)
+            (hash(id), payment.route.from, payment.named, self.unix(clock.0) + payment.scheduled)
         });
         self.write(BufWriter::flush);
         if let Err(error) = &*self.wire.lock() {
