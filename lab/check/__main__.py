@@ -8,6 +8,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+import forms
 import opinion
 import plan
 import promises
@@ -19,28 +20,23 @@ from strike import Striker
 
 
 def run(options: argparse.Namespace) -> int:
+    starts_at_level_2 = options.arbiters or options.changes or options.aged
+    if options.upgrade_from and (starts_at_level_2 or options.entry not in (None, "segment")):
+        raise SystemExit("The last release has no arbiters or zones, and reads no folded history.")
     folder: Path = options.folder.resolve()
     folder.mkdir(parents=True)
     is_attached = "--attach" in options.lab_options
     workload = folder / "workload.toml"
-    workload.write_text(
-        plan.workload(
-            options.seed,
-            options.seconds,
-            not is_attached,
-            options.floating,
-            options.arbiters or options.changes,
-            # Those begin at the last release's format level.
-            not (is_attached or options.upgrade_from),
-        )
-    )
+    arbiters, upgrades = options.arbiters or options.changes, bool(options.upgrade_from)
+    form = plan.Form(options.entry, arbiters, options.aged, upgrades, is_attached)
+    workload.write_text(plan.workload(options.seed, options.seconds, form))
     picket, lab = (str(options.programs.resolve() / name) for name in ("picket", "picket-lab"))
     client = [sys.executable, str(Path(__file__).resolve().parent), "client", str(folder), picket]
     client += ["--changes"] * options.changes
     command = [lab, "run", str(workload), "--report", str(folder / "lab.json"), "--progress"]
     command += ["--transcript", str(folder), "--client", shlex.join(client)]
     if not is_attached:
-        first = upgrade.prepare(folder, options.upgrade_from or Path(picket))
+        first = upgrade.prepare(folder, options.upgrade_from or Path(picket), Path(picket))
         command += ["--keep", str(folder / "hosts"), "--picket", str(first)]
     print(f"Seed {options.seed}, {options.seconds} s. See {folder}/lab.log.", flush=True)
     with (folder / "lab.log").open("w") as log:
@@ -53,6 +49,11 @@ def run(options: argparse.Namespace) -> int:
     if is_attached:
         return 0 if opinion.audits_hold(lab_report(folder)) else 1
     return judge(options)
+
+
+def run_all(options: argparse.Namespace) -> int:
+    common = options.folder, options.programs, options.seed, options.seconds
+    return int(not forms.run_all(*common, options.forms, options.upgrade_from, options.interop))
 
 
 def lab_report(folder: Path) -> record.Json:
@@ -102,6 +103,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(prog="check", description=__doc__)
     commands = parser.add_subparsers(required=True)
     running = commands.add_parser("run", help="record a run into a new folder, and judge it")
+    everything = commands.add_parser("all", help="run every form of the check, side by side")
     judging = commands.add_parser("judge", help="judge a record whose run has ended")
     calling = commands.add_parser("client", help="call the API and the health ports, for `run`")
     drawing = commands.add_parser("schedule", help="print a seed's faults for separate machines")
@@ -112,20 +114,30 @@ def main() -> int:
     logging.set_defaults(act=fault_log)
     drawing.add_argument("--power-seed", type=int, help="draws the power losses and slow disks")
     drawing.set_defaults(act=draw)
-    for command, act in ((running, run), (judging, judge), (calling, client), (striking, strike)):
+    acts = {running: run, everything: run_all, judging: judge, calling: client, striking: strike}
+    for command, act in acts.items():
         command.add_argument("folder", type=Path)
         command.set_defaults(act=act)
     judging.add_argument("--faults", type=Path, help="the faults that struck attached hosts")
     running.set_defaults(faults=None)
-    running.add_argument("--floating", action="store_true", help="a floating address, far peers")
-    for command in (running, drawing):
+    running.add_argument("--entry", choices=plan.ENTRIES, help="the way in, for far peers")
+    running.add_argument(
+        "--floating", dest="entry", action="store_const", const="segment", help="that entry"
+    )
+    running.add_argument("--aged", action="store_true", help="start with a long history")
+    for command in (running, everything, drawing):
         command.add_argument("--seed", type=int, required=True)
         command.add_argument("--seconds", type=int, required=True)
-    running.add_argument("--programs", type=Path, required=True, help="holds picket, picket-lab")
-    start = running.add_mutually_exclusive_group()
-    start.add_argument("--arbiters", action="store_true", help="five members, and double faults")
-    start.add_argument("--changes", action="store_true", help="the same, and the members change")
-    start.add_argument("--upgrade-from", type=Path, help="the picket that the hosts start with")
+    for command in (running, everything):
+        command.add_argument("--programs", type=Path, required=True, help="has picket, picket-lab")
+        command.add_argument("--upgrade-from", type=Path, help="the picket that hosts start with")
+    names = [*forms.FORMS, forms.IMPORTED]
+    everything.add_argument("--forms", nargs="+", choices=names, default=names)
+    everything.add_argument(
+        "--interop", type=shlex.split, default=[], help="the programs' options, for lab/interop"
+    )
+    running.add_argument("--arbiters", action="store_true", help="five members, and double faults")
+    running.add_argument("--changes", action="store_true", help="the same, and the members change")
     running.add_argument(
         "--lab", dest="lab_options", type=shlex.split, default=[], metavar="OPTIONS"
     )

@@ -18,18 +18,21 @@ class Allowances:
     def __init__(self, record: Record) -> None:
         workload = record.start["workload"]
         self.classes = {peers["class"]: peers for peers in workload["peers"]}
-        self.silences = [] if workload["floating_address"] else faults(record)
+        self.silences = [] if record.entry in ("segment", "routed") else faults(record)
         self.silences = [fault for fault in self.silences if fault.silenced]
         self.record = record
-        self.first_host = next(iter(record.wire.connections.values())).host
+        self.first = {c.peer: c.host for c in reversed(record.wire.connections.values())}
 
     def round_trips(self, channel: Channel) -> float:
         peers = self.classes[channel.facts["class"]]
         return float(ROUND_TRIPS * (peers["rtt_ms"] + peers.get("jitter_ms", 0)) / 1000)
 
-    def host_at(self, channel: Channel, at: float) -> int:
+    def host_at(self, channel: Channel, at: float) -> int | None:
+        """Where its connection entered. None is the proxy, which cuts a silent host's."""
         earlier = channel.resumed[: bisect_left(channel.resumed, (at,))]
-        return self.record.hosts.index(earlier[-1][1] if earlier else self.first_host) + 1
+        address = earlier[-1][1] if earlier else self.first[channel.peer]
+        hosts = self.record.hosts
+        return hosts.index(address) + 1 if address in hosts else None
 
     def redialling(self, channel: Channel, start: float, end: float) -> float:
         """For a wait from `start` to `end`. Each class of the load is all dialable, or none."""

@@ -1,6 +1,7 @@
 """Checks what the API's callers were told."""
 
 from availability import faults, spans
+from epochs import first_known
 from finding import Result
 from record import Record
 from service import LIMIT_S
@@ -59,11 +60,22 @@ def upgrade_completes(record: Record) -> Result:
             took, failure = step["end"] - step["start"], step["no_effect"]
             said = f"upgrade at {record.when(step['start'])} took {took:.0f} s: {failure}"
             result.expect(failure is None and took <= STEP_S, said)
-    for call in (
-        c for what in ("upgrade", "handover", "finish", "change") for c in record.calls[what]
-    ):
+    for call in (c for what in ("upgrade", "handover", "finish") for c in record.calls[what]):
         failure = f"{call.what} of {call.host} at {record.when(call.start)}: {call.error}"
         result.expect(call.error is None, failure)
+    return result
+
+
+def members_change(record: Record) -> Result:
+    """Each change ends. One that meets no fault costs at most one handover."""
+    result, began = Result(), first_known(record).values()
+    for call in record.calls["change"]:
+        said = f"{call.answer} {call.asked} at {record.when(call.start)}"
+        result.expect(call.error is None, f"{said}: {call.error}")
+        struck = record.end["faults"]
+        if not any(f["start"] < call.end and call.start < f["end"] + LIMIT_S for f in struck):
+            epochs = sum(call.start < at < call.end for at in began)
+            result.breaches += [f"{said} took {epochs} takeovers"] * (epochs > 1)
     return result
 
 

@@ -18,11 +18,13 @@ import time
 import tomllib
 from collections import Counter
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 from typing import Any
 
 import bitcoind
+import past
 import upgrade
 from api import FIRST_SETTING, SETTING
 from members import Changer
@@ -35,6 +37,9 @@ HEALTH_PORT = 9736
 FEE_WRITERS = 4
 PARTNERS = 10
 TRADERS = 4
+DRAINED = 30
+# What forwards may take from a channel while it is being drained.
+DRAIN_MARGIN_SAT = 20_000
 CLOSE_EVERY_S = 40
 WALLET_EVERY_S = 15
 # An HTLC expires in 1,500 blocks. A run of twice this long closes nothing in its last stretch,
@@ -67,7 +72,11 @@ class Client:
         only = {short_id(c["short_id"]) for c in start["channels"] if counts[c["peer"]] == 1}
         self.traders = [channel for channel in self.spare if channel in only][:TRADERS]
         self.spare = [channel for channel in self.spare if channel not in self.traders]
+        hubs = {c["peer"]: c for c in start["channels"] if c["class"] == "exchange"}.values()
+        self.to_drain = [short_id(c["short_id"]) for c in hubs if counts[c["peer"]] > 1][:DRAINED]
         self.numbers = {short_id(c["short_id"]): i for i, c in enumerate(start["channels"])}
+        age = tomllib.loads((folder / "workload.toml").read_text()).get("age")
+        self.past = past.periods(age["attempts"], self.load_start) if age else []
         self.choosing = threading.Lock()
         self.amounts = itertools.count(100_001)
 
@@ -202,6 +211,13 @@ class Client:
                 return
             what = "pay again"
 
+    def drain(self, row: dict[str, str]) -> None:
+        """Pays out a channel down to its reserve. Payers go on naming it, so siblings stand in."""
+        start, sat = time.time(), int(row["local_sat"]) - int(row["capacity_sat"]) // 100
+        name, invoice = self.ask_peer("invoice", row["channel"], (sat - DRAIN_MARGIN_SAT) * 1000)
+        self.note("drain bill", HOSTS[0], start, answer=name)
+        self.call("drain", "pay", invoice, "--from", row["channel"], "--timeout-s", "20")
+
     def trade(self, channel: str) -> None:
         """Pays back what it received, so that the lab's own ledger stays right."""
         if self.receive(channel):
@@ -236,8 +252,8 @@ class Client:
             time.sleep(0.2)
         raise TimeoutError(f"`picket {' '.join(words)}` was not content in {upgrade.STEP_S} s")
 
-    def upgrade_host(self, host: int) -> None:
-        """The runbook's steps."""
+    def upgrade_host(self, host: int, program: Path) -> None:
+        """The runbook's steps, which also lead back."""
         start, error = time.time(), None
 
         def is_standby(status: str) -> bool:
@@ -245,7 +261,7 @@ class Client:
             return (row["role"], row["quorum"]) == ("standby", "true")
 
         try:
-            upgrade.install(self.folder, host, Path(self.picket))
+            upgrade.install(self.folder, host, program)
             upgrade.restart(self.folder, host, "store")
             self.wait_for("store", "status")
             upgrade.restart(self.folder, host, "node")
@@ -261,18 +277,32 @@ class Client:
         time.sleep(5)
 
     def roll(self) -> None:
-        """Upgrades the active last, and raises the level. Midway an old host follows a new one."""
+        """Upgrades the active last, and raises the level.
+
+        Midway an old host follows a new one, which then goes back to the old release.
+        """
+        old, new = upgrade.predecessor(self.folder), Path(self.picket)
         time.sleep(5)
         roles = dict(zip(HOSTS, self.rows("status")[: len(HOSTS)], strict=True))
         first, second, last = sorted(HOSTS, key=lambda host: roles[host]["role"] == "active")
-        self.upgrade_host(first)
+        self.upgrade_host(first, new)
         self.hand_over(first)
         self.hand_over(last)
-        self.upgrade_host(second)
-        self.upgrade_host(last)
+        if old != new.resolve():
+            self.upgrade_host(first, old)
+            self.hand_over(first)
+            self.hand_over(last)
+            self.upgrade_host(first, new)
+        self.upgrade_host(second, new)
+        self.upgrade_host(last, new)
         self.call("finish", "upgrade", "finish")
-        if self.changes_members:
-            Changer(self.folder, self.picket, self.note).run(self.load_start, self.load_end)
+        rows = [row for row in self.rows("channels") if row["channel"] in self.to_drain]
+        with ThreadPoolExecutor(DRAINED) as pool:
+            drains = pool.map(self.drain, rows)
+            if self.changes_members:
+                self.note("changing", HOSTS[0], time.time(), answer=None)
+                Changer(self.folder, self.picket, self.note).run(self.load_start, self.load_end)
+            list(drains)
 
     def read_forwards(self, what: str, *span: str) -> Json:
         columns = ("time", "from", "to", "amount_msat", "fee_msat")
@@ -280,8 +310,13 @@ class Client:
             what, "forwards", *span, keep=lambda rows: [[r[c] for c in columns] for r in rows]
         )
 
+    def read_past(self) -> None:
+        span = random.choice(self.past)
+        self.call("past", "forwards", *span, keep=past.digest, asked=span[1])
+
     def read_books(self) -> bool:
         columns = ("local_sat", "htlcs", "capacity_sat")
+        span = past.period(self.load_start - 60, time.time() + 86_400) if self.past else ALL_TIME
         answers = [
             self.call("history", "history"),
             self.call("fees", "fees", keep=self.own_fees),
@@ -297,7 +332,7 @@ class Client:
                 for what in ("payments", "invoices")
                 for host in HOSTS
             ),
-            self.read_forwards("last forwards", *ALL_TIME),
+            self.read_forwards("last forwards", *span),
         ]
         return None not in answers
 
@@ -333,6 +368,7 @@ class Client:
             (WALLET_EVERY_S, partial(self.while_loaded, self.overdraw)),
             (WALLET_EVERY_S, partial(self.while_loaded, self.reorganise)),
         ]
+        chores += [(2, self.read_past)] * bool(self.past)
         threads = [threading.Thread(target=self.repeat, args=chore) for chore in chores]
         if upgrade.installed(self.folder, HOSTS[0]).exists():
             threads.append(threading.Thread(target=self.roll))

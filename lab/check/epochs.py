@@ -21,7 +21,8 @@ def holders(record: Record) -> dict[int, set[str]]:
         if call.answer["active"]:
             hosts[call.answer["epoch"]].add(call.host)
     for call in record.answered("history"):
-        for row in call.answer:
+        # The lab holds an aged cluster's first epoch.
+        for row in (row for row in call.answer if row["host"] != "lab"):
             hosts[int(row["epoch"])].add(record.hosts[int(row["host"].removeprefix("host-")) - 1])
     return hosts
 
@@ -91,14 +92,14 @@ def superseded_is_silent(record: Record) -> Result:
     """All that a connection or a broadcast brought from the node falls within one term.
 
     A slow reader's bytes lose their arrival times while they wait, so they prove nothing. Nor does
-    the floating address, which hides the host.
+    an address that hides the host: a floating one, or any in a network with relays.
     """
     spans, result, slow = terms(record), Result(), record.slow_peers
-    is_floating = record.start["workload"]["floating_address"]
     heard = [
         (c.host, c.first, c.last)
         for c in record.wire.connections.values()
-        if c.peer not in slow and (c.host in record.hosts or not is_floating)
+        if c.peer not in slow
+        and (record.entry is None or (record.entry == "segment" and c.host in record.hosts))
     ]
     heard += [(tx.host, tx.at, tx.at) for tx in record.transactions if tx.host]
     for host, first, last in heard:

@@ -36,6 +36,17 @@ def loses_no_payment(record: Record) -> Result:
     return result
 
 
+def siblings_stand_in(record: Record) -> Result:
+    """A forward that leaves on another channel than its payer named goes to the same peer."""
+    result = Result()
+    for name, _, to, _ in record.end["payments"]:
+        for outgoing in record.wire.outgoing.get(name, []):
+            if outgoing.channel is not (named := record.channels[to]):
+                said = f"{describe(record, outgoing)}, in place of {named.name}"
+                result.expect(outgoing.channel.peer == named.peer, said)
+    return result
+
+
 def waits_until_irrevocable(record: Record) -> Result:
     """BOLT 2: a peer could otherwise take back the offer or the failure that the node passed on."""
     result = Result()
@@ -83,7 +94,8 @@ def ledger_is_exact(record: Record) -> Result:
         (incoming.channel.name, out.channel.name, str(out.msat), str(incoming.msat - out.msat))
         for incoming, outgoing, _ in payments(record)
         for out in outgoing
-        if incoming.settled
+        # The record has no short id for a sibling that the node has opened.
+        if incoming.settled and out.channel.name in is_open
     )
     result = Result()
     for last in record.answered("last forwards")[-1:]:

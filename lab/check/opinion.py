@@ -11,7 +11,10 @@ LOST = "accepted_lost"
 def audits_hold(report: Json) -> bool:
     """The packets, the store, and whether the lab kept up itself."""
     audits = {name: report["measured"].get(name) for name in AUDITS}
-    print(f"\nThe lab's own audits: {audits}", *report["reasons"], sep="\n")
+    print("\n| The lab's audit | Kind | Runs | Count | |\n|---|---|---|---|---|")
+    for name, count in audits.items():
+        print(f"| {name} | safety | 1 | {'untested' if count is None else int(count)} |  |")
+    print("", *report["reasons"], sep="\n")
     return all(count == 0 for count in audits.values())
 
 

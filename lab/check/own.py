@@ -128,7 +128,7 @@ def books_agree(record: Record) -> Result:
     outputs = (output for tx in confirmed.values() for output in tx.outputs)
     due = {
         "channels_msat": in_channels,
-        "payment": -settled_msat(record.paid),
+        "payment": -settled_msat(record.paid | record.drained),
         "receipt": settled_msat(record.received),
         "withdrawal": -1000 * sum(sat for sat, script in outputs if script == PAYEE_SCRIPT),
     }

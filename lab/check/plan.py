@@ -3,6 +3,7 @@
 import json
 import random
 from collections.abc import Iterator
+from dataclasses import dataclass
 from pathlib import Path
 from string import Template
 
@@ -24,6 +25,15 @@ UPGRADE_S = 65
 # Each class's round trip, in ms: on one site, and across the internet.
 NEAR = {"exchange": 3, "router": 25, "stubborn": 40, "phone": 120}
 FAR = {"exchange": 30, "router": 120, "stubborn": 450, "phone": 150}
+# How peers reach the node, and what else that sets under `[hosts]`.
+ENTRIES: dict[str, Table] = {
+    "segment": {},
+    "routed": {"move_s": 1, "rtt_ms": 2},
+    "proxy": {"move_s": 2, "rtt_ms": 2},
+    "own": {"rtt_ms": 2},
+}
+# Seven hours at the promised rate: more than one era, so that runs of every size are there.
+AGE: Table = {"attempts": 10_000_000, "closed_channels": 5_000}
 
 ANYTHING = ["active", "active_host", "active_host", "standby", "store_leader", "store_follower"]
 TARGETS = {
@@ -41,6 +51,17 @@ TARGETS = {
 }
 # The lab cannot damage a file, so only separate machines have that fault.
 DECK = [*(action for action in TARGETS if action != "damage"), "partition", "power_loss", "freeze"]
+
+
+@dataclass(frozen=True)
+class Form:
+    """What a run's cluster is like."""
+
+    entry: str | None = None
+    arbiters: bool = False
+    aged: bool = False
+    upgrades: bool = False
+    is_attached: bool = False
 
 
 def actions(deck: list[str], rng: random.Random) -> Iterator[str]:
@@ -98,25 +119,28 @@ def cheats(seconds: int, rng: random.Random) -> Iterator[Table]:
         yield {"at_s": at + rng.randrange(10), "class": "rogue", "peers": 2, "states_back": back}
 
 
-def workload(
-    seed: int,
-    seconds: int,
-    with_faults: bool,
-    is_floating: bool = False,
-    has_arbiters: bool = False,
-    has_blinded: bool = True,
-) -> str:
+def workload(seed: int, seconds: int, form: Form) -> str:
     rng = random.Random(seed)
     tables = [("cheats", cheat) for cheat in cheats(seconds, rng)]
-    for fault in faults(seconds, rng, DECK, MEAN_GAP_S) if with_faults else ():
-        tables += [("faults", one) for one in (doubled(fault, rng) if has_arbiters else [fault])]
+    for fault in () if form.is_attached else faults(seconds, rng, DECK, MEAN_GAP_S):
+        tables += [("faults", one) for one in (doubled(fault, rng) if form.arbiters else [fault])]
     text = Template(Path(__file__).with_name("workload.toml").read_text())
-    round_trips, floating = FAR if is_floating else NEAR, json.dumps(is_floating)
-    values = {"floating": floating, "blinded": BLINDED_SHARE * has_blinded}
-    lines = [text.substitute(round_trips, seed=seed, seconds=seconds, **values)]
+    values = {
+        # Attached hosts have the limits of their own files.
+        "default_limits": json.dumps(not form.is_attached),
+        # These begin at the last release's format level.
+        "blinded": 0 if form.is_attached or form.upgrades else BLINDED_SHARE,
+    }
+    lines = [text.substitute(FAR if form.entry else NEAR, seed=seed, seconds=seconds, **values)]
     # With this, the lab applies the round trips to packets.
-    lines += ["outage_p99_s = 60"] * is_floating
-    lines += ["[hosts]", "arbiters = 2"] * has_arbiters
+    lines += ["outage_p99_s = 60"] * bool(form.entry)
+    hosts: Table = {"entry": form.entry} | ENTRIES[form.entry] if form.entry else {}
+    lines += ["", "[hosts]", *pairs(hosts), *["arbiters = 2"] * form.arbiters, ""]
+    lines += ["[age]", *pairs(AGE), ""] * form.aged
     for name, table in tables:
-        lines += [f"[[{name}]]", *(f"{key} = {json.dumps(v)}" for key, v in table.items()), ""]
+        lines += [f"[[{name}]]", *pairs(table), ""]
     return "\n".join(lines)
+
+
+def pairs(table: Table) -> list[str]:
+    return [f"{key} = {json.dumps(value)}" for key, value in table.items()]

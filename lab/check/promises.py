@@ -10,6 +10,7 @@ import closes
 import epochs
 import money
 import own
+import past
 import penalties
 import service
 import state
@@ -59,6 +60,30 @@ CHECKS: dict[str, Callable[[Record], Result]] = {
     "Any host answers": api.any_host_answers,
     "Only the holder is healthy as the active": epochs.health_is_true,
 }
+# Each applies only to the runs that have its subject.
+SPECIAL: dict[str, tuple[Callable[[Record], object], Callable[[Record], Result]]] = {
+    "A sibling channel leads to the same peer": (
+        lambda record: record.start["workload"].get("default_limits"),
+        money.siblings_stand_in,
+    ),
+    "Old history stays the same": (
+        lambda record: record.start["workload"].get("age"),
+        past.stays_the_same,
+    ),
+    "A change of members completes": (lambda record: record.calls["changing"], api.members_change),
+}
+# A machine that is too busy for the load can break these. It excuses no other.
+TIMED = {
+    service.first_payment_settles,
+    service.most_payments_pass,
+    service.most_channels_forward,
+    service.never_stalls,
+    epochs.moves_only_with_cause,
+    money.fails_no_payment,
+    api.upgrade_completes,
+    api.members_change,
+    api.any_host_answers,
+}
 
 
 def describe(record: Record) -> None:
@@ -82,11 +107,13 @@ def describe(record: Record) -> None:
 def report(record: Record) -> bool:
     """Prints a table. Returns whether every promise was tested and held."""
     describe(record)
-    results = {promise: check(record) for promise, check in CHECKS.items()}
-    print("\n| Promise | Cases | Breaches | |\n|---|---|---|---|")
+    checks = CHECKS | {name: check for name, (has, check) in SPECIAL.items() if has(record)}
+    results = {promise: check(record) for promise, check in checks.items()}
+    print("\n| Promise | Kind | Cases | Breaches | |\n|---|---|---|---|---|")
     for promise, result in results.items():
         verdict = f"{len(result.breaches):,}" if result.examined or result.breaches else "untested"
-        print(f"| {promise} | {result.examined:,} | {verdict} | {result.figure} |")
+        kind = "timing" if checks[promise] in TIMED else "safety"
+        print(f"| {promise} | {kind} | {result.examined:,} | {verdict} | {result.figure} |")
     for promise, result in results.items():
         if result.notes:
             print(f"\nNoted: {promise}", *result.notes, sep="\n  ")

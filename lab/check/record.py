@@ -64,12 +64,22 @@ class Record:
         wire = self.wire
         bills = (call.answer for call in self.answered("bill"))
         self.paid = {name: wire.outgoing.pop(name[:16], []) for name in bills}
+        drains = (call.answer for call in self.answered("drain bill"))
+        self.drained = {name: wire.outgoing.pop(name[:16], []) for name in drains}
         self.received: dict[str, list[Htlc]] = {
             call.answer[0]["hash"]: [] for call in self.answered("invoice")
         }
         last = (wire.incoming.pop(name[:16], None) for name in self.received)
         for htlc in [*wire.repeated, *filter(None, last)]:
             self.received.get(htlc.whole_hash.hex(), []).append(htlc)
+
+    @property
+    def entry(self) -> str | None:
+        """How peers reach the node, if not at the active's own address."""
+        workload = self.start["workload"]
+        floating = "segment" if workload.get("floating_address") else None
+        entry: str | None = workload.get("hosts", {}).get("entry", floating)
+        return entry
 
     def answered(self, what: str) -> list[Call]:
         return [call for call in self.calls[what] if call.error is None]

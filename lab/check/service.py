@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
 from math import ceil, inf
+from statistics import median_high as median
 
 from allowance import Allowances, is_healthy
 from availability import Clock, Fault, Service, faults, spans
@@ -42,8 +43,8 @@ def within_limit(record: Record, waits: list[Wait]) -> Result:
         result.expect(wait <= LIMIT_S, said)
         if wait > TARGET_S:
             result.notes.append(said + ", on a 400 ms disk" * is_slow)
-    median = sorted(wait for _, _, wait in waits)[len(waits) // 2] if waits else 0
-    result.figure = f"median {median:.2f} s, worst {worst[False]:.2f} s"
+    middle = median(wait for _, _, wait in waits) if waits else 0
+    result.figure = f"median {middle:.2f} s, worst {worst[False]:.2f} s"
     result.figure += f", or {worst[True]:.2f} s on 400 ms disks; {len(result.notes)} over 5 s"
     return result
 
@@ -111,10 +112,11 @@ def probes(record: Record) -> Iterator[tuple[float, int, int]]:
 def most_channels_forward(record: Record) -> Result:
     """Over 99% of the channels that the lab tries at a fault, a new payment settles."""
     settled: dict[Channel, list[tuple[float, float]]] = defaultdict(list)
-    for name, incoming in record.wire.incoming.items():
-        if incoming.settled:
-            for htlc in (incoming, *record.wire.outgoing.get(name, [])):
-                settled[htlc.channel].append((incoming.ended, incoming.offered))
+    # The channel that the payer named counts, whichever sibling stood in for it.
+    for name, _, to, _ in record.end["payments"]:
+        if (incoming := record.wire.incoming.get(name)) and incoming.settled:
+            for channel in (incoming.channel, record.channels[to]):
+                settled[channel].append((incoming.ended, incoming.offered))
     for times in settled.values():
         times.sort()
     tried, clock, allowed = list(probes(record)), Clock(record), Allowances(record)
@@ -126,7 +128,7 @@ def most_channels_forward(record: Record) -> Result:
         less = allowed.round_trips(channel) + allowed.redialling(channel, start, end)
         return start, end, max(0, clock.between(start, end) - less)
 
-    waits, unsampled = [], 0
+    waits, whole, unsampled = [], [], 0
     for start in (fault.start for fault in timed_faults(record)):
         sample = tried[bisect_left(tried, (start,)) : bisect_left(tried, (start + PROBING_S,))]
         # The other end is only the sampled channel's partner, of the nearest class.
@@ -134,11 +136,17 @@ def most_channels_forward(record: Record) -> Result:
         channels = {max(pair, key=allowed.round_trips) for pair in ends}
         # Fewer are ordinary payments that happen to have the amount.
         if len(channels) >= min(100, len(record.channels) // 4):
-            waits.append(nearly_all([wait(start, channel) for channel in channels]))
+            each = [wait(start, channel) for channel in channels]
+            waits.append(nearly_all(each))
+            whole.append(nearly_all([(a, b, clock.between(a, b)) for a, b, _ in each])[2])
         else:
             unsampled += 1
     result = within_limit(record, waits)
     result.figure += f"; {unsampled} faults had no sample"
+    if whole:
+        result.figure += (
+            f"; with no allowance, median {median(whole):.2f} s, worst {max(whole):.2f} s"
+        )
     return result
 
 

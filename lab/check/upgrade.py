@@ -11,21 +11,29 @@ from availability import ARBITERS, HOSTS
 
 STEP_S = 30
 # The lab starts one program for all hosts, and names the host only in the configuration's path.
+# It also asks what the wallet needs, by a command that the last release lacks.
 DISPATCH = """#!/bin/sh
 for n in 5 4 3 2 1; do case "$*" in *-$n/picket.toml*) break ;; esac; done
+case "$*" in *"wallet peak"*) n=new ;; esac
 exec "${0%/*}/picket-$n" "$@"
 """
 
 
-def prepare(folder: Path, program: Path) -> Path:
-    """Installs `program` on every machine. Returns what the lab should run."""
+def prepare(folder: Path, first: Path, successor: Path) -> Path:
+    """Installs `first` on every machine. Returns what the lab should run."""
     dispatch = folder / "programs" / "picket"
     dispatch.parent.mkdir()
     dispatch.write_text(DISPATCH)
     dispatch.chmod(0o755)
+    for name, program in (("old", first), ("new", successor)):
+        dispatch.with_name(f"picket-{name}").symlink_to(program.resolve())
     for host in HOSTS | ARBITERS:
-        install(folder, host, program)
+        install(folder, host, first)
     return dispatch
+
+
+def predecessor(folder: Path) -> Path:
+    return (folder / "programs" / "picket-old").resolve()
 
 
 def installed(folder: Path, host: int) -> Path:

@@ -69,6 +69,7 @@ class Channel:
     funder: str
     capacity_msat: int
     node_msat: int
+    peer: int
     funding: str = ""
     funding_signed: float | None = None
     is_shut_down: bool = False
@@ -127,7 +128,7 @@ class Wire:
             self.connections[link].last = max(at, self.connections[link].last)
         channel, stream = self.channels.get(name), self._streams.get((link, name, sender))
         if channel is None:
-            self._open(sender, kind, name, bytes.fromhex(body))
+            self._open(int(link, 16) >> 32, sender, kind, name, bytes.fromhex(body))
         elif kind == REESTABLISH:
             self._reestablish(at, link, name, sender, int(body[:16], 16), int(body[16:], 16))
         elif kind == FUNDING_SIGNED:
@@ -154,10 +155,10 @@ class Wire:
         if (name := sha256(preimage).hexdigest()[:16]) not in self.outgoing:
             self.preimages.setdefault(name, at)
 
-    def _open(self, sender: str, kind: str, name: str, body: bytes) -> None:
+    def _open(self, peer: int, sender: str, kind: str, name: str, body: bytes) -> None:
         if kind == OPEN:
             capacity, push = int.from_bytes(body[32:40]) * 1000, int.from_bytes(body[40:48])
-            channel = Channel(sender, capacity, push if sender == PEER else capacity - push)
+            channel = Channel(sender, capacity, push if sender == PEER else capacity - push, peer)
             channel.sides[sender].payment_basepoint = body[154:187]
             self._opening[body[24:32].hex()] = channel
         elif kind == ACCEPT:
