@@ -7,6 +7,7 @@ import api
 import availability
 import blinded
 import closes
+import doubt
 import epochs
 import money
 import own
@@ -65,6 +66,10 @@ SPECIAL: dict[str, tuple[Callable[[Record], object], Callable[[Record], Result]]
     "A sibling channel leads to the same peer": (
         lambda record: record.start["workload"].get("default_limits"),
         money.siblings_stand_in,
+    ),
+    "No channel is in doubt without cause": (
+        lambda record: record.calls["in doubt"],
+        doubt.only_with_cause,
     ),
     "Old history stays the same": (
         lambda record: record.start["workload"].get("age"),
