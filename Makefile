@@ -3,7 +3,7 @@
 SHELL := bash
 .SHELLFLAGS := -eu -o pipefail -c
 .NOTPARALLEL:
-.PHONY: build deb demo quick test check interop protocol-tests simulate bench lint tools test-tools
+.PHONY: build deb demo quick test check check-all interop protocol-tests simulate bench lint tools test-tools
 .PHONY: build-test-node build-test-lab build-test-sim build-test-releases build-ldk-peer
 .PHONY: exporter exporter-messages fuzz build-test-fuzz
 
@@ -86,7 +86,7 @@ SEED := $(shell date +%s)
 check: build
 	python3 lab/check run $(TARGET)/check/$(shell date +%FT%H%M%S) --programs $(BIN) \
 		--seed $(SEED) --seconds $(DURATION) $(FROM:%=--upgrade-from %) $(if $(ARBITERS),--arbiters) \
-		$(if $(CHANGES),--changes)
+		$(if $(CHANGES),--changes) $(ENTRY:%=--entry %) $(if $(AGED),--aged)
 
 # libFuzzer on the parsers, from a fresh corpus, so that a seed repeats a run.
 # `$(FUZZER) FILE` replays an input that failed.
@@ -114,6 +114,13 @@ interop: test-tools exporter build-ldk-peer $(BITCOIND)
 		--picket $(TARGET)/node/release/picket --ldk $(TARGET)/ldk/debug/ldk-peer \
 		--bos "$$(command -v bos)" --bitcoind $(BITCOIND) $(LND:%=--lnd %) $(CLN:%=--cln %) $(ECLAIR:%=--eclair %) \
 		--exporter $(BIN)/picket-lnd-export $(ETCD:%=--etcd %) $(OPTIONS)
+
+# Every form of the check, side by side. One whose FROM or LND is not given fails as untested.
+check-all: build test-tools exporter build-ldk-peer $(BITCOIND)
+	python3 lab/check all $(TARGET)/check/$(shell date +%FT%H%M%S) --programs $(BIN) \
+		--seed $(SEED) --seconds $(DURATION) $(FROM:%=--upgrade-from %) \
+		--interop "--ldk $(TARGET)/ldk/debug/ldk-peer --bitcoind $(BITCOIND) \
+			--exporter $(BIN)/picket-lnd-export $(LND:%=--lnd %) $(CLN:%=--cln %)"
 
 # LNPROTOTEST is a checkout of that suite. It needs a node whose keys it knows.
 protocol-tests: tools $(BITCOIND)
