@@ -1,10 +1,11 @@
 """Runs the check on several kinds of cluster side by side, and prints one line for each verdict."""
 
+import os
 import re
+import signal
 import subprocess
 import sys
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
@@ -44,6 +45,13 @@ def lines(output: str, status: int) -> Iterator[Line]:
     yield "FAILED" if status else "passed", "whole", "The run"
 
 
+def start(words: list[object], output: Path) -> "subprocess.Popen[bytes]":
+    """Linux shares the cores out by session, and each host's service has one of its own."""
+    with output.open("w") as out:
+        command = [sys.executable, *map(str, words)]
+        return subprocess.Popen(command, stdout=out, stderr=out, start_new_session=True)
+
+
 def run_all(
     folder: Path,
     programs: Path,
@@ -62,20 +70,21 @@ def run_all(
             return [HERE.with_name("interop"), folder / name, *program, *MOVE, *interop]
         common = ["--programs", programs, "--seconds", seconds]
         common += ["--seed", seed + list(FORMS).index(name)]
-        start = ["--upgrade-from", old] * (name == "upgrade")
-        return [HERE, "run", folder / name, *common, *FORMS[name], *start]
-
-    def run(name: str) -> list[Line]:
-        if (name == "upgrade" and not old) or (name == IMPORTED and not interop):
-            return [("UNTESTED", "whole", "The run: its programs were not named")]
-        with (path := folder / f"{name}.txt").open("w") as out:
-            words = [sys.executable, *map(str, command(name))]
-            done = subprocess.run(words, check=False, stdout=out, stderr=subprocess.STDOUT)
-        return list(lines(path.read_text(), done.returncode))
+        first = ["--upgrade-from", old] * (name == "upgrade")
+        return [HERE, "run", folder / name, *common, *FORMS[name], *first]
 
     print(f"Seed {seed}, {seconds} s. Each form's report will be in {folder}.", flush=True)
-    with ThreadPoolExecutor(len(names)) as pool:
-        results = dict(zip(names, pool.map(run, names), strict=True))
+    lacking = {"upgrade": not old, IMPORTED: not interop}
+    results = {name: [("UNTESTED", "whole", "The run lacks its programs")] for name in names}
+    runs = {n: start(command(n), folder / f"{n}.txt") for n in names if not lacking.get(n)}
+    try:
+        for name, run in runs.items():
+            status = run.wait()
+            results[name] = list(lines((folder / f"{name}.txt").read_text(), status))
+    finally:
+        for run in runs.values():
+            if run.poll() is None:
+                os.killpg(run.pid, signal.SIGKILL)
     for name, result in results.items():
         for verdict, kind, what in result:
             print(f"{name:9}{verdict:9}{kind:7}{what}")
