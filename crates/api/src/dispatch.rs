@@ -28,7 +28,7 @@ use crate::access::{Access, Holder, Tokens, presented};
 use crate::books::actions::{self, Begun};
 use crate::budget::Budget;
 use crate::instance::Instance;
-use crate::methods::{Call, URGENT};
+use crate::methods::{Call, OPEN_CHANNEL, URGENT};
 use crate::resend::{
     CALL_NUMBER, HAS_WAITED, fenced, is_unstarted, never_arrived, rebuild, unstarted,
 };
@@ -50,6 +50,7 @@ const CALLER_WITHIN: Duration = Duration::from_secs(5);
 const CALLER_SILENT: &str = "nothing was done, as the caller may have left: it did not answer an HTTP/2 PING within 5 s, \
     or connected by HTTP/1 longer ago than that";
 const LOOK_FIRST: &str = "it may have taken effect, so look before you repeat it";
+const OPENS_ANYWAY: &str = "the channel goes on opening, so do not repeat the call";
 const CONNECT_WITHIN: Duration = Duration::from_secs(2);
 /// An eighth of what the smallest quota keeps for claims.
 const URGENT_RECORD_BYTES: usize = 64 << 10;
@@ -135,6 +136,7 @@ impl Dispatcher {
             let body = if call.is_read() { budget.send(body).await? } else { body };
             return Ok(Response::from_parts(parts, body));
         }
+        let advice = if request.uri().path() == OPEN_CHANNEL { OPENS_ANYWAY } else { "call again" };
         let caller = (call == Call::Duplex && !request.headers().contains_key(PASSED_ON))
             .then(|| self.instance.callers.introduce(self.instance.config.host, &mut request));
         let response = self.deliver(call, request, budget).await?;
@@ -146,13 +148,13 @@ impl Dispatcher {
                 if let Some(status) = self.tokens.lapse(&holder) {
                     return status;
                 } else if self.epoch() != epoch {
-                    return Status::unavailable("another host has taken over; call again");
-                } else if let Some(status) = self.cut_off() {
+                    return Status::unavailable(format!("another host has taken over; {advice}"));
+                } else if let Some(status) = self.cut_off(advice) {
                     return status;
                 }
             }
         };
-        Ok(response.map(|body| until(body, end)))
+        Ok(response.map(|body| until(body, advice, end)))
     }
 
     fn epoch(&self) -> Option<Epoch> {
@@ -160,9 +162,9 @@ impl Dispatcher {
     }
 
     /// Ends the waits on a host that would not hear of a takeover. One with a full store would.
-    fn cut_off(&self) -> Option<Status> {
+    fn cut_off(&self, advice: &str) -> Option<Status> {
         let offline = self.instance.member.status().offline.filter(|it| *it != Offline::StoreFull);
-        offline.map(|reason| Status::unavailable(format!("{reason}; call again")))
+        offline.map(|reason| Status::unavailable(format!("{reason}; {advice}")))
     }
 
     async fn deliver(
@@ -182,7 +184,8 @@ impl Dispatcher {
         let stamps = passed_on.iter().chain(parts.headers.get(CALLERS_STAMP));
         let stamps =
             Vec::from_iter(stamps.filter_map(Stamp::from_header).filter(|_| !call.is_read()));
-        let is_undated = call == Call::Spend && stamps.is_empty();
+        let is_undated =
+            (call == Call::Spend || parts.uri.path() == OPEN_CHANNEL) && stamps.is_empty();
         let caller = parts.extensions.get::<Caller>().filter(|_| is_undated);
         let mut wanted_until = Instant::now();
         let mut copy = || match stream.take() {
@@ -354,7 +357,7 @@ impl Dispatcher {
             let cut_off = async {
                 loop {
                     sleep(LOOK_AGAIN_AFTER).await;
-                    if let Some(status) = self.cut_off() {
+                    if let Some(status) = self.cut_off("call again") {
                         return status;
                     }
                 }

@@ -2,7 +2,7 @@
 
 use bitcoin::hashes::Hash;
 use bitcoin::secp256k1::PublicKey;
-use bitcoin::{Address, Amount, FeeRate, Network, Txid};
+use bitcoin::{Address, Amount, FeeRate, Network, TxOut, Txid};
 use picket_channel::{Msat, NodeId, PeerAddress, Point, Proposal};
 use picket_config::Config;
 use picket_router::{InboundFee, OpenRequest};
@@ -38,6 +38,11 @@ pub fn parse_address(text: &str, config: &Config) -> Result<Address, Status> {
     let network: Network = config.network.bitcoin();
     (text.parse::<Address<_>>().and_then(|to| to.require_network(network)))
         .map_err(|_| Status::invalid_argument(format!("{text:?} is not an address on {network}")))
+}
+
+pub fn parse_output(address: &str, sat: u64, config: &Config) -> Result<TxOut, Status> {
+    let script_pubkey = parse_address(address, config)?.script_pubkey();
+    Ok(TxOut { value: parse_amount(sat)?, script_pubkey })
 }
 
 pub fn parse_opening(

@@ -9,6 +9,7 @@ pub mod books;
 mod budget;
 mod callers;
 pub mod cli;
+mod close;
 mod dispatch;
 mod entry;
 mod input;

@@ -25,6 +25,7 @@ pub const METHODS: &[(&str, Call, &str)] = &[
     ("/lnrpc.Lightning/BatchOpenChannel", Spend, "onchain:write offchain:write"),
     ("/lnrpc.Lightning/ChannelAcceptor", Duplex, "onchain:write offchain:write"),
     ("/lnrpc.Lightning/ChannelBalance", Read, "offchain:read"),
+    ("/lnrpc.Lightning/CloseChannel", SpendStream, "onchain:write offchain:write"),
     ("/lnrpc.Lightning/ClosedChannels", Read, "offchain:read"),
     // A dial may take long, and must not hold up the settings that wait their turn.
     ("/lnrpc.Lightning/ConnectPeer", Spend, "peers:write"),
@@ -32,6 +33,7 @@ pub const METHODS: &[(&str, Call, &str)] = &[
     ("/lnrpc.Lightning/DeleteMacaroonID", Set, "macaroon:write"),
     ("/lnrpc.Lightning/DescribeGraph", Read, "info:read"),
     ("/lnrpc.Lightning/DisconnectPeer", Set, "peers:write"),
+    ("/lnrpc.Lightning/EstimateFee", Read, "onchain:read"),
     ("/lnrpc.Lightning/FeeReport", Read, "offchain:read"),
     ("/lnrpc.Lightning/ForwardingHistory", Read, "offchain:read"),
     ("/lnrpc.Lightning/GetChanInfo", Read, "info:read"),
@@ -39,6 +41,7 @@ pub const METHODS: &[(&str, Call, &str)] = &[
     ("/lnrpc.Lightning/GetNetworkInfo", Read, "info:read"),
     ("/lnrpc.Lightning/GetNodeInfo", Read, "info:read"),
     ("/lnrpc.Lightning/GetTransactions", Read, "onchain:read"),
+    ("/lnrpc.Lightning/ListAliases", Read, "offchain:read"),
     ("/lnrpc.Lightning/ListChannels", Read, "offchain:read"),
     ("/lnrpc.Lightning/ListInvoices", Read, "invoices:read"),
     ("/lnrpc.Lightning/ListMacaroonIDs", Read, "macaroon:read"),
@@ -48,19 +51,27 @@ pub const METHODS: &[(&str, Call, &str)] = &[
     ("/lnrpc.Lightning/ListUnspent", Read, "onchain:read"),
     ("/lnrpc.Lightning/LookupInvoice", Read, "invoices:read"),
     ("/lnrpc.Lightning/NewAddress", Repeatable, "address:write"),
+    ("/lnrpc.Lightning/OpenChannel", SpendStream, "onchain:write offchain:write"),
+    ("/lnrpc.Lightning/OpenChannelSync", Spend, "onchain:write offchain:write"),
     ("/lnrpc.Lightning/PendingChannels", Read, "offchain:read"),
     ("/lnrpc.Lightning/QueryRoutes", Read, "info:read"),
     ("/lnrpc.Lightning/SendCoins", Spend, "onchain:write"),
+    ("/lnrpc.Lightning/SendMany", Spend, "onchain:write"),
+    ("/lnrpc.Lightning/SignMessage", Set, "message:write"),
     ("/lnrpc.Lightning/SubscribeChannelEvents", Stream, "offchain:read"),
     ("/lnrpc.Lightning/SubscribeChannelGraph", Stream, "info:read"),
     ("/lnrpc.Lightning/SubscribeInvoices", Stream, "invoices:read"),
     ("/lnrpc.Lightning/SubscribePeerEvents", Stream, "peers:read"),
     ("/lnrpc.Lightning/SubscribeTransactions", Stream, "onchain:read"),
     ("/lnrpc.Lightning/UpdateChannelPolicy", Set, "offchain:write"),
+    ("/lnrpc.Lightning/VerifyMessage", Read, "message:read"),
     ("/lnrpc.Lightning/WalletBalance", Read, "onchain:read"),
+    ("/lnrpc.State/GetState", Read, "info:read"),
+    ("/lnrpc.State/SubscribeState", Stream, "info:read"),
     ("/invoicesrpc.Invoices/CancelInvoice", Repeatable, "invoices:write"),
     ("/invoicesrpc.Invoices/SubscribeSingleInvoice", Stream, "invoices:read"),
     ("/routerrpc.Router/BuildRoute", Read, "offchain:read"),
+    ("/routerrpc.Router/EstimateRouteFee", Read, "offchain:read"),
     ("/routerrpc.Router/HtlcInterceptor", Duplex, "offchain:write"),
     ("/routerrpc.Router/QueryMissionControl", Read, "offchain:read"),
     ("/routerrpc.Router/ResetMissionControl", Set, "offchain:write"),
@@ -73,8 +84,12 @@ pub const METHODS: &[(&str, Call, &str)] = &[
     ("/verrpc.Versioner/GetVersion", Read, "info:read"),
     ("/walletrpc.WalletKit/BumpFee", Set, "onchain:write"),
     ("/walletrpc.WalletKit/EstimateFee", Read, "onchain:read"),
+    ("/walletrpc.WalletKit/ListAddresses", Read, "onchain:read"),
+    ("/walletrpc.WalletKit/ListLeases", Read, "onchain:read"),
     ("/walletrpc.WalletKit/ListSweeps", Read, "onchain:read"),
     ("/walletrpc.WalletKit/ListUnspent", Read, "onchain:read"),
+    ("/walletrpc.WalletKit/PendingSweeps", Read, "onchain:read"),
+    ("/walletrpc.WalletKit/RequiredReserve", Read, "onchain:read"),
     ("/picket.Books/BookDeposit", Set, WHOLE_NODE),
     ("/picket.Books/Export", Read, "onchain:read offchain:read invoices:read"),
     ("/picket.Books/ListActions", Read, "onchain:read offchain:read invoices:read"),
@@ -85,6 +100,7 @@ pub const METHODS: &[(&str, Call, &str)] = &[
     ("/picket.Operator/Bump", Set, "onchain:write"),
     ("/picket.Operator/ChangeSettings", Set, WHOLE_NODE),
     ("/picket.Operator/CloseChannel", Set, "onchain:write offchain:write"),
+    ("/picket.Operator/CloseChannelOnTerms", Set, "onchain:write offchain:write"),
     ("/picket.Operator/FinishUpgrade", Repeatable, WHOLE_NODE),
     ("/picket.Operator/GetEpoch", Read, "info:read"),
     ("/picket.Operator/GetImport", Read, "offchain:read"),
@@ -137,13 +153,18 @@ pub const PRICING: [&str; 3] = [
 ];
 
 /// Changes that do not wait for the store to have room.
-pub const URGENT: [&str; 5] = [
+pub const URGENT: [&str; 7] = [
     "/picket.Operator/MoveEntry",
     "/picket.Operator/Handover",
     "/picket.Operator/Stop",
     "/picket.Operator/CloseChannel",
+    "/picket.Operator/CloseChannelOnTerms",
+    "/lnrpc.Lightning/CloseChannel",
     "/picket.Operator/Vouch",
 ];
+
+/// The one stream whose repeat would spend again.
+pub const OPEN_CHANNEL: &str = "/lnrpc.Lightning/OpenChannel";
 
 impl Call {
     pub fn is_read(self) -> bool {
@@ -162,7 +183,7 @@ impl Call {
 /// The kind of the method at `path`, and the permissions that it needs.
 pub fn find(path: &str) -> Result<(Call, &'static str), Status> {
     let row = METHODS.iter().find(|row| row.0 == path).map(|&(_, call, needs)| (call, needs));
-    row.ok_or_else(|| Status::unimplemented(format!("Picket does not implement {path}")))
+    row.ok_or_else(|| crate::lnd::absent(path))
 }
 
 pub fn descriptor(path: &str) -> Option<MethodDescriptor> {
@@ -179,7 +200,8 @@ mod tests {
     fn every_method_has_a_row_and_only_those_named_as_reads_are_open_to_readers() {
         let verbs = "Get List Lookup Query Describe Decode Estimate Export Subscribe Track";
         let others = "Status ClosedChannels PendingChannels WalletBalance ChannelBalance \
-                      ForwardingHistory FeeReport BuildRoute";
+                      ForwardingHistory FeeReport BuildRoute VerifyMessage PendingSweeps \
+                      RequiredReserve";
         let methods = Vec::from_iter(PROTOS.services().flat_map(|it| Vec::from_iter(it.methods())));
         for method in &methods {
             let name = method.name();

@@ -6,7 +6,8 @@ use std::net::SocketAddr;
 use bitcoin::{BlockHash, OutPoint, Txid};
 pub use picket_channel::commitment::Htlc;
 use picket_channel::{
-    Balances, ChannelKey, Counters, Height, Msat, NodeId, PeerAddress, ShortChannelId, Side, Terms,
+    Balances, ChannelKey, CloseOrder, Counters, Height, Msat, NodeId, PeerAddress, ShortChannelId,
+    Side, Terms,
 };
 pub use picket_router::{Bounds, Policy as Fees, PolicyChange, Uptime};
 
@@ -113,6 +114,28 @@ pub struct Policy {
     pub updated_unix_s: u32,
 }
 
+/// How far one channel has come in its opening or its close.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Progress {
+    /// Where it is in its life.
+    pub stage: Stage,
+    /// How many payments are in flight.
+    pub htlcs: usize,
+    /// The closing transaction that the node broadcasts.
+    pub closing: Option<Txid>,
+    /// The one that is in a block.
+    pub confirmed: Option<Txid>,
+}
+
+/// How a channel is to be closed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Closing {
+    /// With our commitment.
+    ByForce,
+    /// With the peer.
+    ByAgreement(CloseOrder),
+}
+
 /// What holds after a [`PolicyChange`].
 pub struct PolicyInForce {
     /// The channel.
@@ -134,6 +157,8 @@ pub struct Peer {
     pub announced_unix_s: u32,
     /// Its address and whether it dialled, while it is connected.
     pub connection: Option<(SocketAddr, bool)>,
+    /// The feature bits of its `init`, while it is connected, with the lowest byte first.
+    pub features: Vec<u8>,
     /// Whether it has stayed away for longer than a reconnection takes.
     pub is_absent: bool,
 }

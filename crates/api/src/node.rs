@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bitcoin::{Address, Amount, FeeRate, OutPoint, Txid};
-use picket_chain::{Balance, Close};
+use bitcoin::{Address, Amount, FeeRate, OutPoint, TxOut, Txid};
+use picket_chain::{Balance, Close, Estimate, OwnAddress, Sweep};
 use picket_channel::{ChannelKey, Height, HtlcId, NodeId, PeerAddress, ShortChannelId};
 use picket_config::HostId;
 use picket_format::Level;
@@ -15,7 +15,7 @@ use picket_onchain::{Feerates, PendingHtlc};
 use picket_router::{Applicant, Interceptor, OpenRequest, Ruling};
 
 use crate::books::Accounts;
-use crate::model::{PolicyChange, PolicyInForce, Snapshot};
+use crate::model::{Closing, PolicyChange, PolicyInForce, Progress, Snapshot};
 use crate::moving;
 use crate::proto::picket::Activity;
 use crate::shared::{Choices, Outage};
@@ -155,7 +155,14 @@ pub trait Node: Send + Sync {
     /// only serves to find the channel for a change.
     fn glance(&self) -> Snapshot;
     /// Starts closing a channel, unless it is in doubt.
-    fn close(&self, channel: ChannelKey, force: bool) -> Result<(), Failure>;
+    fn close(&self, channel: ChannelKey, how: Closing) -> Result<(), Failure>;
+    /// How far a channel has come, unless it is gone. It waits for a commit only if that is news to
+    /// a caller that has `known`, so it is cheap to ask often.
+    fn progress(
+        &self,
+        channel: ChannelKey,
+        known: Option<Progress>,
+    ) -> Result<Option<Progress>, Failure>;
     /// Takes the operator's word that a channel in doubt has its latest state.
     fn vouch(&self, channel: ChannelKey) -> Result<(), Failure>;
     /// An address of the wallet.
@@ -163,7 +170,17 @@ pub trait Node: Send + Sync {
     /// The chain source's estimates.
     fn fee_market(&self) -> Result<Feerates, Failure>;
     /// Pays from the wallet, at the estimate unless a rate is given.
-    fn withdraw(&self, to: Address, sum: Amount, rate: Option<FeeRate>) -> Result<Txid, Failure>;
+    fn withdraw(&self, outputs: Vec<TxOut>, rate: Option<FeeRate>) -> Result<Txid, Failure>;
+    /// What that would cost now.
+    fn estimate(&self, outputs: Vec<TxOut>, rate: Option<FeeRate>) -> Result<Estimate, Failure>;
+    /// The wallet's latest addresses, and any older one that holds a coin.
+    fn addresses(&self) -> Result<Vec<OwnAddress>, Failure>;
+    /// The outputs of closed channels that unconfirmed transactions of ours spend.
+    fn sweeps(&self) -> Result<Vec<Sweep>, Failure>;
+    /// The wallet's reserve if the node had `more` channels.
+    fn reserve_with(&self, more: usize) -> Result<Amount, Failure>;
+    /// Signs a message with the node's key, under a prefix that no transaction or gossip can have.
+    fn sign_message(&self, message: &[u8]) -> Result<String, Failure>;
     /// Raises an unconfirmed opening or withdrawal to `rate`, and returns the child that does so.
     fn bump(&self, txid: Txid, rate: FeeRate) -> Result<Txid, Failure>;
     /// How far a move from LND has come.

@@ -3,36 +3,26 @@
 use std::sync::Arc;
 
 use futures_util::future::select_ok;
-use picket_channel::{ChannelKey, Msat};
+use picket_channel::Msat;
 use picket_config::{HostId, SharedSettings};
 use picket_format::Level;
 use tonic::{Request, Response, Status};
 
+use crate::close::{close, locate};
 use crate::input::*;
 use crate::instance::{Instance, check_ready};
 use crate::lnd::Answer;
-use crate::model::{Bounds, Channel, PolicyChange, Stage, View};
+use crate::model::{Bounds, Channel, PolicyChange};
 use crate::proto::picket::operator_server::Operator;
 use crate::proto::picket::*;
 use crate::shared::{Choices, Token};
-use crate::{Failure, Node, planned_stop};
+use crate::{Node, planned_stop};
 
 pub struct Operations(pub Arc<Instance>);
 
 impl Operations {
     fn epoch(&self) -> u64 {
         self.0.member.status().head.map_or(0, |head| head.epoch.0)
-    }
-
-    /// Finds a channel to act on, also while the store is too full to confirm a read.
-    async fn locate(&self, name: &str) -> Result<(ChannelKey, Stage), Status> {
-        let active = self.0.active()?;
-        let essentials = |channel: &Channel| (channel.key, channel.stage);
-        let glance = active.read(|node| Ok(View::new(node.glance()))).await?;
-        match find(&glance, name) {
-            Ok(channel) => Ok(essentials(channel)),
-            Err(_) => find(&*active.view().await?, name).map(essentials),
-        }
     }
 
     /// Only the lease's holder can finish the calls in progress, and this is one of them.
@@ -152,24 +142,19 @@ impl Operator for Operations {
     }
 
     async fn close_channel(&self, request: Request<CloseRequest>) -> Answer<Empty> {
-        let CloseRequest { channel, force } = request.into_inner();
-        let active = self.0.active()?;
-        let (key, stage) = self.locate(&channel).await?;
-        let obstacle = match stage {
-            Stage::InDoubt => return Err(Failure::in_doubt().into()),
-            Stage::Opening if !force => "it has not confirmed; wait, or force the close",
-            Stage::Inactive if !force => "its peer is not connected; wait, or force the close",
-            _ => {
-                active.change(move |node| node.close(key, force)).await?;
-                return Ok(Response::new(Empty {}));
-            }
-        };
-        Err(Status::failed_precondition(format!("the channel stays open: {obstacle}")))
+        let CloseRequest { channel, force, address, sat_per_vb } = request.into_inner();
+        let rate = sat_per_vb.map(parse_fee_rate).transpose()?;
+        close(&self.0, &channel, force, address.as_deref(), rate).await?;
+        Ok(Response::new(Empty {}))
+    }
+
+    async fn close_channel_on_terms(&self, request: Request<CloseRequest>) -> Answer<Empty> {
+        self.close_channel(request).await
     }
 
     async fn vouch(&self, request: Request<VouchRequest>) -> Answer<Empty> {
         let active = self.0.active()?;
-        let (key, _) = self.locate(&request.get_ref().channel).await?;
+        let (key, _) = locate(active, &request.get_ref().channel).await?;
         active.change(move |node| node.vouch(key)).await?;
         Ok(Response::new(Empty {}))
     }
@@ -237,9 +222,9 @@ impl Operator for Operations {
 
     async fn withdraw(&self, request: Request<WithdrawRequest>) -> Answer<Withdrawn> {
         let WithdrawRequest { address, amount_sat, sat_per_vb } = request.into_inner();
-        let (to, amount) = (parse_address(&address, &self.0.config)?, parse_amount(amount_sat)?);
+        let output = parse_output(&address, amount_sat, &self.0.config)?;
         let rate = sat_per_vb.map(parse_fee_rate).transpose()?;
-        let txid = self.0.active()?.spend(move |node| node.withdraw(to, amount, rate)).await?;
+        let txid = self.0.active()?.spend(move |node| node.withdraw(vec![output], rate)).await?;
         Ok(Response::new(Withdrawn { txid: txid.to_string() }))
     }
 

@@ -20,6 +20,7 @@ use crate::lnd::Lnd;
 use crate::operator::Operations;
 use crate::proto::invoicesrpc::invoices_server::InvoicesServer;
 use crate::proto::lnrpc::lightning_server::LightningServer;
+use crate::proto::lnrpc::state_server::StateServer;
 use crate::proto::picket::books_server::BooksServer;
 use crate::proto::picket::operator_server::OperatorServer;
 use crate::proto::routerrpc::router_server::RouterServer;
@@ -66,6 +67,7 @@ impl Api {
 
         let services = Routes::new(LightningServer::new(Lnd(instance.clone())))
             .add_service(InvoicesServer::new(Lnd(instance.clone())))
+            .add_service(StateServer::new(Lnd(instance.clone())))
             .add_service(RouterServer::new(Lnd(instance.clone())))
             .add_service(WalletKitServer::new(Lnd(instance.clone())))
             .add_service(VersionerServer::new(Lnd(instance.clone())))

@@ -9,14 +9,19 @@ use http_body::Frame;
 use http_body_util::{BodyExt, StreamBody};
 use tonic::Status;
 
-/// `body`, which ends with the status that `end` gives if that comes first.
-pub fn until(body: Body, end: impl Future<Output = Status> + Send + 'static) -> Body {
-    let next = async |state: Option<(Body, _)>| {
+/// `body`, which ends with the status that `end` gives if that comes first. The error of a body that
+/// breaks off ends with `advice`.
+pub fn until(
+    body: Body,
+    advice: &'static str,
+    end: impl Future<Output = Status> + Send + 'static,
+) -> Body {
+    let next = move |state: Option<(Body, _)>| async move {
         let (mut body, mut end) = state?;
         let status: Status = tokio::select! {
             frame = body.frame() => match frame? {
                 Ok(frame) => return Some((Ok::<_, Infallible>(frame), Some((body, end)))),
-                Err(error) => Status::unavailable(format!("{error}; call again")),
+                Err(error) => Status::unavailable(format!("{error}; {advice}")),
             },
             status = &mut end => status,
         };

@@ -17,7 +17,7 @@ use picket_onchain::{Feerates, Finding, Holdings, ToChain, View};
 use crate::follower::GRACE;
 use crate::source::Source;
 use crate::state::Record;
-use crate::{Pulse, Purse, Rpc, State, Worth};
+use crate::{Estimate, OwnAddress, Pulse, Purse, Rpc, State, Worth};
 
 /// A successor has heard from no source yet. For this long, that does not mean that none answers.
 const FIRST_READING_WITHIN: Duration = Duration::from_secs(2);
@@ -85,12 +85,18 @@ pub(crate) type Audit = Box<dyn FnOnce(Worth, &Holdings) + Send>;
 pub(crate) enum Command {
     Audit(Audit),
     Purse(Sender<Option<Purse>>),
-    Reserve(Sender<Amount>),
+    Reserve(usize, Sender<Amount>),
+    Addresses(Sender<Vec<OwnAddress>>),
+    Estimate {
+        outputs: Vec<TxOut>,
+        feerate: Option<FeeRate>,
+        reply: Sender<Result<Estimate>>,
+    },
     Feerates(Sender<Feerates>),
     Shard(ToChain),
     NewAddress(Sender<Address>),
     Withdraw {
-        output: TxOut,
+        outputs: Vec<TxOut>,
         feerate: Option<FeeRate>,
         reply: Sender<Result<Txid>>,
     },
@@ -199,11 +205,13 @@ impl Handle {
 
     /// [`Needs::reserve`], which the service is asked for until it has started.
     pub fn reserve(&self) -> Result<Amount> {
-        if let Some(known) = self.needs().reserve {
-            return Ok(known);
-        }
+        self.needs().reserve.map_or_else(|| self.reserve_with(0), Ok)
+    }
+
+    /// The reserve if the node had `more` channels.
+    pub fn reserve_with(&self, more: usize) -> Result<Amount> {
         let (reply, reserve) = mpsc::channel();
-        self.command(Command::Reserve(reply));
+        self.command(Command::Reserve(more, reply));
         reserve.recv().context("the node is stopping")
     }
 
@@ -230,11 +238,30 @@ impl Handle {
     /// Pays `value` out of the wallet, at the estimated rate unless `feerate` is given. The payment
     /// is broadcast once the log commits it, by this instance or a successor.
     pub fn withdraw(&self, to: &Address, value: Amount, feerate: Option<FeeRate>) -> Result<Txid> {
+        self.withdraw_to(vec![TxOut { value, script_pubkey: to.script_pubkey() }], feerate)
+    }
+
+    /// The same for one or more outputs, with one transaction.
+    pub fn withdraw_to(&self, outputs: Vec<TxOut>, feerate: Option<FeeRate>) -> Result<Txid> {
         self.await_first_reading();
-        let ((reply, paid), output) =
-            (mpsc::channel(), TxOut { value, script_pubkey: to.script_pubkey() });
-        self.command(Command::Withdraw { output, feerate, reply });
+        let (reply, paid) = mpsc::channel();
+        self.command(Command::Withdraw { outputs, feerate, reply });
         paid.recv().context("the node is stopping")?
+    }
+
+    /// What that would cost.
+    pub fn estimate(&self, outputs: Vec<TxOut>, feerate: Option<FeeRate>) -> Result<Estimate> {
+        self.await_first_reading();
+        let (reply, estimate) = mpsc::channel();
+        self.command(Command::Estimate { outputs, feerate, reply });
+        estimate.recv().context("the node is stopping")?
+    }
+
+    /// The wallet's latest addresses, and any older one that holds a coin.
+    pub fn addresses(&self) -> Result<Vec<OwnAddress>> {
+        let (reply, addresses) = mpsc::channel();
+        self.command(Command::Addresses(reply));
+        addresses.recv().context("the node is stopping")
     }
 
     /// Raises an unconfirmed funding or withdrawal to `feerate`, with a child that it returns.

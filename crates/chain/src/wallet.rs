@@ -3,7 +3,7 @@
 //! BDK is shown only confirmed transactions. Which coins our unconfirmed ones use is in
 //! [`State`], where replacing one frees its coins in the same record.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use bdk_wallet::KeychainKind;
 use bdk_wallet::descriptor::calc_checksum;
@@ -15,7 +15,7 @@ use picket_channel::Height;
 use picket_onchain::Input;
 use picket_onchain::deadlines::REORG;
 
-use crate::State;
+use crate::{OwnAddress, State};
 
 const KEYCHAINS: [KeychainKind; 2] = [KeychainKind::External, KeychainKind::Internal];
 /// How many addresses past the last used one are watched. The address for change moves on by one a
@@ -24,6 +24,8 @@ const LOOKAHEAD: u32 = REORG + 25;
 /// Every address that was ever used is derived again at each takeover, before the first forward, at
 /// 80 µs each. A busy node would use one for change at every block.
 const CHANGE_ADDRESSES: u32 = 500;
+/// Each call for an address makes a new one, so a list has only this many of those without a coin.
+const LISTED_ADDRESSES: u32 = 10_000;
 
 /// The wallet's private descriptors, for deposits and for change, as bitcoind imports them.
 pub fn descriptors(seed: &[u8; 32], network: Network) -> [String; 2] {
@@ -127,6 +129,31 @@ impl Wallet {
     /// The last address for deposits, and for change, that a transaction of this wallet's pays.
     pub fn last_used(&self) -> [Option<u32>; 2] {
         KEYCHAINS.map(|keychain| self.bdk.spk_index().last_used_index(keychain))
+    }
+
+    pub fn addresses(&self) -> Vec<OwnAddress> {
+        let mut balances = HashMap::<_, Amount>::new();
+        for coin in self.bdk.list_unspent() {
+            *balances.entry((coin.keychain, coin.derivation_index)).or_default() +=
+                coin.txout.value;
+        }
+        let mut listed = Vec::new();
+        for keychain in KEYCHAINS {
+            let Some(last) = self.bdk.derivation_index(keychain) else { continue };
+            let funded = balances.keys().filter(|(of, _)| *of == keychain).map(|(_, index)| *index);
+            let latest = last.saturating_sub(LISTED_ADDRESSES - 1)..=last;
+            listed.extend(BTreeSet::from_iter(funded.chain(latest)).into_iter().filter_map(
+                |index| {
+                    Some(OwnAddress {
+                        script: self.bdk.spk_index().spk_at_index(keychain, index)?,
+                        is_change: keychain == KeychainKind::Internal,
+                        index,
+                        balance: balances.get(&(keychain, index)).copied().unwrap_or_default(),
+                    })
+                },
+            ));
+        }
+        listed
     }
 
     pub fn address_of(&self, output: &TxOut) -> Option<Address> {

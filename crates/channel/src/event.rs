@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::curve::Signature;
 use crate::onion::SharedSecret;
 use crate::{
-    Blinding, Carrier, Closure, CommitmentNumber, Extras, Feerate, Height, Hold, HtlcId, Msat,
-    Outcome, PaymentHash, Point, Route, ShortChannelId, Source,
+    Blinding, Carrier, CloseTerms, Closure, CommitmentNumber, Extras, Feerate, Height, Hold,
+    HtlcId, Msat, Outcome, PaymentHash, Point, Route, ShortChannelId, Source,
 };
 
 /// One change to a channel. It was checked before it was logged, so applying it cannot fail.
@@ -85,6 +85,9 @@ pub enum Event {
     Blinded(HtlcId, Box<Blinding>),
     /// An incoming HTLC has come, or its outcome leaves for the first time. From format level 2.
     Held(HtlcId, Hold),
+    /// The operator has chosen these. It precedes our `Shutdown`, in the same record, and takes
+    /// format level 2.
+    CloseTerms(CloseTerms),
 }
 
 /// An HTLC that we offered.

@@ -115,6 +115,11 @@ impl Keys {
         self.node_id
     }
 
+    /// Signs any text as the node, in the form that LND, Core Lightning and LDK verify.
+    pub fn sign_message(&self, message: &[u8]) -> String {
+        lightning::util::message_signing::sign(message, &self.node_secret())
+    }
+
     /// The secrets of one channel. Takes only hashing.
     pub fn channel(&self, key: ChannelKey) -> ChannelSecrets {
         if let Some(imported) = self.imported_secrets(key) {

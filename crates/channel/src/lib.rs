@@ -47,8 +47,8 @@ pub use attribution::Hold;
 pub use blinded_path::BlindedPath;
 pub use blinding::{Blinding, Next, Toll};
 pub use channel::{
-    Answer, Awaited, Balances, Channel, Closure, Counters, Errand, LocalCommitment, Owed, Parts,
-    Question, Signing, Unsound, Work, stored,
+    Answer, Awaited, Balances, Channel, CloseOrder, CloseTerms, Closure, Counters, Errand,
+    LocalCommitment, Owed, Parts, Question, Signing, Unsound, Work, stored,
 };
 pub use effects::{Effects, Notice, Refusal, Violation};
 pub use env::Env;

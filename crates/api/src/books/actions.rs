@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use itertools::Itertools;
 use picket_history::{Action, Answer, Entry, clock};
-use prost_reflect::{DynamicMessage, FieldDescriptor, Value};
+use prost_reflect::{DynamicMessage, FieldDescriptor, MapKey, Value};
 use tonic::{Code, Status};
 
 use crate::Node;
@@ -106,6 +107,12 @@ fn text(field: &FieldDescriptor, value: &Value) -> String {
         Value::Message(message) => format!("{{{}}}", fields(message)),
         Value::List(values) => {
             format!("[{}]", values.iter().map(|it| text(field, it)).collect::<Vec<_>>().join(" "))
+        }
+        Value::Map(map) if field.name() == "AddrToAmount" => {
+            let pair = |(to, sat): (&MapKey, _)| {
+                format!("{:?}={}", to.as_str().unwrap_or_default(), text(field, sat))
+            };
+            format!("[{}]", map.iter().map(pair).sorted().join(" "))
         }
         Value::Map(map) => format!("({} entries)", map.len()),
     }

@@ -61,6 +61,12 @@ pub struct Close {
     /// wait out the contest delay
     #[arg(long)]
     force: bool,
+    /// Pay our balance to this segwit address instead of the wallet
+    #[arg(long, value_name = "ADDRESS", conflicts_with = "force")]
+    to: Option<String>,
+    /// Pay this fee rate instead of the estimate. If the peer funded the channel, it chooses and pays
+    #[arg(long, value_name = "SAT_PER_VB", conflicts_with = "force")]
+    fee_rate: Option<f64>,
 }
 
 #[derive(clap::Args)]
@@ -225,9 +231,14 @@ impl Disconnect {
 
 impl Close {
     pub async fn run(self, mut session: Session, printer: Printer<'_>) -> Result<()> {
-        let request = CloseRequest { channel: self.channel.clone(), force: self.force };
-        session.operator.close_channel(request).await?;
-        printer.print(["channel", "stage"], [row![self.channel, "closing"]])
+        let Self { channel, force, to: address, fee_rate: sat_per_vb } = self;
+        let has_terms = address.is_some() || sat_per_vb.is_some();
+        let request = CloseRequest { channel: channel.clone(), force, address, sat_per_vb };
+        match has_terms {
+            true => session.operator.close_channel_on_terms(request).await?,
+            false => session.operator.close_channel(request).await?,
+        };
+        printer.print(["channel", "stage"], [row![channel, "closing"]])
     }
 }
 

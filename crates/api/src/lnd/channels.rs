@@ -31,6 +31,12 @@ pub fn list(view: &View, request: &ListChannelsRequest) -> Result<ListChannelsRe
     Ok(ListChannelsResponse { channels: channels.collect() })
 }
 
+/// Our alias of each open channel.
+pub fn aliases(view: &View) -> ListAliasesResponse {
+    let map = |it: &model::Channel| AliasMap { base_scid: it.id(), aliases: vec![it.alias.0] };
+    ListAliasesResponse { alias_maps: view.open_channels().map(map).collect() }
+}
+
 pub fn describe(view: &View, channel: &model::Channel) -> Channel {
     let terms = &channel.terms;
     let flags = match channel.stage {

@@ -6,9 +6,10 @@ use bitcoin::hashes::Hash;
 use bitcoin::{OutPoint, Txid};
 use picket_channel::{Msat, NodeId, PeerAddress, ShortChannelId};
 use picket_config::Config;
-use picket_graph::{Funding, Graph, Policy, Profile};
+use picket_graph::{Funding, Graph, Policy, Profile, feature_bits};
 use tonic::Status;
 
+use super::features::described;
 use super::{sat, signed, whole_sat};
 use crate::input::parse_node_id;
 use crate::model::{self, Stage, View};
@@ -18,7 +19,12 @@ use crate::proto::lnrpc::*;
 const NO_SUCH_CHANNEL: &str = "edge not found";
 const NO_SUCH_NODE: &str = "unable to find node";
 
-pub fn info(view: &View, config: &Config, synced_to_graph: bool) -> GetInfoResponse {
+pub fn info(
+    view: &View,
+    config: &Config,
+    level: picket_format::Level,
+    synced_to_graph: bool,
+) -> GetInfoResponse {
     let model::Snapshot { node_id, tip, channels, peers } = &view.snapshot;
     let count = |stage| channels.iter().filter(|channel| channel.stage == stage).count() as u32;
     let uri = |address| format!("{node_id}@{address}");
@@ -38,6 +44,7 @@ pub fn info(view: &View, config: &Config, synced_to_graph: bool) -> GetInfoRespo
         chains: vec![Chain { chain: "bitcoin".into(), network: config.network.name().into() }],
         color: color(picket_router::COLOR),
         synced_to_graph,
+        features: described(feature_bits(picket_router::features(level).le_flags())),
     }
 }
 
@@ -52,6 +59,7 @@ pub fn peers(view: &View) -> ListPeersResponse {
             sat_sent: total(|channel| channel.counters.sent),
             sat_recv: total(|channel| channel.counters.received),
             inbound,
+            features: described(feature_bits(&peer.features)),
         })
     };
     ListPeersResponse { peers: view.snapshot.peers.iter().filter_map(connected).collect() }
@@ -155,10 +163,7 @@ impl Whole<'_> {
         let profile = match (peer, announced) {
             _ if *id == self.view.snapshot.node_id => Profile {
                 color: picket_router::COLOR,
-                features: picket_graph::feature_bits(
-                    picket_router::features(self.level).le_flags(),
-                )
-                .collect(),
+                features: feature_bits(picket_router::features(self.level).le_flags()).collect(),
                 ..blank(&self.config.node.alias, self.config.peer_addresses(), 0)
             },
             (_, Some(it)) if peer.is_none_or(|peer| peer.announced_unix_s <= it.timestamp) => it,
@@ -169,6 +174,10 @@ impl Whole<'_> {
             }
             (None, _) => node.map(|_| blank("", Vec::new(), 0))?,
         };
+        // A peer that has announced nothing to the graph has still said what it offers.
+        let offered = peer.filter(|_| profile.features.is_empty()).map(|it| &it.features[..]);
+        let features =
+            profile.features.into_iter().chain(feature_bits(offered.unwrap_or_default()));
         let address =
             |address: PeerAddress| NodeAddress { network: "tcp".into(), addr: address.to_string() };
         Some(LightningNode {
@@ -177,7 +186,7 @@ impl Whole<'_> {
             alias: profile.alias,
             addresses: profile.addresses.into_iter().map(address).collect(),
             color: color(profile.color),
-            features: super::features::described(profile.features),
+            features: described(features),
         })
     }
 }

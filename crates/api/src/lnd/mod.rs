@@ -1,15 +1,18 @@
 //! LND's calls, answered from a [`View`] of committed state.
 
+mod absent;
 mod acceptor;
 mod blinded;
 mod channels;
 mod closing;
 mod features;
+mod following;
 mod graph;
 mod htlc_events;
 mod interceptor;
 mod invoices;
 mod ledger;
+mod messages;
 mod pathfinding;
 mod payments;
 mod policy;
@@ -17,9 +20,11 @@ mod routes;
 mod seat;
 mod sending;
 mod spending;
+mod state;
 mod subscriptions;
 mod transactions;
 mod version;
+mod wallet;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,6 +32,7 @@ use std::time::Duration;
 use picket_channel::Msat;
 use tonic::{Request, Response, Status, Streaming};
 
+pub use self::absent::absent;
 pub use self::acceptor::Open;
 pub use self::channels::{CLOSING, IN_DOUBT};
 pub use self::seat::Seat;
@@ -42,8 +48,8 @@ use crate::proto::lnrpc::*;
 use crate::proto::routerrpc::router_server::Router;
 use crate::proto::routerrpc::{
     BuildRouteRequest, BuildRouteResponse, QueryMissionControlRequest, QueryMissionControlResponse,
-    ResetMissionControlRequest, ResetMissionControlResponse, SendPaymentRequest,
-    SendToRouteRequest, SendToRouteResponse, TrackPaymentRequest,
+    ResetMissionControlRequest, ResetMissionControlResponse, RouteFeeRequest, RouteFeeResponse,
+    SendPaymentRequest, SendToRouteRequest, SendToRouteResponse, TrackPaymentRequest,
 };
 use crate::proto::routerrpc::{UpdateChanStatusRequest, UpdateChanStatusResponse};
 
@@ -180,7 +186,7 @@ impl Lightning for Lnd {
 
     async fn get_info(&self, _: Request<GetInfoRequest>) -> Answer<GetInfoResponse> {
         let is_synced = self.0.active()?.node.network().is_synced();
-        Ok(graph::info(&*self.view().await?, &self.0.config, is_synced).into())
+        Ok(graph::info(&*self.view().await?, &self.0.config, self.0.level(), is_synced).into())
     }
 
     async fn list_channels(
@@ -246,11 +252,65 @@ impl Lightning for Lnd {
         self.withdraw(request.into_inner()).await
     }
 
+    async fn send_many(&self, request: Request<SendManyRequest>) -> Answer<SendManyResponse> {
+        Ok(self.withdraw_many(request.into_inner()).await?.into())
+    }
+
+    async fn estimate_fee(
+        &self,
+        request: Request<EstimateFeeRequest>,
+    ) -> Answer<EstimateFeeResponse> {
+        self.estimate(request.into_inner()).await
+    }
+
+    async fn sign_message(
+        &self,
+        request: Request<SignMessageRequest>,
+    ) -> Answer<SignMessageResponse> {
+        Ok(messages::sign(self.0.active()?, request.into_inner()).await?.into())
+    }
+
+    async fn verify_message(
+        &self,
+        request: Request<VerifyMessageRequest>,
+    ) -> Answer<VerifyMessageResponse> {
+        Ok(messages::verify(self.0.active()?, request.into_inner()).await?.into())
+    }
+
+    async fn list_aliases(&self, _: Request<ListAliasesRequest>) -> Answer<ListAliasesResponse> {
+        Ok(channels::aliases(&*self.view().await?).into())
+    }
+
     async fn batch_open_channel(
         &self,
         request: Request<BatchOpenChannelRequest>,
     ) -> Answer<BatchOpenChannelResponse> {
         self.open(request.into_inner()).await
+    }
+
+    type OpenChannelStream = following::Openings;
+
+    async fn open_channel(
+        &self,
+        request: Request<OpenChannelRequest>,
+    ) -> Answer<following::Openings> {
+        Ok(self.open_and_follow(request.into_inner()).await?.into())
+    }
+
+    async fn open_channel_sync(
+        &self,
+        request: Request<OpenChannelRequest>,
+    ) -> Answer<ChannelPoint> {
+        Ok(following::channel_point(self.open_one(request.into_inner()).await?).into())
+    }
+
+    type CloseChannelStream = following::Closings;
+
+    async fn close_channel(
+        &self,
+        request: Request<CloseChannelRequest>,
+    ) -> Answer<following::Closings> {
+        Ok(self.close_and_follow(request.into_inner()).await?.into())
     }
 
     type ChannelAcceptorStream = acceptor::Questions;
@@ -405,6 +465,13 @@ impl Router for Lnd {
     ) -> Answer<ResetMissionControlResponse> {
         self.0.active()?.with_network(picket_graph::Network::forget).await?;
         Ok(ResetMissionControlResponse {}.into())
+    }
+
+    async fn estimate_route_fee(
+        &self,
+        request: Request<RouteFeeRequest>,
+    ) -> Answer<RouteFeeResponse> {
+        Ok(pathfinding::estimate(&self.0, request.into_inner()).await?.into())
     }
 
     async fn build_route(&self, request: Request<BuildRouteRequest>) -> Answer<BuildRouteResponse> {

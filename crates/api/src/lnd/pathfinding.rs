@@ -15,7 +15,7 @@ use crate::input::parse_node_id;
 use crate::instance::Instance;
 use crate::model::{Channel, Stage, View};
 use crate::proto::lnrpc::fee_limit::Limit;
-use crate::proto::lnrpc::{QueryRoutesRequest, QueryRoutesResponse, RouteHint};
+use crate::proto::lnrpc::{FeeLimit, QueryRoutesRequest, QueryRoutesResponse, RouteHint};
 use crate::proto::routerrpc::*;
 
 // Clients look for these texts.
@@ -304,6 +304,31 @@ pub async fn query(
             Ok(QueryRoutesResponse { routes, success_prob: found.chance })
         })
         .await?
+}
+
+/// The fee and the delay of the route that a payment would try first.
+pub async fn estimate(
+    instance: &Instance,
+    request: RouteFeeRequest,
+) -> Result<RouteFeeResponse, Status> {
+    if !request.payment_request.is_empty() {
+        return Err(Status::unimplemented(
+            "probing for an invoice is not built; give `dest` and `amt_sat`",
+        ));
+    }
+    let wanted = QueryRoutesRequest {
+        pub_key: hex::encode(request.dest),
+        amt: request.amt_sat,
+        use_mission_control: true,
+        // LND's: one bitcoin.
+        fee_limit: Some(FeeLimit { limit: Some(Limit::Fixed(100_000_000)) }),
+        ..Default::default()
+    };
+    let route = query(instance, wanted).await?.routes.remove(0);
+    Ok(RouteFeeResponse {
+        routing_fee_msat: route.total_fees_msat,
+        time_lock_delay: route.total_time_lock.into(),
+    })
 }
 
 pub async fn build(

@@ -94,7 +94,7 @@ fn requested_fees(request: &PolicyUpdateRequest, instance: &Instance) -> Result<
     )
 }
 
-fn parse_point(point: &ChannelPoint) -> Result<bitcoin::OutPoint, Status> {
+pub fn parse_point(point: &ChannelPoint) -> Result<bitcoin::OutPoint, Status> {
     let txid = parse_txid(&point.funding_txid_str, &point.funding_txid_bytes)?;
     Ok(bitcoin::OutPoint::new(txid, point.output_index))
 }

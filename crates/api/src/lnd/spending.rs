@@ -1,10 +1,15 @@
 //! Fee estimates, and what spends the wallet's coins.
 
-use bitcoin::FeeRate;
-use bitcoin::hashes::Hash;
+use std::collections::HashMap;
+
+use bitcoin::{FeeRate, TxOut};
+use picket_router::OpenRequest;
 use tonic::{Request, Status};
 
-use super::{Answer, Lnd, signed};
+use super::absent::NO_PSBT;
+use super::following::pending;
+use super::transactions::outpoint;
+use super::{Answer, Lnd, sat, signed, wallet};
 use crate::input::*;
 use crate::proto::lnrpc::*;
 use crate::proto::walletrpc::wallet_kit_server::WalletKit;
@@ -12,6 +17,7 @@ use crate::proto::walletrpc::{self, BumpFeeRequest, BumpFeeResponse};
 
 /// The node keeps estimates for this many blocks, and for two.
 const NORMAL_TARGET: i64 = 12;
+const MAX_OUTPUTS: usize = 100;
 
 fn check_min_confs(min_confs: i32) -> Result<(), Status> {
     match min_confs {
@@ -22,7 +28,11 @@ fn check_min_confs(min_confs: i32) -> Result<(), Status> {
 
 impl Lnd {
     /// The rate that a request asks for in one of LND's three ways, if it does.
-    async fn rate(&self, target: i64, sat_per_vb: [i64; 2]) -> Result<Option<FeeRate>, Status> {
+    pub(super) async fn rate(
+        &self,
+        target: i64,
+        sat_per_vb: [i64; 2],
+    ) -> Result<Option<FeeRate>, Status> {
         match (target, sat_per_vb) {
             (0, [0, 0]) => Ok(None),
             (1.., [0, 0]) => {
@@ -46,13 +56,54 @@ impl Lnd {
         if request.refused_send_all || !request.refused_outpoints.is_empty() {
             return Err(Status::unimplemented("give an amount; the wallet chooses the coins"));
         }
+        let SendCoinsRequest { target_conf, sat_per_vbyte, sat_per_byte, min_confs, .. } = request;
+        let addr_to_amount = [(request.addr, request.amount)].into();
+        let many =
+            SendManyRequest { addr_to_amount, target_conf, sat_per_vbyte, sat_per_byte, min_confs };
+        Ok(SendCoinsResponse { txid: self.withdraw_many(many).await?.txid }.into())
+    }
+
+    pub(super) async fn withdraw_many(
+        &self,
+        request: SendManyRequest,
+    ) -> Result<SendManyResponse, Status> {
         check_min_confs(request.min_confs)?;
-        let to = parse_address(&request.addr, &self.0.config)?;
-        let amount = parse_amount(request.amount as u64)?;
+        let outputs = self.outputs(&request.addr_to_amount)?;
         let rates = [signed(request.sat_per_vbyte), request.sat_per_byte];
         let rate = self.rate(request.target_conf.into(), rates).await?;
-        let txid = self.0.active()?.spend(move |node| node.withdraw(to, amount, rate)).await?;
-        Ok(SendCoinsResponse { txid: txid.to_string() }.into())
+        let txid = self.0.active()?.spend(move |node| node.withdraw(outputs, rate)).await?;
+        Ok(SendManyResponse { txid: txid.to_string() })
+    }
+
+    pub(super) async fn estimate(
+        &self,
+        request: EstimateFeeRequest,
+    ) -> Answer<EstimateFeeResponse> {
+        if !request.inputs.is_empty() {
+            return Err(Status::unimplemented("give no inputs; the wallet chooses the coins"));
+        }
+        check_min_confs(request.min_confs)?;
+        let outputs = self.outputs(&request.addr_to_amount)?;
+        let rate = self.rate(request.target_conf.into(), [0, 0]).await?;
+        let estimate = self.0.active()?.read(move |node| node.estimate(outputs, rate)).await?;
+        // The lowest rate is a little over 1 sat/vB, and a client may pay with this figure.
+        let sat_per_vbyte = (estimate.rate.to_sat_per_kwu() + 246) / 250;
+        Ok(EstimateFeeResponse {
+            fee_sat: sat(estimate.fee),
+            feerate_sat_per_byte: signed(sat_per_vbyte),
+            sat_per_vbyte,
+            inputs: estimate.coins.into_iter().map(outpoint).collect(),
+        }
+        .into())
+    }
+
+    fn outputs(&self, amounts: &HashMap<String, i64>) -> Result<Vec<TxOut>, Status> {
+        if !(1..=MAX_OUTPUTS).contains(&amounts.len()) {
+            return Err(Status::invalid_argument(format!(
+                "pay 1 to {MAX_OUTPUTS} addresses at a time"
+            )));
+        }
+        amounts.iter().map(|(to, sat)| parse_output(to, *sat as u64, &self.0.config)).collect()
     }
 
     pub(super) async fn open(
@@ -60,43 +111,73 @@ impl Lnd {
         request: BatchOpenChannelRequest,
     ) -> Answer<BatchOpenChannelResponse> {
         check_min_confs(request.min_confs)?;
-        let opening = |channel: &BatchOpenChannel| {
-            let BatchOpenChannel { local_funding_amount, push_sat, private, zero_conf, .. } =
-                *channel;
-            let plain = BatchOpenChannel {
-                node_pubkey: channel.node_pubkey.clone(),
-                local_funding_amount,
-                push_sat,
-                private,
-                zero_conf,
-                commitment_type: channel.commitment_type().into(),
-                ..Default::default()
-            };
-            if *channel != plain {
-                return Err(Status::unimplemented(
-                    "a channel takes a peer, an amount, a push, `private` and `zero_conf`; its other \
-                     terms come from `picket settings`",
-                ));
-            }
-            let peer = parse_node_id(&hex::encode(&channel.node_pubkey))?;
-            parse_opening(
-                peer,
-                None,
-                local_funding_amount as u64,
-                push_sat as u64,
-                private,
-                zero_conf,
-            )
-        };
         let openings = request.channels.iter().map(opening).collect::<Result<_, _>>()?;
         let rate = self.rate(request.target_conf.into(), [request.sat_per_vbyte, 0]).await?;
-        let pending = |funding: bitcoin::OutPoint| PendingUpdate {
-            txid: funding.txid.to_byte_array().to_vec(),
-            output_index: funding.vout,
-        };
         let fundings = self.0.active()?.open(openings, rate).await?.into_iter();
         Ok(BatchOpenChannelResponse { pending_channels: fundings.map(pending).collect() }.into())
     }
+
+    pub(super) async fn open_one(
+        &self,
+        it: OpenChannelRequest,
+    ) -> Result<bitcoin::OutPoint, Status> {
+        if it.funding_shim.is_some() {
+            return Err(Status::unimplemented(NO_PSBT));
+        } else if it.fund_max || !it.outpoints.is_empty() {
+            return Err(Status::unimplemented("give an amount; the wallet chooses the coins"));
+        }
+        check_min_confs(it.min_confs)?;
+        let node_pubkey = match (it.node_pubkey, &*it.node_pubkey_string) {
+            (bytes, "") => bytes,
+            (bytes, text) if bytes.is_empty() || hex::encode(&bytes) == text => {
+                parse_node_id(text)?.0.into()
+            }
+            _ => return Err(Status::invalid_argument("the request names two different peers")),
+        };
+        let opening = opening(&BatchOpenChannel {
+            node_pubkey,
+            pending_chan_id: Vec::new(),
+            local_funding_amount: it.local_funding_amount,
+            push_sat: it.push_sat,
+            private: it.private,
+            min_htlc_msat: it.min_htlc_msat,
+            remote_csv_delay: it.remote_csv_delay,
+            close_address: it.close_address,
+            commitment_type: it.commitment_type,
+            remote_max_value_in_flight_msat: it.remote_max_value_in_flight_msat,
+            remote_max_htlcs: it.remote_max_htlcs,
+            max_local_csv: it.max_local_csv,
+            zero_conf: it.zero_conf,
+            scid_alias: it.scid_alias,
+            use_base_fee: it.use_base_fee,
+            use_fee_rate: it.use_fee_rate,
+            remote_chan_reserve_sat: it.remote_chan_reserve_sat,
+        })?;
+        let rate =
+            self.rate(it.target_conf.into(), [signed(it.sat_per_vbyte), it.sat_per_byte]).await?;
+        Ok(self.0.active()?.open(vec![opening], rate).await?.remove(0))
+    }
+}
+
+fn opening(channel: &BatchOpenChannel) -> Result<OpenRequest, Status> {
+    let BatchOpenChannel { local_funding_amount, push_sat, private, zero_conf, .. } = *channel;
+    let plain = BatchOpenChannel {
+        node_pubkey: channel.node_pubkey.clone(),
+        local_funding_amount,
+        push_sat,
+        private,
+        zero_conf,
+        commitment_type: channel.commitment_type().into(),
+        ..Default::default()
+    };
+    if *channel != plain {
+        return Err(Status::unimplemented(
+            "a channel takes a peer, an amount, a push, `private` and `zero_conf`. It has anchors, \
+             its other terms come from `picket settings`, and its fees can be set later",
+        ));
+    }
+    let peer = parse_node_id(&hex::encode(&channel.node_pubkey))?;
+    parse_opening(peer, None, local_funding_amount as u64, push_sat as u64, private, zero_conf)
 }
 
 #[tonic::async_trait]
@@ -137,6 +218,35 @@ impl WalletKit for Lnd {
     ) -> Answer<walletrpc::ListSweepsResponse> {
         let sweeps = Some(super::transactions::sweeps(&self.0, request.into_inner()).await?);
         Ok(walletrpc::ListSweepsResponse { sweeps }.into())
+    }
+
+    async fn pending_sweeps(
+        &self,
+        _: Request<walletrpc::PendingSweepsRequest>,
+    ) -> Answer<walletrpc::PendingSweepsResponse> {
+        Ok(wallet::pending_sweeps(&self.0).await?.into())
+    }
+
+    /// No call leases a coin.
+    async fn list_leases(
+        &self,
+        _: Request<walletrpc::ListLeasesRequest>,
+    ) -> Answer<walletrpc::ListLeasesResponse> {
+        Ok(walletrpc::ListLeasesResponse {}.into())
+    }
+
+    async fn list_addresses(
+        &self,
+        request: Request<walletrpc::ListAddressesRequest>,
+    ) -> Answer<walletrpc::ListAddressesResponse> {
+        Ok(wallet::addresses(&self.0, request.get_ref()).await?.into())
+    }
+
+    async fn required_reserve(
+        &self,
+        request: Request<walletrpc::RequiredReserveRequest>,
+    ) -> Answer<walletrpc::RequiredReserveResponse> {
+        Ok(wallet::reserve(&self.0, request.get_ref()).await?.into())
     }
 
     async fn bump_fee(&self, request: Request<BumpFeeRequest>) -> Answer<BumpFeeResponse> {

@@ -28,7 +28,15 @@ pub fn confirmations(height: Option<u32>, purse: &Purse) -> u32 {
     height.map_or(0, |height| purse.height.0.saturating_sub(height) + 1)
 }
 
-fn check_account(account: &str) -> Result<(), Status> {
+pub fn outpoint(bitcoin::OutPoint { txid, vout }: bitcoin::OutPoint) -> OutPoint {
+    OutPoint {
+        txid_bytes: txid.to_byte_array().into(),
+        txid_str: txid.to_string(),
+        output_index: vout,
+    }
+}
+
+pub fn check_account(account: &str) -> Result<(), Status> {
     match account {
         "" | "default" => Ok(()),
         _ => Err(Status::not_found("the wallet has only the account `default`")),
@@ -176,11 +184,7 @@ pub async fn unspent(
         address: address(&coin.output, &instance.config),
         amount_sat: sat(coin.output.value),
         pk_script: coin.output.script_pubkey.to_hex_string(),
-        outpoint: Some(OutPoint {
-            txid_bytes: coin.outpoint.txid.to_byte_array().into(),
-            txid_str: coin.outpoint.txid.to_string(),
-            output_index: coin.outpoint.vout,
-        }),
+        outpoint: Some(outpoint(coin.outpoint)),
         confirmations: confirmations(coin.height.map(|height| height.0), &purse).into(),
     });
     let wanted = i64::from(min_confs)..=i64::from(max_confs);

@@ -50,14 +50,14 @@ fn any_other_call_is_unimplemented_and_an_oversized_one_refused() {
         });
         answer.unwrap_err().code()
     };
-    assert_eq!(call("/lnrpc.Lightning/SendMany", Vec::new()), Code::Unimplemented);
+    assert_eq!(call("/lnrpc.Lightning/AbandonChannel", Vec::new()), Code::Unimplemented);
     assert_eq!(call("/walletrpc.WalletKit/DeriveKey", Vec::new()), Code::Unimplemented);
     assert_eq!(call("/lnrpc.Lightning/ListChannels", vec![0; 5 << 20]), Code::ResourceExhausted);
 }
 
 #[test]
 #[should_panic(expected = "known bug edge 29")]
-fn the_calls_behind_bos_report_and_the_balances_of_lndg_are_answered() {
+fn the_calls_behind_bos_report_are_answered() {
     let cluster = Cluster::start(&[Stage::Active]);
     let mut grpc = tonic::client::Grpc::new(cluster.connect(0, cluster.admin_token()));
     let mut refusal = |path: &'static str| {
@@ -69,8 +69,8 @@ fn the_calls_behind_bos_report_and_the_balances_of_lndg_are_answered() {
         answer.err().map(|status| status.code())
     };
     assert_eq!(refusal("/lnrpc.Lightning/GetInfo"), None);
-    let paths = ["/lnrpc.Lightning/ExportAllChannelBackups", "/walletrpc.WalletKit/PendingSweeps"];
-    assert_eq!(paths.map(refusal), [None; 2], "known bug edge 29");
+    assert_eq!(refusal("/walletrpc.WalletKit/PendingSweeps"), None);
+    assert_eq!(refusal("/lnrpc.Lightning/ExportAllChannelBackups"), None, "known bug edge 29");
 }
 
 #[test]
@@ -87,7 +87,7 @@ fn a_standby_passes_on_answers_and_errors_alike() {
 }
 
 /// Lets `call` reach a node that never answers, and then has host 3 take over.
-fn across_a_takeover<T: Send>(cluster: &Cluster, call: impl FnOnce() -> T + Send) -> T {
+pub fn across_a_takeover<T: Send>(cluster: &Cluster, call: impl FnOnce() -> T + Send) -> T {
     cluster.world.lock().stuck = Some(HostId::ALL[0]);
     std::thread::scope(|scope| {
         let calling = scope.spawn(call);

@@ -7,17 +7,18 @@ use std::time::Duration;
 
 use bitcoin::hashes::Hash;
 use bitcoin::secp256k1::{Secp256k1, SecretKey};
-use bitcoin::{Address, Amount, BlockHash, FeeRate, OutPoint, Txid};
+use bitcoin::{Address, Amount, BlockHash, FeeRate, OutPoint, TxOut, Txid};
 use clap::Parser;
 use parking_lot::Mutex;
 use picket_api::model::{
-    Channel, Fees, Htlc, Peer, Policy, PolicyChange, PolicyInForce, Snapshot, Stage, Tip,
+    Channel, Closing, Fees, Htlc, Peer, Policy, PolicyChange, PolicyInForce, Progress, Snapshot,
+    Stage, Tip,
 };
 use picket_api::proto::lnrpc::lightning_client::LightningClient;
 use picket_api::proto::picket::Activity;
 use picket_api::shared::{Choices, Outage};
 use picket_api::{Api, Change, Failure, Health, Member, Node};
-use picket_chain::{Balance, Close};
+use picket_chain::{Balance, Close, Estimate, OwnAddress, Sweep};
 use picket_channel::*;
 use picket_config::{Config, HostId, Service, init};
 use picket_graph::Network;
@@ -60,6 +61,10 @@ pub struct World {
     pub interceptor: Option<picket_router::Interceptor>,
     pub rulings: Vec<(u64, u64, picket_router::Ruling)>,
     pub last_bounds: Option<picket_api::model::Bounds>,
+    pub last_closing: Option<Closing>,
+    pub progress: Option<Progress>,
+    /// Whether an opening succeeds, as channel 0.
+    pub is_opening_welcome: bool,
     pub applicants: Vec<Applicant>,
     pub is_screening: bool,
     pub closes: BTreeMap<ChannelKey, Close>,
@@ -532,6 +537,9 @@ impl Node for Scripted {
     }
 
     fn open(&self, _: Vec<OpenRequest>, _: &dyn Fn() -> bool) -> Result<Vec<OutPoint>, Failure> {
+        if self.1.lock().is_opening_welcome {
+            return self.call("open", |_| vec![funding(0)]);
+        }
         Err(Failure::Refused(format!("the peer said: {HOSTILE}")))
     }
 
@@ -580,8 +588,12 @@ impl Node for Scripted {
         self.snapshot().unwrap()
     }
 
-    fn close(&self, _: ChannelKey, _: bool) -> Result<(), Failure> {
-        self.call("close", |_| ())
+    fn close(&self, _: ChannelKey, how: Closing) -> Result<(), Failure> {
+        self.call("close", |world| world.last_closing = Some(how))
+    }
+
+    fn progress(&self, _: ChannelKey, _: Option<Progress>) -> Result<Option<Progress>, Failure> {
+        Ok(self.1.lock().progress)
     }
 
     fn import_status(&self) -> Result<picket_api::proto::picket::ImportStatus, Failure> {
@@ -607,8 +619,29 @@ impl Node for Scripted {
         Ok(Address::p2wsh(bitcoin::Script::new(), bitcoin::Network::Regtest))
     }
 
-    fn withdraw(&self, _: Address, _: Amount, _: Option<FeeRate>) -> Result<Txid, Failure> {
+    fn withdraw(&self, _: Vec<TxOut>, _: Option<FeeRate>) -> Result<Txid, Failure> {
         self.call("withdraw", |_| Txid::all_zeros())
+    }
+
+    fn estimate(&self, _: Vec<TxOut>, _: Option<FeeRate>) -> Result<Estimate, Failure> {
+        Err(Failure::Refused("the wallet is empty".into()))
+    }
+
+    fn addresses(&self) -> Result<Vec<OwnAddress>, Failure> {
+        self.call("addresses", |_| Vec::new())
+    }
+
+    fn sweeps(&self) -> Result<Vec<Sweep>, Failure> {
+        self.call("sweeps", |_| Vec::new())
+    }
+
+    fn reserve_with(&self, _: usize) -> Result<Amount, Failure> {
+        Ok(self.wallet()?.1)
+    }
+
+    fn sign_message(&self, message: &[u8]) -> Result<String, Failure> {
+        let key = SecretKey::from_slice(&[1; 32]).unwrap();
+        self.call("sign_message", |_| lightning::util::message_signing::sign(message, &key))
     }
 
     fn stop(&self, id: picket_log::StopId) {

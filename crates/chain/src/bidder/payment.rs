@@ -30,8 +30,11 @@ pub(crate) struct Payment<'a> {
 }
 
 impl Payment<'_> {
-    /// Signs it with some of `coins`. Also returns the most that it should pay.
-    pub fn sign(&self, coins: Vec<&Input>) -> Result<(Attempt, Amount)> {
+    /// Those of `coins` that it would spend, its change, and its fee.
+    pub fn plan<'a>(
+        &self,
+        coins: Vec<&'a Input>,
+    ) -> Result<(Vec<&'a Input>, Option<Amount>, Amount)> {
         for output in self.outputs {
             let least = output.script_pubkey.minimal_non_dust();
             ensure!(
@@ -42,17 +45,23 @@ impl Payment<'_> {
         }
         let coins = self.select(coins)?;
         let spare = coins.iter().map(|coin| coin.value).sum::<Amount>() - self.value();
-        let (fee, dust) = (self.rate * self.weight(coins.len(), true), self.dust());
-        let change = spare.checked_sub(fee).filter(|change| *change >= dust);
+        let fee = self.rate * self.weight(coins.len(), true);
+        let change = spare.checked_sub(fee).filter(|change| *change >= self.dust());
+        Ok((coins, change, spare - change.unwrap_or_default()))
+    }
+
+    /// Signs it with some of `coins`. Also returns the most that it should pay.
+    pub fn sign(&self, coins: Vec<&Input>) -> Result<(Attempt, Amount)> {
+        let (coins, change, paid) = self.plan(coins)?;
+        let fee = self.rate * self.weight(coins.len(), true);
         let mut outputs = self.outputs.to_vec();
         outputs.extend(change.map(|value| TxOut { value, script_pubkey: self.change.clone() }));
         outputs.shuffle(&mut rand::rng());
         let lock_time = LockTime::from_consensus(self.tip.0);
         let tx = Claim { lock_time, ..Claim::sweep(Vec::new(), fee) }.transaction(&coins, outputs);
-        let paid = spare - change.unwrap_or_default();
         Ok((
             Attempt { key: self.key, package: vec![tx], fee: paid, bid: None, ended: None },
-            fee + dust,
+            fee + self.dust(),
         ))
     }
 

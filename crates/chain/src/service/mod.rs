@@ -10,6 +10,8 @@ mod stranded;
 mod treasury;
 mod versions;
 
+pub use self::treasury::check_rate;
+
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
@@ -258,7 +260,11 @@ impl Running {
             Command::Wake => {}
             Command::Audit(audit) => self.audit(audit),
             Command::Purse(reply) => drop(reply.send(self.purse())),
-            Command::Reserve(reply) => _ = reply.send(self.reserve(0)),
+            Command::Reserve(more, reply) => _ = reply.send(self.reserve(more)),
+            Command::Addresses(reply) => drop(reply.send(self.wallet.addresses())),
+            Command::Estimate { outputs, feerate, reply } => {
+                reply.send(self.estimate(&outputs, feerate)).ok();
+            }
             Command::Feerates(reply) => _ = reply.send(self.market.within_reason()),
             Command::Marker(marker) => self.markers.push(marker),
             Command::Stop => self.is_stopped = true,
@@ -269,9 +275,9 @@ impl Running {
                     reply.send(address).ok();
                 }
             }
-            Command::Withdraw { output, feerate, reply } => {
+            Command::Withdraw { outputs, feerate, reply } => {
                 self.reviewed = None;
-                let paid = self.pay(None, &[output], feerate).map(|paid| paid[0].txid);
+                let paid = self.pay(None, &outputs, feerate).map(|paid| paid[0].txid);
                 self.unsent.extend(paid.as_ref().ok());
                 self.refresh_balance();
                 reply.send(paid).ok();

@@ -6,37 +6,41 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use bitcoin::{Amount, FeeRate, OutPoint, TxOut, Txid};
 use picket_channel::ChannelKey;
-use picket_onchain::reserve;
+use picket_onchain::{Input, reserve};
 use tracing::error;
 
 use super::Running;
-use crate::Balance;
 use crate::bidder::{Allowance, Bidder, Lineage, Payment};
 use crate::books::{outputs, total};
 use crate::state::Record;
+use crate::{Balance, Estimate};
 
 /// How often the shards are asked about their HTLCs.
 const SIZING_PERIOD: Duration = Duration::from_secs(1);
 /// Above this a rate is taken for a mistake, as by Bitcoin Core.
 const MAX_RATE: FeeRate = FeeRate::from_sat_per_kwu(10_000 * 250);
 
+/// A rate that the operator gave, if it is no mistake and a mempool with this `floor` takes it.
+pub fn check_rate(rate: FeeRate, floor: FeeRate) -> Result<FeeRate> {
+    let floor_sat_vb = floor.to_sat_per_vb_floor();
+    ensure!(
+        rate.to_sat_per_vb_ceil() >= floor_sat_vb,
+        "the mempool takes nothing below {floor_sat_vb} sat/vB"
+    );
+    ensure!(
+        rate <= MAX_RATE,
+        "a fee rate may be {} sat/vB at most",
+        MAX_RATE.to_sat_per_vb_floor()
+    );
+    Ok(rate.max(floor))
+}
+
 impl Running {
     /// `rate`, or the estimate, if a mempool would take it.
     fn checked_rate(&self, rate: Option<FeeRate>) -> Result<FeeRate> {
         self.ensure_whole_chain()?;
         let rate = rate.unwrap_or(self.market.within_reason().normal);
-        let floor = self.market.rates.floor;
-        let floor_sat_vb = floor.to_sat_per_vb_floor();
-        ensure!(
-            rate.to_sat_per_vb_ceil() >= floor_sat_vb,
-            "the mempool takes nothing below {floor_sat_vb} sat/vB"
-        );
-        ensure!(
-            rate <= MAX_RATE,
-            "a fee rate may be {} sat/vB at most",
-            MAX_RATE.to_sat_per_vb_floor()
-        );
-        Ok(rate.max(floor))
+        check_rate(rate, self.market.rates.floor)
     }
 
     /// Signs and logs a payment of `outputs`: the funding of the channel or batch `key`, or a
@@ -56,10 +60,7 @@ impl Running {
             balance.confirmed.to_sat()
         );
 
-        let (tip, _) = self.tip().context("the node has not reached the chain yet")?;
-        let (reserved, change) = (self.reserved(), self.wallet.payout_script());
-        let free = self.wallet.coins().iter().filter(|coin| !reserved.contains(&coin.outpoint));
-        let (attempt, fee) = Payment { key, outputs, rate, change, tip }.sign(free.collect())?;
+        let (attempt, fee) = self.payment(key, outputs, rate)?.sign(self.free_coins())?;
         let tx = attempt.tx();
         let spent = attempt.inputs().filter_map(|coin| self.wallet.value_of(&coin));
         // Money that goes to one of the wallet's own addresses is not counted on.
@@ -78,6 +79,32 @@ impl Running {
         let allowance = Allowance { fee, evictions: BTreeSet::new() };
         lineage.log(&self.journal, &attempt, &BTreeSet::new(), &allowance)?;
         Ok(outpoints)
+    }
+
+    /// What a withdrawal of `outputs` would spend and pay. Nothing is signed.
+    pub(super) fn estimate(
+        &mut self,
+        outputs: &[TxOut],
+        rate: Option<FeeRate>,
+    ) -> Result<Estimate> {
+        let rate = self.checked_rate(rate)?;
+        let (coins, _, fee) = self.payment(None, outputs, rate)?.plan(self.free_coins())?;
+        Ok(Estimate { rate, fee, coins: coins.iter().map(|coin| coin.outpoint).collect() })
+    }
+
+    fn payment<'a>(
+        &mut self,
+        key: Option<ChannelKey>,
+        outputs: &'a [TxOut],
+        rate: FeeRate,
+    ) -> Result<Payment<'a>> {
+        let (tip, _) = self.tip().context("the node has not reached the chain yet")?;
+        Ok(Payment { key, outputs, rate, change: self.wallet.payout_script(), tip })
+    }
+
+    fn free_coins(&self) -> Vec<&Input> {
+        let reserved = self.reserved();
+        self.wallet.coins().iter().filter(|coin| !reserved.contains(&coin.outpoint)).collect()
     }
 
     /// Signs and logs a child that raises the funding or withdrawal `txid` to `rate`.

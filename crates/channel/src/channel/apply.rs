@@ -56,6 +56,7 @@ impl Channel {
             }
             Event::Announced(proof) => self.announcement = Some(proof.clone()),
             Event::Shutdown(script) => self.shutdown = Some(script.clone()),
+            Event::CloseTerms(terms) => self.close_terms = *terms,
             Event::PeerShutdown(script) => self.peer_shutdown = Some(script.clone()),
             Event::Closed(closure) => {
                 self.closure = Some(Box::new(closure.clone()));

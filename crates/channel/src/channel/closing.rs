@@ -112,10 +112,10 @@ impl Channel {
     }
 
     /// Whether `closing` could be hurried past the commitment that holds a failed HTLC, if one does.
-    /// That takes an output of ours for a child to spend, which a promised script is not.
+    /// That takes an output of ours for a child to spend, which a delivery script is not.
     fn can_hurry(&self, closing: &Transaction) -> bool {
         self.outgoing.iter().all(|htlc| htlc.resolved)
-            || self.terms.local.upfront_script.is_none()
+            || self.delivery_script().is_none()
                 && closing.output.iter().any(|it| Some(&it.script_pubkey) == self.shutdown.as_ref())
     }
 
@@ -160,7 +160,8 @@ impl Channel {
     }
 
     fn propose(&mut self, env: &Env, effects: &mut Effects) {
-        let fee = self.closing_cost(env.feerate.max(Feerate::FLOOR));
+        let fee =
+            self.closing_cost(self.close_terms.feerate.unwrap_or(env.feerate).max(Feerate::FLOOR));
         let transaction = self.closing_transaction(fee);
         if self.can_hurry(&transaction) {
             self.send_closing_signed(env, fee, self.closing_fees(env), &transaction, effects);
@@ -239,7 +240,10 @@ impl Channel {
             return Err(early());
         }
 
-        let (acceptable, last) = (self.closing_fees(env), self.session.closing_fee);
+        let (mut acceptable, last) = (self.closing_fees(env), self.session.closing_fee);
+        if signed.fee_range.is_none() {
+            acceptable = self.with_room(acceptable, self.least_fee()..=self.share(Side::Local));
+        }
         if acceptable.contains(&fee) || last == Some(fee) {
             let ours = if last == Some(fee) {
                 self.sign_closing(env, &transaction)
@@ -252,8 +256,11 @@ impl Channel {
         }
         // With no range, each offer must be nearer than the last, and LND yields only a tenth a
         // round. Going straight to our limit would leave nothing to say while it comes down.
-        let haggled = last.filter(|last| signed.fee_range.is_none() && *last < fee);
-        let counter = haggled.map_or(fee, |last| last + Amount::ONE_SAT);
+        let counter = match last.filter(|_| signed.fee_range.is_none()) {
+            Some(last) if last < fee => last + Amount::ONE_SAT,
+            Some(last) if self.close_terms.feerate.is_some() => last - Amount::ONE_SAT,
+            _ => fee,
+        };
         let counter = counter.clamp(*acceptable.start(), *acceptable.end());
         let suits_peer = signed.fee_range.as_ref().is_none_or(|range| {
             (range.min_fee_satoshis..=range.max_fee_satoshis).contains(&counter.to_sat())
@@ -286,20 +293,27 @@ impl Channel {
         self.closing_transaction(Amount::ZERO).weight().to_wu() + WITNESS_WEIGHT
     }
 
-    /// Anything that relays if the peer pays, and up to twice our estimate if we do. A peer that has
-    /// refused that may also have what it can make us pay anyway by closing with its commitment.
+    /// Anything that relays if the peer pays. If we do, the chosen fee, or up to twice our estimate.
+    /// A peer that has refused may also have what it can make us pay anyway by closing with its
+    /// commitment.
     fn closing_fees(&self, env: &Env) -> RangeInclusive<Amount> {
         let twice = self.closing_cost(Feerate(env.feerate.max(Feerate::FLOOR).0.saturating_mul(2)));
-        let most = match self.terms.funder {
-            Side::Local if self.session.is_closing_fee_refused => {
-                twice.max(funder_cost(self.remote.feerate, 0).min(self.share(Side::Local)))
+        let chosen = self.close_terms.feerate.map(|it| self.closing_cost(it.max(Feerate::FLOOR)));
+        let most = match (self.terms.funder, chosen) {
+            (Side::Local, _) if self.session.is_closing_fee_refused => {
+                let forced = funder_cost(self.remote.feerate, 0).min(self.share(Side::Local));
+                twice.max(forced).max(chosen.unwrap_or_default())
             }
-            Side::Local => twice,
-            Side::Remote => self.share(Side::Remote),
+            (Side::Local, Some(chosen)) => return chosen..=chosen,
+            (Side::Local, None) => twice,
+            (Side::Remote, _) => self.share(Side::Remote),
         };
-        // At its own lowest rate LDK counts a smaller witness, and still pays a satoshi a byte.
-        let least = Amount::from_sat(self.closing_weight().div_ceil(4));
-        least.min(self.closing_cost(Feerate::FLOOR))..=most
+        self.least_fee()..=most
+    }
+
+    /// At its own lowest rate LDK counts a smaller witness, and still pays a satoshi a byte.
+    fn least_fee(&self) -> Amount {
+        Amount::from_sat(self.closing_weight().div_ceil(4)).min(self.closing_cost(Feerate::FLOOR))
     }
 
     fn closing_payout(&self, side: Side, fee: Amount) -> Amount {

@@ -49,6 +49,7 @@ impl Channel {
             closure: None,
             stopped: false,
             extras: Default::default(),
+            close_terms: Default::default(),
             session: Session { link: Link::Up, ..Session::default() },
         }
     }

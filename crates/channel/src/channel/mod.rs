@@ -1,6 +1,7 @@
 //! A funded channel: its state, and what can be read from it.
 
 mod apply;
+mod close_terms;
 mod closing;
 mod enforce;
 mod errand;
@@ -35,6 +36,7 @@ use crate::{
     Route, ShortChannelId, Terms,
 };
 
+pub use close_terms::{CloseOrder, CloseTerms};
 pub use closing::Awaited;
 pub(crate) use closing::is_close_script;
 pub use errand::{Answer, Errand, Question};
@@ -66,6 +68,7 @@ pub struct Channel {
     counters: Counters,
     shutdown: Option<ScriptBuf>,
     peer_shutdown: Option<ScriptBuf>,
+    close_terms: CloseTerms,
     closure: Option<Box<Closure>>,
     stopped: bool,
     /// Of the updates that have any, for as long as their HTLCs are listed.

@@ -11,9 +11,9 @@ use crate::htlc::{Fate, IncomingStage, OutgoingStage};
 use crate::onion::SharedSecret;
 use crate::revocations::Revocations;
 use crate::{
-    AnnouncementProof, Blinding, Carrier, ChannelKey, Closure, CommitmentNumber, Counters, Extras,
-    Feerate, Height, Hold, HtlcId, Msat, NodeId, Outcome, PaymentHash, Point, ShortChannelId,
-    Source, Terms,
+    AnnouncementProof, Blinding, Carrier, ChannelKey, CloseTerms, Closure, CommitmentNumber,
+    Counters, Extras, Feerate, Height, Hold, HtlcId, Msat, NodeId, Outcome, PaymentHash, Point,
+    ShortChannelId, Source, Terms,
 };
 
 /// All of a channel's durable state.
@@ -29,6 +29,8 @@ pub enum ChannelField {
     Blinding(HtlcId, Box<Blinding>),
     /// For how long it has been held.
     Hold(HtlcId, Hold),
+    /// What the operator has chosen of its close.
+    CloseTerms(CloseTerms),
 }
 
 frozen! {
@@ -52,7 +54,7 @@ frozen! {
         peer_shutdown: Option<ScriptBuf>,
         closure: Option<Box<Closure>>,
         stopped: bool,
-    } without { extras, session }
+    } without { close_terms, extras, session }
 }
 
 frozen! {
@@ -108,7 +110,8 @@ impl ChannelField {
         let extras = channel.extras.iter();
         let extras =
             extras.map(|(&(carrier, id), extras)| Self::Extras(carrier, id, extras.clone()));
-        extras.chain(channel.incoming.iter().flat_map(|htlc| {
+        let terms = Some(channel.close_terms).filter(|it| *it != CloseTerms::default());
+        extras.chain(terms.map(Self::CloseTerms)).chain(channel.incoming.iter().flat_map(|htlc| {
             let blinding = htlc.blinding.clone().map(|it| Self::Blinding(htlc.id, it));
             blinding.into_iter().chain(htlc.hold.map(|it| Self::Hold(htlc.id, it)))
         }))
@@ -119,6 +122,7 @@ impl ChannelField {
         match self {
             Self::Extras(carrier, id, extras) => drop(channel.extras.insert((carrier, id), extras)),
             Self::Blinding(id, it) => channel.incoming_mut(id).blinding = Some(it),
+            Self::CloseTerms(terms) => channel.close_terms = terms,
             Self::Hold(id, it) => channel.incoming_mut(id).hold = Some(it),
         }
     }

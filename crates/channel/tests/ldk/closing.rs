@@ -9,9 +9,9 @@ use picket_channel::*;
 use crate::network::{ACCEPTED, LINKS, Network, OPENED, Setup, Status};
 use crate::peer::SIGNED;
 
-const WARNING: u16 = 1;
+pub const WARNING: u16 = 1;
 const SHUTDOWN: u16 = 38;
-const CLOSING_SIGNED: u16 = 39;
+pub const CLOSING_SIGNED: u16 = 39;
 
 pub fn start_close(network: &mut Network, link: usize, by: Side) {
     match by {

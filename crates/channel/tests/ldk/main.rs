@@ -5,6 +5,7 @@
 
 mod backlogs;
 mod bad_messages;
+mod close_terms;
 mod closing;
 mod data_loss;
 mod fee_rises;

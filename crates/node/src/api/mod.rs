@@ -12,12 +12,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bitcoin::{Address, Amount, FeeRate, OutPoint, Txid};
-use picket_api::model::{PolicyChange, PolicyInForce, Snapshot};
+use bitcoin::{Address, Amount, FeeRate, OutPoint, TxOut, Txid};
+use picket_api::model::{Closing, PolicyChange, PolicyInForce, Progress, Snapshot};
 use picket_api::proto::picket::{Activity, ImportStatus};
 use picket_api::shared::Choices;
 use picket_api::{Change, Failure, Node, moving};
-use picket_chain::{Balance, Close};
+use picket_chain::{Balance, Close, Estimate, OwnAddress, Sweep};
 use picket_channel::{ChannelKey, HtlcId, NodeId, PeerAddress, ShortChannelId, Source};
 use picket_config::HostId;
 use picket_history::{Archive, Forward, History};
@@ -236,14 +236,32 @@ impl Node for Ties {
         self.0.runtime.block_on(snapshot::take(self.active()))
     }
 
-    fn close(&self, key: ChannelKey, force: bool) -> Result<(), Failure> {
-        let close = move |shard: &mut Shard| shard.close_for_operator(key, force);
+    fn close(&self, key: ChannelKey, how: Closing) -> Result<(), Failure> {
+        let force = how == Closing::ByForce;
+        let close = move |shard: &mut Shard| match how {
+            Closing::ByForce => shard.close_for_operator(key, true).map(Ok),
+            Closing::ByAgreement(order) => shard.close_as_ordered(key, &order),
+        };
         let has_confirmed = || self.active().chain.with_state(|chain| chain.trail(key).is_some());
         match self.on_owner(key, close)? {
             Err(InDoubt::StaysOpen) => Err(Failure::in_doubt()),
             Err(InDoubt::HeldBack) if !has_confirmed() => Err(Failure::held_back()),
+            Ok(Err(reason)) => Err(refused(self.committed(async {
+                format!("the channel cannot be closed in that way: {reason}")
+            })?)),
             _ if force => self.insist(),
             _ => self.committed(async {}),
+        }
+    }
+
+    fn progress(
+        &self,
+        key: ChannelKey,
+        known: Option<Progress>,
+    ) -> Result<Option<Progress>, Failure> {
+        match self.0.runtime.block_on(snapshot::progress(self.active(), key)) {
+            same if same.is_some() && same == known => Ok(same),
+            news => self.committed(async { news }),
         }
     }
 
@@ -264,9 +282,35 @@ impl Node for Ties {
         self.active().chain.feerates().map_err(refused)
     }
 
-    fn withdraw(&self, to: Address, sum: Amount, rate: Option<FeeRate>) -> Result<Txid, Failure> {
-        let txid = self.active().chain.withdraw(&to, sum, rate).map_err(refused)?;
+    fn withdraw(&self, outputs: Vec<TxOut>, rate: Option<FeeRate>) -> Result<Txid, Failure> {
+        let txid = self.active().chain.withdraw_to(outputs, rate).map_err(refused)?;
         self.committed(async { txid })
+    }
+
+    fn estimate(&self, outputs: Vec<TxOut>, rate: Option<FeeRate>) -> Result<Estimate, Failure> {
+        let estimate = self.active().chain.estimate(outputs, rate).map_err(refused)?;
+        self.committed(async { estimate })
+    }
+
+    fn addresses(&self) -> Result<Vec<OwnAddress>, Failure> {
+        let addresses = self.active().chain.addresses().map_err(refused)?;
+        self.committed(async { addresses })
+    }
+
+    fn sweeps(&self) -> Result<Vec<Sweep>, Failure> {
+        let sweeps = self.active().chain.with_state(|chain| chain.sweeps());
+        self.committed(async { sweeps })
+    }
+
+    fn reserve_with(&self, more: usize) -> Result<Amount, Failure> {
+        let reserve = self.active().chain.reserve_with(more).map_err(refused)?;
+        self.committed(async { reserve })
+    }
+
+    fn sign_message(&self, message: &[u8]) -> Result<String, Failure> {
+        let keys = self.active().workers.ask(0, |shard| shard.settings().keys.clone());
+        let signature = self.0.runtime.block_on(keys).sign_message(message);
+        self.committed(async { signature })
     }
 
     fn bump(&self, txid: Txid, rate: FeeRate) -> Result<Txid, Failure> {

@@ -3,13 +3,16 @@
 use std::collections::BTreeMap;
 
 use bitcoin::Txid;
-use picket_api::model::{Channel, Htlc, Peer, Policy, Snapshot, Stage, Tip};
-use picket_channel::{ChannelKey, Direction, NodeId, ShortChannelId, Side, Terms};
+use picket_api::model::{Channel, Htlc, Peer, Policy, Progress, Snapshot, Stage, Tip};
+use picket_channel::{ChannelKey, Closure, Direction, NodeId, ShortChannelId, Side, Terms};
 use picket_onchain::PendingHtlc;
 use picket_router::{Link, Shard};
 
 use super::CHANNELS_PER_TURN;
 use crate::active::Active;
+
+/// A peer may send 64 KiB of feature bits. None past these has a meaning.
+const FEATURE_BYTES: usize = 256;
 
 pub async fn take(Active { workers, chain, .. }: &Active) -> Snapshot {
     // The last snapshot and the answers made from it are tens of megabytes, which the allocator
@@ -34,9 +37,18 @@ pub async fn take(Active { workers, chain, .. }: &Active) -> Snapshot {
                 break;
             }
         }
-        let connected = workers.ask(shard, |shard| shard.connected_peers().collect::<Vec<_>>());
-        for (id, address, inbound) in connected.await {
-            snapshot.peers.entry(id).or_default().connection = Some((address, inbound));
+        let connected = workers.ask(shard, |shard| {
+            let flags = |id| {
+                shard
+                    .peer_features(id)
+                    .map(|it| it.le_flags().iter().take(FEATURE_BYTES).copied().collect())
+            };
+            Vec::from_iter(shard.connected_peers().map(|peer| (peer, flags(peer.0))))
+        });
+        for ((id, address, inbound), features) in connected.await {
+            let peer = snapshot.peers.entry(id).or_default();
+            (peer.connection, peer.features) =
+                (Some((address, inbound)), features.unwrap_or_default());
         }
     }
     chain.with_state(|chain| {
@@ -71,6 +83,31 @@ pub async fn htlc_outputs(
     workers.ask_each(copy).await.into_iter().flatten().filter_map(list).collect()
 }
 
+/// The worker only copies a channel that was closed by force. Its commitment is built here.
+pub async fn progress(Active { workers, chain, .. }: &Active, key: ChannelKey) -> Option<Progress> {
+    let read = move |shard: &mut Shard| {
+        let link = shard.state().link(key)?;
+        let channel = &link.channel;
+        let is_forced = channel.closure() == Some(&Closure::Forced) && !link.is_close_withheld();
+        let forced = is_forced.then(|| (channel.clone(), shard.settings().keys.clone()));
+        let htlcs = channel.incoming().count() + channel.outgoing().count();
+        Some((stage(shard, link), htlcs, agreed_close(channel), forced))
+    };
+    let owner = workers.directory.shard_of_channel(key)?;
+    let (stage, htlcs, agreed, forced) = workers.ask(owner, read).await?;
+    let forced = forced.and_then(|(channel, keys)| channel.local_commitment(&keys));
+    let closing = agreed.or(forced.map(|it| it.signed.compute_txid()));
+    let confirmed = chain.with_state(|chain| Some(chain.trail(key)?.txid));
+    Some(Progress { stage, htlcs, closing, confirmed })
+}
+
+fn agreed_close(channel: &picket_channel::Channel) -> Option<Txid> {
+    match channel.closure() {
+        Some(Closure::Cooperative(tx)) => Some(tx.compute_txid()),
+        _ => None,
+    }
+}
+
 fn begin(shard: &Shard, unix_s: u32) -> Snapshot {
     let chain = shard.chain();
     Snapshot {
@@ -93,6 +130,7 @@ fn peer(shard: &Shard, id: NodeId) -> Peer {
         alias: known.alias,
         announced_unix_s: known.announced_at,
         connection: None,
+        features: Vec::new(),
         is_absent: known.absent,
     }
 }
@@ -115,10 +153,7 @@ fn channel(shard: &Shard, link: &Link) -> Channel {
         stage: stage(shard, link),
         is_given_up: false,
         is_close_withheld: link.is_close_withheld(),
-        agreed_close: match channel.closure() {
-            Some(picket_channel::Closure::Cooperative(tx)) => Some(tx.compute_txid()),
-            _ => None,
-        },
+        agreed_close: agreed_close(channel),
         uptime: shard.uptime(channel),
         balances: channel.balances(),
         counters: channel.counters(),

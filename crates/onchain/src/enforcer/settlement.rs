@@ -106,8 +106,7 @@ fn cooperative(
     let (terms, worth, outputs) = (channel.terms(), channel.worth(), &trail.tx.output);
     let (ours, theirs) = (worth.floor(), (Msat::from(terms.capacity) - worth).floor());
     settlement.add(Kind::Remainder, msat(ours) - msat(worth));
-    // An imported channel may be bound to a script outside the wallet.
-    let is_promised = |it: &TxOut| terms.local.upfront_script.as_ref() == Some(&it.script_pubkey);
+    let is_promised = |it: &TxOut| channel.delivery_script() == Some(&it.script_pubkey);
     let promised = outputs.iter().filter(|it| is_promised(it) && !is_own(it));
     settlement.add(Kind::Withdrawal, -promised.map(|it| msat(it.value)).sum::<i64>());
     let is_own = |it: &TxOut| is_own(it) || is_promised(it);

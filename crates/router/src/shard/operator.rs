@@ -2,18 +2,19 @@
 
 use std::sync::Arc;
 
-use picket_channel::{ChannelKey, NodeId, PeerAddress};
+use bitcoin::Script;
+use picket_channel::{ChannelKey, CloseOrder, NodeId, PeerAddress};
 use picket_format::Level;
 
 use super::Shard;
-use crate::{Bounds, InboundFee, Item, Link, Peer, Policy, Settings};
+use crate::{Bounds, InboundFee, Item, Peer, Policy, Settings};
 
 /// Why nothing is broadcast for a close: the channel's state may be old.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum InDoubt {
-    /// The channel [is open](Link::is_in_doubt), and stays so.
+    /// The channel [is open](crate::Link::is_in_doubt), and stays so.
     StaysOpen,
-    /// It was force-closed before the doubt, and its commitment [waits](Link::is_close_withheld).
+    /// It was force-closed before the doubt, and its commitment [waits](crate::Link::is_close_withheld).
     HeldBack,
 }
 
@@ -40,17 +41,43 @@ impl PolicyChange {
 impl Shard {
     /// Starts closing a channel, by force or by agreement, unless it is closing already.
     pub fn close_for_operator(&mut self, key: ChannelKey, force: bool) -> Result<(), InDoubt> {
-        if self.state.link(key).is_some_and(Link::is_in_doubt) {
-            return Err(InDoubt::StaysOpen);
-        } else if self.state.link(key).is_some_and(Link::is_close_withheld) {
-            return Err(InDoubt::HeldBack);
-        }
+        self.check_doubt(key)?;
         if force {
             self.force_close(key, "the operator closed the channel");
         } else {
             self.close(key);
         }
         Ok(())
+    }
+
+    /// The same by agreement, to an address or at a rate. The inner error says why not.
+    pub fn close_as_ordered(
+        &mut self,
+        key: ChannelKey,
+        order: &CloseOrder,
+    ) -> Result<Result<(), &'static str>, InDoubt> {
+        self.check_doubt(key)?;
+        // Our `shutdown` can never name another script, so one that the peer refuses ends in force.
+        let is_new_segwit =
+            |it: &Script| it.is_witness_program() && !it.is_p2wpkh() && !it.is_p2wsh();
+        let open = self.channel(key).filter(|it| !it.is_shutting_down() && !it.is_closed());
+        if let Some(channel) = open.filter(|_| order.script.as_deref().is_some_and(is_new_segwit))
+            && !self
+                .peer_features(channel.peer())
+                .is_some_and(|it| it.supports_shutdown_anysegwit())
+        {
+            return Ok(Err("its peer does not offer to close to a taproot address"));
+        }
+        let begun = self.decide(key, |channel, env, fx| channel.shutdown_as(order, env, fx));
+        Ok(begun.unwrap_or(Err("it is gone")))
+    }
+
+    fn check_doubt(&self, key: ChannelKey) -> Result<(), InDoubt> {
+        match self.state.link(key) {
+            Some(link) if link.is_in_doubt() => Err(InDoubt::StaysOpen),
+            Some(link) if link.is_close_withheld() => Err(InDoubt::HeldBack),
+            _ => Ok(()),
+        }
     }
 
     /// Changes the settings. Channels announce a new default policy over the next few ticks.

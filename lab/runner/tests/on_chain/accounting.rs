@@ -18,7 +18,7 @@ fn msat(sat: u64) -> i64 {
 }
 
 /// The total of each kind of line.
-fn totals(stage: &Stage, arguments: &str) -> BTreeMap<String, i64> {
+pub fn totals(stage: &Stage, arguments: &str) -> BTreeMap<String, i64> {
     let total =
         |row: Value| (row["kind"].as_str().unwrap().into(), row["change_msat"].as_i64().unwrap());
     stage.rows(&format!("export --summary{arguments}")).into_iter().map(total).collect()

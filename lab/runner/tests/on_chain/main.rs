@@ -10,6 +10,7 @@ mod expiry;
 mod exposure;
 mod flood;
 mod full_store;
+mod lnd_calls;
 mod mass_close;
 mod opening;
 mod partial_checkpoints;

@@ -1,0 +1,31 @@
+//! Why a call of LND's is missing, for those that operators are likely to try.
+
+use tonic::Status;
+
+pub const NO_PSBT: &str = "funding by PSBT is not built; fund the channel from the node's wallet";
+
+/// The answer to a call that Picket does not have.
+pub fn absent(path: &str) -> Status {
+    let reason = match path.rsplit('/').next().unwrap_or_default() {
+        "FundingStateStep" | "FundPsbt" | "SignPsbt" | "FinalizePsbt" => NO_PSBT,
+        "AddHoldInvoice" | "SettleInvoice" => "hold invoices are not built",
+        "ExportChannelBackup"
+        | "ExportAllChannelBackups"
+        | "SubscribeChannelBackups"
+        | "VerifyChanBackup"
+        | "RestoreChannelBackups" => {
+            "LND's backups only restore an LND wallet. Each host keeps node/channels.json in its \
+             data folder, for `picket recover`"
+        }
+        "GetMissionControlConfig" | "SetMissionControlConfig" => {
+            "the search for routes has none of LND's estimators, and no settings"
+        }
+        "DebugLevel" => "each host takes its log level from PICKET_LOG when it starts",
+        "UpdateNodeAnnouncement" => {
+            "the alias and the addresses are in each host's picket.toml; change them there, and \
+             restart one host at a time"
+        }
+        _ => return Status::unimplemented(format!("Picket does not implement {path}")),
+    };
+    Status::unimplemented(format!("Picket does not implement {path}: {reason}"))
+}

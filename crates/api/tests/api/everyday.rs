@@ -1,0 +1,72 @@
+//! Signed messages, payments to several addresses, and the small calls of an operator's week.
+
+use bitcoin::secp256k1::SecretKey;
+use bitcoin::{Address, Network, Script};
+use lightning::util::message_signing::sign;
+use picket_api::model::Stage;
+use picket_api::proto::lnrpc::state_client::StateClient;
+use picket_api::proto::lnrpc::*;
+use picket_api::proto::routerrpc::RouteFeeRequest;
+use picket_api::proto::routerrpc::router_client::RouterClient;
+
+use crate::dispatch::across_a_takeover;
+use crate::fixture::*;
+
+fn paying(addresses: u8) -> SendManyRequest {
+    let to = |number| Address::p2wsh(Script::from_bytes(&[number]), Network::Regtest).to_string();
+    let addr_to_amount = (0..addresses).map(|number| (to(number), 5_000)).collect();
+    SendManyRequest { addr_to_amount, ..Default::default() }
+}
+
+#[test]
+fn a_signature_is_valid_only_for_its_message_and_from_a_known_node() {
+    let cluster = Cluster::start(&[Stage::Active]);
+    let request = SignMessageRequest { msg: "hello".into(), single_hash: false };
+    let ours = cluster.wait(cluster.lnd(1).sign_message(request)).unwrap().signature;
+    let by = |number: u8| sign(b"hello", &SecretKey::from_slice(&[number + 1; 32]).unwrap());
+    let verify = |msg: &str, signature| {
+        let request = VerifyMessageRequest { msg: msg.into(), signature };
+        let answer = cluster.wait(cluster.lnd(1).verify_message(request)).unwrap();
+        (answer.valid, answer.pubkey)
+    };
+    assert_eq!(verify("hello", ours.clone()), (true, node_id(0).to_string()));
+    assert_eq!(verify("hello", by(1)), (true, node_id(1).to_string()));
+    assert_eq!(verify("hello", by(9)), (false, node_id(9).to_string()));
+    assert!(!verify("hullo", ours).0);
+    for bad in ["", "y", "é", &"y".repeat(104)] {
+        assert_eq!(verify("hello", bad.into()), (false, String::new()));
+    }
+}
+
+#[test]
+fn a_payment_to_several_addresses_is_bounded_and_never_repeated() {
+    let cluster = Cluster::start(&[]);
+    let mut negative = paying(2);
+    *negative.addr_to_amount.values_mut().next().unwrap() = -1;
+    for request in [paying(0), paying(101), negative] {
+        let refusal = cluster.wait(cluster.lnd(1).send_many(request)).unwrap_err();
+        assert_eq!(refusal.code(), tonic::Code::InvalidArgument);
+    }
+    let pay = || cluster.wait(cluster.lnd(1).send_many(paying(100)));
+    let error = across_a_takeover(&cluster, pay).unwrap_err();
+    assert!(error.message().contains("may have taken effect"), "{error}");
+    assert_eq!(cluster.world.lock().count("withdraw"), 1);
+}
+
+#[test]
+fn a_standby_gives_the_state_the_aliases_and_the_cost_of_a_route() {
+    let cluster = Cluster::start(&[Stage::Active, Stage::Closed]);
+    let mut states = StateClient::new(cluster.connect(1, cluster.admin_token()));
+    let mut states = cluster.wait(states.subscribe_state(SubscribeStateRequest {})).unwrap();
+    let first = cluster.runtime.block_on(states.message()).unwrap().unwrap();
+    assert_eq!(first.state(), WalletState::ServerActive);
+
+    let listed = cluster.wait(cluster.lnd(1).list_aliases(ListAliasesRequest {})).unwrap();
+    assert_eq!(listed.alias_maps, [AliasMap { base_scid: scid(0), aliases: vec![u64::MAX] }]);
+
+    let mut router = RouterClient::new(cluster.connect(1, cluster.admin_token()));
+    let request =
+        RouteFeeRequest { dest: node_id(1).0.into(), amt_sat: 1_000, ..Default::default() };
+    let cost = cluster.wait(router.estimate_route_fee(request)).unwrap();
+    assert_eq!((cost.routing_fee_msat, cost.time_lock_delay), (0, 580));
+}

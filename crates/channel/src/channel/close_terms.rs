@@ -1,0 +1,86 @@
+//! What the operator chooses of a close by agreement: where our balance goes, and the fee rate.
+
+use std::ops::RangeInclusive;
+
+use bitcoin::{Amount, Script, ScriptBuf};
+use picket_format::Level;
+use serde::{Deserialize, Serialize};
+
+use super::{Channel, is_close_script};
+use crate::{Effects, Env, Event, Feerate, Side};
+
+/// How far from the chosen fee we go, a satoshi a round, while a peer that names no range comes to
+/// it. LND comes a tenth nearer each round, so this is enough for a fee 800 times off.
+const HAGGLING: Amount = Amount::from_sat(64);
+
+/// The operator's wishes. The default is a close to the wallet, at the estimate.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct CloseOrder {
+    /// Where our balance goes.
+    pub script: Option<ScriptBuf>,
+    /// What the close pays, if we funded the channel. Otherwise the peer chooses, and pays.
+    pub feerate: Option<Feerate>,
+}
+
+/// What is kept of a [`CloseOrder`], beside the script of our `shutdown`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CloseTerms {
+    /// Whether the operator chose that script, so that it need not be the wallet's.
+    pub is_delivered: bool,
+    /// The chosen rate.
+    pub feerate: Option<Feerate>,
+}
+
+impl Channel {
+    /// Starts a cooperative close as ordered, or says why not. An order may be repeated.
+    pub fn shutdown_as(
+        &mut self,
+        order: &CloseOrder,
+        env: &Env,
+        effects: &mut Effects,
+    ) -> Result<(), &'static str> {
+        let feerate = order.feerate.filter(|_| self.terms.funder == Side::Local);
+        let bound = self.shutdown.as_ref().or(self.terms.local.upfront_script.as_ref());
+        let script = order.script.as_ref().filter(|script| bound != Some(script));
+        let terms = CloseTerms { is_delivered: script.is_some(), feerate };
+        if script.is_none() && (feerate.is_none() || feerate == self.close_terms.feerate) {
+            self.shutdown(env, effects);
+            return Ok(());
+        } else if self.shutdown.is_some() || self.is_closed() {
+            return Err("its close has begun, and the address and the fee rate cannot change");
+        } else if self.stopped {
+            return Err("its peer claims that our state is old");
+        } else if script.is_some() && bound.is_some() {
+            return Err("it was bound to another address when it opened");
+        } else if script.is_some_and(|script| !is_close_script(script)) {
+            return Err("a close can only pay a segwit address");
+        } else if env.level < Level::TWO {
+            return Err(
+                "an address or a fee rate needs format level 2; see `picket upgrade finish`",
+            );
+        }
+        self.emit(Event::CloseTerms(terms), effects);
+        let close_script = script.map_or(env.close_script, ScriptBuf::as_script);
+        self.shutdown(&Env { close_script, ..*env }, effects);
+        Ok(())
+    }
+
+    /// Where a cooperative close pays us, if that was promised or chosen and need not be the wallet.
+    pub fn delivery_script(&self) -> Option<&Script> {
+        let chosen = self.shutdown.as_deref().filter(|_| self.close_terms.is_delivered);
+        chosen.or(self.terms.local.upfront_script.as_deref())
+    }
+
+    /// `fees`, with room to haggle if they are the one that the operator chose.
+    pub(super) fn with_room(
+        &self,
+        fees: RangeInclusive<Amount>,
+        limits: RangeInclusive<Amount>,
+    ) -> RangeInclusive<Amount> {
+        if self.close_terms.feerate.is_none() {
+            return fees;
+        }
+        let least = fees.start().checked_sub(HAGGLING).unwrap_or_default();
+        least.max(*limits.start())..=(*fees.end() + HAGGLING).min(*limits.end())
+    }
+}
