@@ -68,6 +68,21 @@ fn the_doubts_in_a_checkpoint_of_0_6_0() {
     });
 }
 
+#[test]
+fn an_aged_cluster_of_0_7_0() {
+    isolated(|| opens_whole("0.7.0-aged"));
+}
+
+#[test]
+fn a_troubled_cluster_of_0_7_0() {
+    isolated(|| {
+        let mut cluster = Unpacked::new("0.7.0-troubled");
+        // That depends on the fixture's age.
+        cluster.recorded.answers.get_mut("fees").unwrap()[1].remove("disabled");
+        cluster.opens_whole();
+    });
+}
+
 fn opens_whole(name: &str) {
     Unpacked::new(name).opens_whole();
 }
@@ -76,6 +91,7 @@ fn opens_whole(name: &str) {
 pub struct Unpacked {
     scratch: TempDir,
     recorded: Recorded,
+    is_at_level_1: bool,
 }
 
 impl Unpacked {
@@ -85,7 +101,8 @@ impl Unpacked {
         run(Command::new("tar").arg("-xf").arg(fixture(name)).arg("-C").arg(folder));
         let recorded = serde_json::from_slice(&fs::read(folder.join(RECORDED)).unwrap()).unwrap();
         Host::ALL.into_iter().for_each(|host| prepare(folder, host, &recorded));
-        Self { scratch, recorded }
+        let is_at_level_1 = name.split('.').map_while(|it| it.parse::<u8>().ok()).lt([0, 7]);
+        Self { scratch, recorded, is_at_level_1 }
     }
 
     pub fn config(&self, host: Host) -> Config {
@@ -102,7 +119,8 @@ impl Unpacked {
         let blocks: Vec<Block> = serde_json::from_slice(&blocks).unwrap();
         blocks.into_iter().for_each(|block| chain.replay(block).unwrap());
         let mut local = self.start_and_compare(&chain, false);
-        for line in ["seed seal --recovery recovery.pub", "settings set funds.ceiling_sat=1"] {
+        let of_level_2 = ["seed seal --recovery recovery.pub", "settings set funds.ceiling_sat=1"];
+        for line in of_level_2.into_iter().filter(|_| self.is_at_level_1) {
             insist(folder, "a refusal below level 2", || {
                 let said = self.run(line).unwrap_err();
                 said.contains("picket upgrade finish").then_some(()).ok_or(said)
