@@ -2,7 +2,7 @@
 
 One file for each design decision: the problem, the options with their numbers, and what went wrong.
 Figures here are those that a decision was made on, often from a busy machine. Current ones are in
-[docs/performance.md](../docs/performance.md).
+[docs/performance.md](../docs/performance.md), and [release-timings](release-timings.md) has each release's runs.
 
 [`bugs/`](bugs) has one file for each bug that was worked on or found since 0.5.0: who found it, its cause, its fix and its test. Rank 1 loses
 data or money, or acts on stale state. Rank 2 stops the node, fails accepted payments or answers wrongly. Rank 3 breaks a smaller promise. "The script" is the
@@ -74,10 +74,11 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [reading-the-specifications](reading-the-specifications.md) | The code against the BOLTs, LDK and bitcoind's calls |
 | [real-software](real-software.md) | First trials against a real bitcoind, Core Lightning and Electrum |
 | [other-implementations](other-implementations.md) | LND, Core Lightning, Eclair and ldk-node as peers, and LND's etcd cluster as a rival |
-| [moving-in](moving-in.md) | Importing a live LND node: the design |
+| [moving-in](moving-in.md) | Importing a live LND node |
 | [lnd-exporter](lnd-exporter.md), [import-proofs](import-proofs.md), [import-phases](import-phases.md) | Reading and marking LND; proving its channels; going live in steps |
 | [sealed-seed](sealed-seed.md), [ceiling](ceiling.md) | Keys at rest, and the limit on mainnet |
 | [blinded-paths](blinded-paths.md), [attribution](attribution.md) | Blinded payments, and hold times |
+| [zero-conf](zero-conf.md) | Channels before their funding confirms, within a bound |
 | [new-features](new-features.md), [onion-messages](onion-messages.md), [relaying-gossip](relaying-gossip.md) | Feature bits by level, and what the node relays |
 | [total-loss](total-loss.md) | Recovery from the seed |
 
@@ -118,6 +119,7 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 |---|---|
 | [module-layers](module-layers.md) | The program's modules without a circle of imports |
 | [api](api.md) | Committed answers that cost payments nothing |
+| [macaroons](macaroons.md), [rest](rest.md), [streams](streams.md) | LND's credentials, its REST paths and its subscriptions |
 | [api-names](api-names.md) | Further names in the API's certificate |
 | [shared-settings](shared-settings.md) | Tokens, default fees and channel limits in the log |
 | [own-payments](own-payments.md) | Invoices and payments that a takeover neither loses nor repeats |

@@ -14,3 +14,6 @@ overrules a mark: it may be the only evidence against an old store.
 **Test.** `every_host_names_the_one_whose_mark_the_store_lacks`, which calls the new code. The script is right.
 
 **Cost.** None. The operator still has to move that mark.
+
+**Open.** In one of two runs of the script on 0.7.0, on a machine with ten times as much work as cores, the halt stood again 15 s after `clear-halt`, with its old reason.
+The cause was not traced, and clearing it again was not tried. A holder that hears of an uncleared halt records one of its own, which may have raced with the command.
