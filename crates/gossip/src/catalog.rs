@@ -8,7 +8,7 @@ use std::sync::OnceLock;
 use bitcoin::constants::ChainHash;
 use picket_channel::{AnnouncementProof, Channel, ChannelKey, Keys, NodeId, ShortChannelId};
 
-use crate::{Announcement, PeerUpdate, RENEW_AFTER_S, Update, is_out_of_reach};
+use crate::{Announcement, PeerUpdate, RENEW_AFTER_S, Relayable, Update, is_out_of_reach};
 
 /// Counts the changes to a [`Catalog`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -70,8 +70,12 @@ impl Listing {
         news_after: Revision,
     ) -> Vec<Vec<u8>> {
         let theirs = self.theirs.as_ref().filter(|theirs| {
-            let update = theirs.update();
-            update.public && update.scid == self.announcement.scid() && wanted(update.timestamp)
+            let contents = theirs.contents();
+            let Update { public, scid, timestamp, .. } = Update::from(&contents);
+            public
+                && scid == self.announcement.scid()
+                && wanted(timestamp)
+                && contents.is_fit_to_relay()
         });
         let wants_ours = wanted(self.ours.timestamp) || self.made_at > news_after;
         if !wants_ours && theirs.is_none() {

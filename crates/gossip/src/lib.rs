@@ -8,6 +8,7 @@
 mod announcement;
 mod catalog;
 mod feed;
+mod fitness;
 mod message;
 mod node;
 mod reader;
@@ -18,6 +19,7 @@ mod update;
 pub use announcement::{Announcement, is_announceable};
 pub use catalog::{Catalog, Listing, Revision};
 pub use feed::{Feed, Heard, Tap};
+pub use fitness::Relayable;
 pub use message::{Message, Request, decode, listed_timestamps};
 pub use node::{COLOR, PeerProfile, Profile};
 pub use reader::Reader;

@@ -97,15 +97,17 @@ impl From<&UnsignedChannelUpdate> for Update {
 
 /// LND's base fee and rate for what comes in over the channel, or zeros.
 pub fn inbound_fee(contents: &UnsignedChannelUpdate) -> (i32, i32) {
-    let read = |records: &mut &[u8]| -> Result<_, DecodeError> {
-        let mut fee: Option<(i32, i32)> = None;
-        #[expect(clippy::drop_non_drop, reason = "it is inside the macro")]
-        {
-            lightning::decode_tlv_stream!(records, { (INBOUND_FEE, fee, option) });
-        }
-        Ok(fee)
-    };
-    read(&mut &contents.excess_data[..]).ok().flatten().unwrap_or_default()
+    read_records(&contents.excess_data).ok().flatten().unwrap_or_default()
+}
+
+/// Reads the TLV stream that follows a message's known fields, and gives any inbound fee in it.
+pub(crate) fn read_records(mut records: &[u8]) -> Result<Option<(i32, i32)>, DecodeError> {
+    let mut fee = None;
+    #[expect(clippy::drop_non_drop, reason = "it is inside the macro")]
+    {
+        lightning::decode_tlv_stream!(&mut records, { (INBOUND_FEE, fee, option) });
+    }
+    Ok(fee)
 }
 
 /// A verified `channel_update` of a peer's, as it came.
@@ -140,7 +142,7 @@ impl PeerUpdate {
         Update::from(&self.contents())
     }
 
-    fn contents(&self) -> UnsignedChannelUpdate {
+    pub(crate) fn contents(&self) -> UnsignedChannelUpdate {
         read::<ChannelUpdate>(&self.0[2..]).expect("it parsed before").contents
     }
 

@@ -236,6 +236,22 @@ fn an_update_that_we_make_passes_any_filter() {
 }
 
 #[test]
+fn a_peers_update_that_lnd_would_hold_against_us_is_not_passed_on() {
+    let (id, node) = (scid(101, 1), (&keys(0), CHAIN));
+    let channel = announced(1, id);
+    for (timestamp, records, updates) in [(9, &[1, 0][..], 2), (9, &[1], 1), (0, &[], 1)] {
+        let mut theirs = update_of(1, update(id, timestamp));
+        theirs.contents.excess_data = records.to_vec();
+        let digest = bitcoin::hashes::sha256d::Hash::hash(&encode(&theirs)[2 + 64..]);
+        theirs.signature = curve::sign(digest.to_byte_array(), &keys(1).node_secret());
+        let theirs = PeerUpdate::verify(&theirs, &channel, node, None, now()).unwrap();
+        let mut catalog = Catalog::default();
+        catalog.set(id, Listing::new(&channel, node, update(id, now()), Some(&theirs)));
+        assert_eq!(answer(&catalog, filter(0, u32::MAX)).len(), 1 + updates, "{records:?}");
+    }
+}
+
+#[test]
 fn a_query_by_id_is_answered_for_the_channels_that_are_listed() {
     let mut catalog = catalog();
     catalog.set(scid(102, 1), None);

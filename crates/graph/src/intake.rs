@@ -7,8 +7,8 @@ use bitcoin::secp256k1::PublicKey;
 use lightning::ln::chan_utils::make_funding_redeemscript;
 use lightning::ln::msgs::{ChannelAnnouncement, ChannelUpdate, NodeAnnouncement};
 use lightning::routing::gossip;
-use picket_channel::{NodeId, PeerAddress, Point, ShortChannelId, encode, text};
-use picket_gossip::verify;
+use picket_channel::{NodeId, PeerAddress, Point, ShortChannelId, encode};
+use picket_gossip::{Relayable, verify};
 
 use crate::graph::STALE_AFTER_S;
 use crate::{Channel, Funding, Network, Policy, Profile};
@@ -59,7 +59,8 @@ impl Network {
         if is_new {
             self.write(|graph| graph.claim(scid, channel, source));
         }
-        self.relay.lock().keep_channel(scid, &encode(announcement));
+        let message = contents.is_fit_to_relay().then(|| encode(announcement));
+        self.relay.lock().keep_channel(scid, message.as_deref());
         Ok(())
     }
 
@@ -85,6 +86,7 @@ impl Network {
         let is_new = old.is_none_or(|old| old.timestamp < contents.timestamp);
         let is_missing = may_pass_on
             && contents.message_flags & DONT_FORWARD == 0
+            && contents.is_fit_to_relay()
             && self.relay.lock().channel_times(scid).is_some_and(|it| it[end] < contents.timestamp);
         if (is_new || is_missing) && !verify(contents, &update.signature, &signer) {
             return Err(Forged);
@@ -109,7 +111,7 @@ impl Network {
         });
         let is_new = known.is_some_and(|old| old < Some(contents.timestamp));
         let is_missing = (known.is_some() || neighbours.contains(&id))
-            && is_printable(&contents.alias)
+            && contents.is_fit_to_relay()
             && self.relay.lock().node_time(&id) < Some(contents.timestamp);
         if (is_new || is_missing) && !verify(contents, &announcement.signature, &id) {
             return Err(Forged);
@@ -141,12 +143,6 @@ impl Network {
 pub fn feature_bits(flags: &[u8]) -> impl Iterator<Item = u16> {
     let bits = (0..=u16::MAX).take(8 * flags.len());
     bits.filter(|bit| flags[usize::from(bit / 8)] >> (bit % 8) & 1 == 1)
-}
-
-/// BOLT 7 has readers drop an announcement with any other alias.
-fn is_printable(alias: &gossip::NodeAlias) -> bool {
-    str::from_utf8(&alias.0)
-        .is_ok_and(|it| it.trim_end_matches('\0').chars().all(text::is_readable))
 }
 
 fn point(id: gossip::NodeId) -> NodeId {

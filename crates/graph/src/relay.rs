@@ -69,10 +69,10 @@ impl Relay {
     }
 
     /// Takes the place of all that is here under this id, which was of a false channel.
-    pub fn keep_channel(&mut self, scid: ShortChannelId, message: &[u8]) {
+    pub fn keep_channel(&mut self, scid: ShortChannelId, message: Option<&[u8]>) {
         let old = self.channels.remove(&scid);
         old.iter().flat_map(Signed::slots).for_each(|slot| self.spool.release(slot));
-        if let Some(slot) = self.spool.put(message) {
+        if let Some(slot) = message.and_then(|it| self.spool.put(it)) {
             let announcement = Entry { slot, timestamp: 0, edition: 0 };
             self.channels.insert(scid, Signed { announcement, updates: [None; 2] });
         }

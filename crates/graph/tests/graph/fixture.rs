@@ -48,7 +48,14 @@ fn sign(contents: &impl Writeable, node: u32) -> Signature {
 }
 
 fn profile(node: u32) -> NodeAnnouncement {
-    let contents = UnsignedNodeAnnouncement {
+    profile_with(node, |_| ())
+}
+
+pub fn profile_with(
+    node: u32,
+    change: impl FnOnce(&mut UnsignedNodeAnnouncement),
+) -> NodeAnnouncement {
+    let mut contents = UnsignedNodeAnnouncement {
         features: NodeFeatures::empty(),
         timestamp: 1,
         node_id: gossip::NodeId::from_slice(&id(node).0).unwrap(),
@@ -58,6 +65,7 @@ fn profile(node: u32) -> NodeAnnouncement {
         excess_address_data: Vec::new(),
         excess_data: Vec::new(),
     };
+    change(&mut contents);
     NodeAnnouncement { signature: sign(&contents, node), contents }
 }
 
@@ -116,6 +124,14 @@ impl Listing {
         update.contents.timestamp += 1;
         change(&mut update.contents);
         update.signature = sign(&update.contents, self.ends[end]);
+    }
+
+    pub fn extend_announcement(&mut self, excess: &[u8]) {
+        let it = &mut self.announcement;
+        it.contents.excess_data.extend(excess);
+        [it.node_signature_1, it.node_signature_2] = self.ends.map(|end| sign(&it.contents, end));
+        [it.bitcoin_signature_1, it.bitcoin_signature_2] =
+            [it.node_signature_1, it.node_signature_2];
     }
 
     pub fn output(&self) -> TxOut {

@@ -103,6 +103,34 @@ fn nothing_is_passed_on_that_is_forged_private_unchecked_or_spent() {
 }
 
 #[test]
+fn nothing_is_passed_on_over_which_lnd_would_hang_up() {
+    let mut world = World::new(5, &[Lnd]);
+    let records = [&[1][..], &[3, 0, 1, 0], &[0xfd, 0xd9, 3, 1, 0], &[1, 1, 7, 3, 0]];
+    for (channel, records) in (0..).zip(records) {
+        world.listing(channel).change(0, |update| update.excess_data = records.to_vec());
+    }
+    world.listing(4).extend_announcement(&[1]);
+    let mut instance = Instance::new();
+    instance.run(&world, 5);
+    let all = sent(&mut subscriber(0), &world, &instance);
+    assert_eq!((counts(&all)[0], counts(&all)[2]), (4, 5));
+    assert!(all.contains(&encode(&world.listing(3).updates[0])));
+    assert!(instance.network.read(|graph| graph.channel(scid(4)).is_some()), "our routes use it");
+
+    let tails = [(&[][..], &[1][..], false), (&[0, 1, 1], &[], false), (&[99, 1], &[1, 0], true)];
+    for (node, (addresses, records, is_fit)) in (1..).zip(tails) {
+        let profile = profile_with(node, |it| {
+            (it.excess_address_data, it.excess_data) = (addresses.to_vec(), records.to_vec());
+            it.timestamp += 1;
+        });
+        world.say(peer(0), &profile);
+        instance.run(&world, 3);
+        let all = sent(&mut subscriber(0), &world, &instance);
+        assert_eq!(all.contains(&encode(&profile)), is_fit, "{addresses:?}, {records:?}");
+    }
+}
+
+#[test]
 fn a_query_is_answered_with_each_node_once() {
     let (world, mut instance) = (World::new(100, &[Lnd]), Instance::new());
     instance.run(&world, 5);
