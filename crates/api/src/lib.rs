@@ -5,6 +5,7 @@
 
 mod access;
 mod active;
+mod anonymous;
 pub mod books;
 mod budget;
 mod callers;

@@ -3,6 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use axum::extract::{Path, State};
+use axum::middleware::from_fn_with_state;
 use axum::routing::get;
 use axum::{Json, Router};
 use picket_config::{Config, Service, Tls};
@@ -77,7 +78,8 @@ impl Api {
         let dispatcher = Arc::new(dispatcher);
         let grpc = Port {
             tls: Some(server_tls(&tls)?),
-            router: crate::rest::routes(dispatcher.clone()),
+            router: crate::rest::routes(dispatcher.clone())
+                .layer(from_fn_with_state(instance.clone(), crate::anonymous::tell_state)),
             welcomes: Arc::new(move |headers| dispatcher.tokens.access(headers).map(|it| it as u8)),
             door: instance.door.clone(),
         };

@@ -1,4 +1,4 @@
-//! LND's `State` service. Only an active instance answers it, so there is one state.
+//! LND's `State` service. Only an active instance answers a caller that has a macaroon.
 
 use futures_util::stream::{self, BoxStream, StreamExt};
 use tonic::{Request, Status};

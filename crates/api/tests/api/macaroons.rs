@@ -209,3 +209,25 @@ fn nothing_is_baked_at_level_1() {
     assert!(named(&cluster, "a admin").unwrap_err().contains("picket upgrade finish"));
     assert!(!serde_json::to_string(&cluster.world.lock().choices).unwrap().contains("root_keys"));
 }
+
+#[test]
+fn the_state_is_told_without_a_macaroon_and_without_asking_the_node() {
+    use tonic::transport::{Certificate, ClientTlsConfig, Endpoint};
+    let cluster = Cluster::start(&[]);
+    let config = &cluster.configs[1];
+    let tls =
+        ClientTlsConfig::new().ca_certificate(Certificate::from_pem(config.tls().unwrap().ca_pem));
+    let endpoint =
+        Endpoint::from_shared(config.url(config.host, picket_config::Service::Api)).unwrap();
+    let channel = cluster.runtime.block_on(endpoint.tls_config(tls).unwrap().connect()).unwrap();
+    let mut client = state_client::StateClient::new(channel.clone());
+    let mut states = cluster.wait(client.subscribe_state(SubscribeStateRequest {})).unwrap();
+    let first = cluster.runtime.block_on(states.message()).unwrap().unwrap();
+    assert_eq!(first.state(), WalletState::ServerActive);
+    cluster.world.lock().offline = Some(picket_log::Offline::Stopped);
+    let state = cluster.wait(client.get_state(GetStateRequest {})).unwrap().state();
+    assert_eq!(state, WalletState::WaitingToStart);
+    let info = cluster.wait(LightningClient::new(channel).get_info(GetInfoRequest {}));
+    assert_eq!(info.unwrap_err().code(), Code::Unauthenticated);
+    assert_eq!(cluster.world.lock().calls, []);
+}
