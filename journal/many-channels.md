@@ -86,13 +86,13 @@ At first none was seen: at 8,000, 10,000 and 41,100 channels an epoch's second c
 The first checkpoint comes while they still open. And LDK signs a new `channel_update` every sixth block of a channel's first week, which with the lab's two blocks a second is every 3 s.
 With 15,200 channels and two payments a second, the node logged 5,000 such updates a second, and every channel counted as changed. Peers with 20 channels each sent 60 a second in all; why so few was not traced.
 
-With 6,000 idle channels on 300 peers, and 95% of the payments on 100 others, a whole checkpoint took 7 to 8.5 MB. Up to three partial ones of 2 to 3.5 MB followed each. Three runs, of 90 to 205 s at 400 and 550 payments a second, passed every check.
+With 6,000 idle channels on 300 peers, and 95% of the payments on 100 others, a whole checkpoint took 7 to 8.5 MB. The partial ones between took 2 to 3.6 MB. Three runs, of 90 to 205 s at 400 and 550 payments a second, passed every check.
 
 | While the log began with a partial checkpoint | Times |
 |---|---|
 | The active was killed, handed over, or lost with its disk | 3 |
 | All three instances were killed; all three hosts lost power | 1; 1 |
-| A standby lost power, or came back with an empty disk or an old one | 4 |
+| A standby lost power, or came back with an empty disk or an old one | 3 |
 
 `picket recover --old-data` read a copy of one host with 2,506 channels and no `channels.json`. It swept them all, and punished two revoked commitments with their HTLCs. That was run once, and took too long for the suite.
 `partial_checkpoints.rs` in `lab/runner/tests/on_chain` has a wiped host load one and take over. It fails if kept images are dropped, and it shows [one bug](bugs/no-height-after-a-partial-checkpoint.md).
