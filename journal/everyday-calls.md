@@ -38,6 +38,22 @@ Both calls make their change before the stream begins. So a standby treats a los
 record of actions. Every other stream ends at a takeover with "call again", which for `OpenChannel` would open a second channel. It has
 its own words.
 
+## Time
+
+One run of `workloads/peak.toml`, with 4,000 channels and 400 payments a second, on a loaded machine and with the project's crates at
+optimisation level 1. Each read was made five times over gRPC, and each close three times.
+
+| Call | Median, ms | Worst, ms |
+|---|---|---|
+| `GetState`, `SignMessage`, `PendingSweeps`, `ListAddresses`, `RequiredReserve` | 6 to 9 | 10 |
+| `ListAliases`, `EstimateRouteFee` | 6 | 77 |
+| `ListPeers`, with features | 59 | 141 |
+| `CloseChannel`, until it has begun or a forced one is named | 71 | 87 |
+| `CloseChannel`, until an agreed one is named | 223 | 230 |
+
+A close still finds its channel in a copy of all of them. That workload's wallet is empty, so `OpenChannel`, `SendMany` and
+`EstimateFee` were not timed. Nothing was timed at 50,000 channels, or over REST.
+
 ## Wrong guesses
 
 - That `bos open` lacked only the peers' features. With them it goes one step further, and then funds by PSBT, even from the node's own wallet. It still fails.
