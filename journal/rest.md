@@ -23,6 +23,19 @@ such question. Refusing to spend over it would shut out most REST clients, and s
 But a request follows its TLS handshake, so the caller was still there when we accepted the connection. With one request for each connection, the connection's age bounds
 the request's. The price is a handshake for each call, and that a spend waits only 5 s for a takeover, where gRPC's waits 10 s.
 
+## Times
+
+The shipped build of `e8ba434b`, three hosts in namespaces on 16 cores of a loaded machine, no channels, calling the active. Each cell is the range of three runs' medians, in ms.
+The clients differ, and their time is included: Python's gRPC, `curl` on one connection, Python's `http.client` with a handshake for each call, and a new `lncli` process.
+
+| Call | gRPC, token | gRPC, macaroon | REST, HTTP/2 | REST, HTTP/1.1 | `lncli` |
+|---|---|---|---|---|---|
+| `GetInfo` | 0.5–0.8 | 0.5–0.9 | 0.2–0.4 | 6.7–8.0 | 43–45 |
+| `AddInvoice` | 4.7–5.4 | 5.0–5.5 | 4.1–5.6 | 12–13 | 46–52 |
+| `ListInvoices`, 4,000 of them, 4 MB of JSON | 297–353 | 334–366 | 366–409 | 359–405 | 542–578 |
+
+A macaroon's check is lost in the noise. A new connection costs about 7 ms. Most of the long list's time is spent before any JSON is made. Nothing was timed with 4,000 or 50,000 channels.
+
 ## Not built
 
 WebSockets, and so the two streams that go both ways. CORS.
