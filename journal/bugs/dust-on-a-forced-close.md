@@ -14,4 +14,4 @@ the payer is refunded.
 by default. A forward that still waits when its incoming channel closes is [failed](../forwarding.md#a-forward-whose-incoming-channel-closes-while-it-waits).
 Only forwarding no dust would end the loss.
 
-**Test.** `dust_has_an_output_to_take_back` is expected to fail. [Admission](../admission.md#dust) describes how the bound is kept.
+**Test.** `no_dust_is_at_risk` is expected to fail. [Admission](../admission.md#dust) describes how the bound is kept.

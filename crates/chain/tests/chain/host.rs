@@ -360,7 +360,7 @@ impl Host {
                     self.act(|channel, env, effects| channel.funding_confirmed(env, scid, effects))
                 }
                 // Each review repeats it until `Forget` has arrived, and a shard ignores that too.
-                Finding::FundingLost if self.is_resolved => {}
+                Finding::FundingLost if self.is_resolved && self.channel.is_none() => {}
                 Finding::FundingLost => self.force_close(),
                 Finding::Spent => self.act(|channel, _, effects| channel.closed_on_chain(effects)),
                 Finding::HtlcResolved(id, outcome) => {

@@ -37,16 +37,6 @@ fn a_small_htlc_is_taken_back() {
 }
 
 #[test]
-#[should_panic(expected = "known bug dust-on-a-forced-close")]
-fn dust_has_an_output_to_take_back() {
-    let mut world = World::open(false);
-    let outputs = |world: &World| world.commitment_of(US).output.len();
-    let before = outputs(&world);
-    world.lock_in(US, 300, 20);
-    assert_eq!(outputs(&world), before + 1, "known bug dust-on-a-forced-close");
-}
-
-#[test]
 #[should_panic(expected = "known bug edge 5")]
 fn an_htlc_is_taken_back_in_a_spike_that_the_reserve_does_not_cover() {
     let mut world = World::open(false);

@@ -128,6 +128,12 @@ fn dust_forwarded(limits: Limits) -> u64 {
 }
 
 #[test]
+#[should_panic(expected = "known bug dust-on-a-forced-close")]
+fn no_dust_is_at_risk() {
+    assert_eq!(dust_forwarded(Limits::default()), 0, "known bug dust-on-a-forced-close");
+}
+
+#[test]
 fn a_small_channel_risks_little_dust() {
     assert_eq!(dust_forwarded(Limits::default()), 9 * 544);
 }
