@@ -171,11 +171,14 @@ impl Shard {
 
     fn current_update(&self, link: &Link) -> Option<Update> {
         let (channel, terms, unix_s) = (&link.channel, link.channel.terms(), self.gossip_time());
+        // The peer chooses it, and could pass off an update under another channel's id as that one's.
+        let is_free = |id: &_| self.directory.bearer(*id).is_none_or(|key| key == channel.key());
+        let alias = || channel.peer_alias().filter(is_free);
         // LND knows a private zero-conf channel by its alias for good.
         let scid = match (terms.alias_only, terms.is_zero_conf() && !terms.public) {
-            (true, _) => channel.peer_alias(),
-            (_, true) => channel.peer_alias().or(channel.scid()),
-            _ => channel.scid().or(channel.peer_alias()),
+            (true, _) => alias(),
+            (_, true) => alias().or(channel.scid()),
+            _ => channel.scid().or_else(alias),
         };
         let policy = link.policy().unwrap_or(self.settings.policy);
         let is_absent = self.state.peers.get(&channel.peer()).is_some_and(|peer| peer.absent);

@@ -262,3 +262,23 @@ fn the_node_proposes_none_at_level_1_past_the_bound_or_in_a_batch() {
         });
     }
 }
+
+/// The peer could pass such an update on, and so disable the other channel for the whole network.
+#[test]
+fn no_update_is_signed_under_a_peers_alias_that_is_another_channels_id() {
+    let mut node = trusting(1, Level::TWO);
+    node.open_as_usual(PAYER);
+    node.open_by_peer(RECEIVER, at_once());
+    let ready = lightning::ln::msgs::ChannelReady {
+        channel_id: node.channel(RECEIVER).id().into(),
+        next_per_commitment_point: node.node_id().key(),
+        short_channel_id_alias: Some(scid(PAYER).0),
+    };
+    node.send_raw(RECEIVER, encode(&ready));
+    node.settle();
+    node.wait(3600);
+    assert_eq!(node.channel(RECEIVER).peer_alias(), Some(scid(PAYER)));
+    let named = |bytes: &_| read::<ChannelUpdate>(bytes).unwrap().contents.short_channel_id;
+    let named = Vec::from_iter(node.heard(RECEIVER, 258).iter().map(|it| named(&it[..])));
+    assert!(!named.is_empty() && !named.contains(&scid(PAYER).0), "{named:?}");
+}
