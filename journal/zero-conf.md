@@ -42,7 +42,15 @@ A private channel, one with only an alias, a public one and one that we opened e
 - LND keeps a private zero-conf channel under its alias for good, by its source, so our `channel_update` does too.
 - Payments to the unconfirmed public channel failed at first. LND puts no hint for it into an invoice. With a hint given by hand they succeed.
 
-Core Lightning, LDK and Eclair were not tried.
+## With other peers, and with faults
+
+Core Lightning's channel, and a plain one of ldk-node's that an acceptor made zero-conf, carried payments both ways before and after a takeover.
+After a reorganisation at two confirmations, those of LND and Core Lightning went on. ldk-node closed its own ("Funding transaction was un-confirmed").
+Both refuse a zero-conf channel from us by default, so we have opened one only to LND. Eclair was not tried.
+
+LND's funding was replaced by one of the wrong amount, with a forward pending each way. The forward into it was failed before its source expired, and the
+payer's channel stayed open. After 2,016 blocks the books had lost the 290,002 sat that the channel had gained, and agreed with the balance.
+Closes by agreement and by force, from each side and before the funding confirmed, were all swept.
 
 ## Not built
 

@@ -78,7 +78,7 @@ pub struct Close {
     pub peer: NodeId,
     /// The funding output.
     pub funding: OutPoint,
-    /// Its place in the chain, if it confirmed.
+    /// Its place in the chain if it confirmed, or its alias if it was only ever used under that.
     pub scid: Option<ShortChannelId>,
     /// Its value.
     pub capacity: Amount,
@@ -244,6 +244,14 @@ impl State {
         &self.closes
     }
 
+    /// What closed channels still hold for us. A peer's counts only once its funding is in a block.
+    pub fn limbo(&self) -> Amount {
+        let is_funded = |(key, close): &(&ChannelKey, &Close)| {
+            close.funder == Side::Local || self.fundings.contains_key(key)
+        };
+        self.closes.iter().filter(is_funded).map(|(_, close)| close.progress.limbo).sum()
+    }
+
     /// What the chain has confirmed of the channel's close.
     pub fn trail(&self, key: ChannelKey) -> Option<&Trail> {
         self.trails.get(&key)
@@ -281,9 +289,12 @@ impl State {
             Record::Forgot(key) => {
                 self.fundings.remove(&key);
                 self.awaited.remove(&key);
-                // Anybody can open a channel and never fund it, so that leaves no trace.
-                let kind = self.closes.get(&key).and_then(|close| close.progress.kind);
-                if kind == Some(CloseKind::NeverFunded) {
+                // Anybody can open a channel and never fund it, so that leaves no trace unless it was used.
+                let is_void = |close: &Close| {
+                    close.progress.kind == Some(CloseKind::NeverFunded)
+                        && !close.scid.is_some_and(ShortChannelId::is_alias)
+                };
+                if self.closes.get(&key).is_some_and(is_void) {
                     self.closes.remove(&key);
                 }
                 self.trails.remove(&key);

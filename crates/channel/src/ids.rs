@@ -133,6 +133,11 @@ impl ShortChannelId {
         ShortChannelId((block.0 as u64) << 40 | (transaction as u64) << 16 | output as u64)
     }
 
+    /// Whether it is in the range of our aliases, and so no place in the chain.
+    pub const fn is_alias(self) -> bool {
+        self.0 >= crate::keys::FIRST_ALIAS
+    }
+
     /// The block that holds the funding transaction.
     pub const fn block(self) -> crate::Height {
         crate::Height((self.0 >> 40) as u32)

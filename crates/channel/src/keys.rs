@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// Aliases take block heights that the chain will not reach for three centuries.
-const FIRST_ALIAS: u64 = 16_000_000 << 40;
+pub(crate) const FIRST_ALIAS: u64 = 16_000_000 << 40;
 const ALIASES: u64 = 250_000 << 40;
 
 /// The node's identity, and the source of each channel's secrets.

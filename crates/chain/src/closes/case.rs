@@ -248,7 +248,7 @@ impl Case {
         Close {
             peer: channel.peer(),
             funding: terms.funding,
-            scid: channel.scid(),
+            scid: channel.scid().or((channel.on_trust() > Amount::ZERO).then(|| channel.alias())),
             capacity: terms.capacity,
             funder: terms.funder,
             balance: channel.balances().local.floor(),

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::thread::sleep;
 use std::time::Duration;
 
-use picket_channel::Side;
 use picket_router::Funds;
 
 use crate::active::Active;
@@ -23,10 +22,8 @@ pub fn keep(instance: &Arc<Instance>) {
 async fn count(active: &Active) -> Funds {
     let in_channels = active.workers.ask_each(|shard| shard.funds()).await;
     let on_chain = active.chain.with_state(|chain| {
-        let funded =
-            chain.closes().values().filter(|it| it.scid.is_some() || it.funder == Side::Local);
         let wallet = chain.balance();
-        wallet.confirmed + wallet.unconfirmed + funded.map(|close| close.progress.limbo).sum()
+        wallet.confirmed + wallet.unconfirmed + chain.limbo()
     });
     let on_chain = Funds { owned: on_chain.into(), ..Funds::default() };
     in_channels.into_iter().fold(on_chain, |all, part| all + part)
