@@ -232,7 +232,10 @@ impl Handle {
     pub fn new_address(&self) -> Result<Address> {
         let (reply, address) = mpsc::channel();
         self.command(Command::NewAddress(reply));
-        address.recv().context("the node has not reached a chain source yet; check `[[chain]]`")
+        address
+            .recv()
+            .ok()
+            .context("the node has not reached a chain source yet; check `[[chain]]`")
     }
 
     /// Pays `value` out of the wallet, at the estimated rate unless `feerate` is given. The payment
