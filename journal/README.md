@@ -120,6 +120,7 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [module-layers](module-layers.md) | The program's modules without a circle of imports |
 | [api](api.md) | Committed answers that cost payments nothing |
 | [macaroons](macaroons.md), [rest](rest.md), [streams](streams.md) | LND's credentials, its REST paths and its subscriptions |
+| [everyday-calls](everyday-calls.md) | What `lncli` needs each day, and closes to an address |
 | [api-names](api-names.md) | Further names in the API's certificate |
 | [shared-settings](shared-settings.md) | Tokens, default fees and channel limits in the log |
 | [own-payments](own-payments.md) | Invoices and payments that a takeover neither loses nor repeats |
