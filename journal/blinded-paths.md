@@ -28,7 +28,7 @@ Only the second was built.
 - **The introduction node's delay.** An outcome that is logged leaves with the next signature, so the delay comes before that, as mail that takes 0.1 to 1 s.
   A takeover treats it as any lost mail. HTLCs that admission refuses are not delayed, since they would hold room that they were denied. The range is a guess at a few hops' time.
 - **Inbound discounts.** The path fixes the fee. By its source (`newRoute`), LND as a payer still takes the introduction node's discount, which leaves the payee
-  short. That was not run. Adding the discount back would depart from the BOLT's formula, and give every other payer's fee to the payee. Our own search takes none there.
+  short. With LND 0.21.2 and a discount of 500 msat, such a payment failed, and one with the node as the second hop passed. Adding the discount back would depart from the BOLT's formula, and give every other payer's fee to the payee. Our own search takes none there.
 
 ## Paying
 

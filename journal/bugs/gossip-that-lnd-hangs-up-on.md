@@ -13,6 +13,6 @@ an error in parsing for the sender's. Since 0.6.0 a channel peer's own update we
 **Fix.** `crates/gossip/src/fitness.rs` says what is fit to be passed on, for the relay and for the node's own channels. The rest is still used for the node's own routes.
 It also keeps back an update with a timestamp of zero, which by its source LND counts towards a ban.
 
-**Test.** `nothing_is_passed_on_over_which_lnd_would_hang_up` and `a_peers_update_that_lnd_would_hold_against_us_is_not_passed_on`, both seen to fail.
+**Test.** `nothing_is_passed_on_over_which_lnd_would_hang_up` and `a_peers_update_that_lnd_would_hold_against_us_is_not_passed_on`, both seen to fail. With the fix, LND kept its connection in all four cases.
 
 **Cost.** Gossip with an unknown even record is not passed on either, since LDK's reader of streams refuses it. No such record is defined.
