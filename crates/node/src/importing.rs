@@ -196,10 +196,14 @@ impl<'a> Importer<'a> {
         let keeper = &self.instance.moving;
         let Standing { progress, cursors, payments, .. } =
             keeper.read(Standing::of).context(NO_MOVE)?;
+        let mut revoked_states = cursors.iter().map(|it| it.next.0).sum();
         let channels = match progress.phase {
             Phase::Awaiting => Vec::new(),
             Phase::Live => {
-                self.instance.runtime.block_on(self.active.workers.ask_each(adopted)).concat()
+                let each = self.instance.runtime.block_on(self.active.workers.ask_each(adopted));
+                let (rows, revoked): (_, Vec<u64>) = each.into_iter().flatten().unzip();
+                revoked_states = revoked.iter().sum();
+                rows
             }
             _ => {
                 let (mut testimonies, spent) = (self.testimonies(), self.spent());
@@ -222,21 +226,25 @@ impl<'a> Importer<'a> {
         Ok(ImportStatus {
             phase: progress.phase.name().into(),
             advice: progress.phase.advice(),
-            revoked_states: cursors.iter().map(|it| it.next.0).sum(),
+            revoked_states,
             payments: payments.count,
             channels,
         })
     }
 }
 
-fn adopted(shard: &mut Shard) -> Vec<ImportedChannel> {
+/// Each with the count of its revoked states, since the cursors are gone by now.
+fn adopted(shard: &mut Shard) -> Vec<(ImportedChannel, u64)> {
     let keys = &shard.settings().keys;
     let links = shard.state().links().filter(|link| keys.is_imported(link.channel.key()));
-    Vec::from_iter(links.map(|link| match &link.channel {
-        channel if channel.is_closed() => row(channel, "closed"),
-        channel if link.is_in_doubt() => row(channel, "in doubt"),
-        channel if link.is_on_probation() => row(channel, "on probation"),
-        channel => row(channel, "passed"),
+    Vec::from_iter(links.map(|link| {
+        let state = match &link.channel {
+            channel if channel.is_closed() => "closed",
+            _ if link.is_in_doubt() => "in doubt",
+            _ if link.is_on_probation() => "on probation",
+            _ => "passed",
+        };
+        (row(&link.channel, state), link.channel.remote_number().0)
     }))
 }
 

@@ -210,8 +210,8 @@ fn a_lost_store_can_neither_strand_lnd_nor_free_it_and_a_host_needs_the_keys() {
         hub.start_empty();
         hub.refuses("import undo", lnd, "mark is final");
         hub.prove("hub", lnd);
-        hub.ask("import try --wait 0", lnd);
-        hub.ask("import commit", lnd);
+        let revoked = |step| hub.ask(step, lnd)[0]["revoked_states"].clone();
+        assert_eq!(revoked("import try --wait 0"), revoked("import commit"));
         hub.stop();
         hub.start();
         hub.reaches("live", "4 in doubt");
