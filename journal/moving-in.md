@@ -1,11 +1,11 @@
 # Moving in from LND
 
-This is the design, and the trial that came before it. [lnd-exporter.md](lnd-exporter.md) has what changed as the exporter was built, and the runs with real programs.
+This is the design as built, and the trial that came before it. [lnd-exporter.md](lnd-exporter.md), [import-proofs.md](import-proofs.md) and [import-phases.md](import-phases.md) have what changed as each part was built.
 
 ## The problem
 
-An operator with 4,000 channels can come to Picket only by closing them, which takes about 55 days and gives up the node's id. Mainnet is refused,
-and the seed lies in plain text on three hosts. We want the channels moved in under five minutes offline. If both programs ever act on a channel, or Picket
+An operator with 4,000 channels could come to Picket only by closing them, which takes about 55 days and gives up the node's id. Mainnet was refused,
+and the seed lay in plain text on three hosts. We wanted the channels moved in under five minutes offline. If both programs ever act on a channel, or Picket
 starts from an old state, that channel is lost.
 
 ## The trial
@@ -65,8 +65,8 @@ Each field of a channel was changed in turn, numbers by one. These went unnotice
 | The expiry of an HTLC that the peer offered | Nothing: it is not in the script | |
 | A row's last commitment, past the last revoked one | A row that matches no output | Refuse it |
 
-Not tried: other implementations' channels, the older revocation log and the one without amounts, aliases and zero-conf, twin HTLCs, a wallet with a password,
-LND's leader election, sealing, and any size. The trial refuses both of those logs, and zero-conf.
+The trial left out other implementations' channels, the older revocation log and the one without amounts, aliases and zero-conf, twin HTLCs, a wallet with a password,
+LND's leader election, sealing, and any size. It refused both of those logs, and zero-conf. The exporter takes all three.
 
 ## The options
 
@@ -95,8 +95,8 @@ length-delimited protobuf from one `.proto`. JSON would double the size, and pos
 | Paid | LND's index, hash, preimage, amount, fee, times |
 | Channel | `Terms`; scid and aliases; gross balance; both numbers and fee rates; the peer's signature, two points and compact secrets; `Counters`; `revoked_last`; the announcement and both last `channel_update`s, as wire bytes. Evidence for proofs 3 to 6 |
 | Peer, Node | Addresses. Our last `node_announcement` |
-| Obstacle | Each unmovable channel, pending close, sweep, coin, circuit, payment in flight or accepted invoice |
-| End | The count of each, the *digest* of the Channel records, and the node key's signature over all before, since age does not say who wrote a file |
+| Obstacle | Each unmovable channel, pending close or sweep, coin, and payment in flight |
+| End | The count of records, the *digest* of the Channel and Obstacle records, and the node key's signature over all before, since age does not say who wrote a file |
 
 A policy travels as its signed `channel_update`. That proves itself, and brings the inbound fee and the timestamp that the next must exceed. The importer refuses an unknown version or record, a record over 16 MiB, and a missing End.
 No signed commitment is ever written out.
@@ -167,17 +167,17 @@ Putting the hash into `cluster.id` was rejected: a channel opened while the hist
 Speed does not decide it, as the history goes ahead. Folding did 603 MB in 165 s in the one conversion that was measured, which would be some 80,000 rows a second at 45 bytes an entry. One thread read LND's states no faster.
 
 Rows are `Entry::RetiredHtlc`, and payments are `Entry::Own` with no booking. Each record also moves that channel's cursor, so a kill neither skips nor repeats, and `prove` requires every cursor to equal its count of revocations.
-An HTLC that spans two ranges gets two rows. Proof 7 is made for every state as it comes. The importer waits while three segments are unsaved, or the log needs a checkpoint. The rows stay true after an undo, so they stay, and **Void must not log `Entry::Closed`**, which would prune them.
+An HTLC that spans two ranges gets two rows. Proof 7 is made for every state as it comes. The importer waits while three segments are unsaved, or the log needs a checkpoint. The rows stay true after an undo, so they stay, and **an undo must not log `Entry::Closed`**, which would prune them.
 Payments that LND has deleted cannot be known, and open invoices cannot be paid. The census says both.
 
-**The rest,** all at level 2: `Item::Move` for the phase, the cursors and the staged channels, also in checkpoints; a `LinkField` for probation; the fundings' places in the chain's state; and an opening line in the books for each balance, at Live. A channel keeps one alias, and `prove` names those that had more.
-`Channel::shutdown` must use `terms.local.upfront_script`, and take a peer's promised script that is not segwit. Delays and limits stay as agreed, and an expiry delta below Picket's least is raised and reported.
+**The rest,** all at level 2: `Item::Move` for the phase, the cursors, the staged channels and the refutations, also in checkpoints; a `LinkField` for probation; the fundings' places in the chain's state; and an opening line in the books for each balance, at Live. A channel keeps one alias, and `prove` names those that had more.
+`Channel::shutdown` uses `terms.local.upfront_script`, and takes a peer's promised script that is not segwit. Delays and limits stay as agreed, and an expiry delta below Picket's least is raised and reported.
 
 ## The sealed seed, and mainnet
 
 [sealed-seed.md](sealed-seed.md) and [ceiling.md](ceiling.md) have those decisions. `prove` asks the ceiling, and requires a checked copy of the keys. `commit` does not, as it must not fail once LND is marked.
 
-LND's coins move by an ordinary transaction, and its reserve for anchors goes last, after the drain. An undo must tell the operator to send that back.
+LND's coins move by an ordinary transaction, and its reserve for anchors goes last, after the drain. An undo tells the operator to send that back.
 
 ## The plan
 

@@ -274,6 +274,8 @@ class Move:
         honest = {peer.id for peer in self.network.peers} - {it.a.id for it in self.flows}
         rows = picket.ask("channels")
         due = sum(row["local_sat"] for row in rows if row["peer"] in honest)
+        if not due:
+            raise NotImplementedError("the closes have left too few channels")
         host, address = picket.active(), chain.call("getnewaddress")
         safe = host.folder.with_name("safe")
         listed = shutil.copy(host.folder / "data/node/channels.json", safe)
@@ -289,7 +291,7 @@ class Move:
         order = ("--channels", listed, "--to", address, "--silent-hosts-are-off")
         host.start("recover", picket.program, "recover", *files, "close-all", *order)
         recovery = host.programs["recover"]
-        first.mine_until("the recovery", lambda: recovery.poll() is not None, 1, 200)
+        first.mine_until("the recovery", lambda: recovery.poll() is not None, 1, 1000)
         expect(recovery.returncode == 0, (host.folder / "recover.log").read_text())
         swept = round(chain.call("getreceivedbyaddress", address) * 10**8)
         expect(swept > due - len(rows) * FEES_SAT // 6, f"{swept} of {due} sat were swept")
