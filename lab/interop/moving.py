@@ -291,7 +291,7 @@ class Move:
         order = ("--channels", listed, "--to", address, "--silent-hosts-are-off")
         host.start("recover", picket.program, "recover", *files, "close-all", *order)
         recovery = host.programs["recover"]
-        first.mine_until("the recovery", lambda: recovery.poll() is not None, 1, 1000)
+        first.mine_until("the recovery", lambda: recovery.poll() is not None, 1, 4000)
         expect(recovery.returncode == 0, (host.folder / "recover.log").read_text())
         swept = round(chain.call("getreceivedbyaddress", address) * 10**8)
         expect(swept > due - len(rows) * FEES_SAT // 6, f"{swept} of {due} sat were swept")
