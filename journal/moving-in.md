@@ -179,29 +179,37 @@ Payments that LND has deleted cannot be known, and open invoices cannot be paid.
 
 LND's coins move by an ordinary transaction, and its reserve for anchors goes last, after the drain. An undo tells the operator to send that back.
 
-## The plan
+## Where it is
 
-Piece 0 lands first. After it the three engineers share no file. Paths are under `crates/`, unless they begin with `lab`, `tools`, `packaging` or `docs`.
+| Part | Code | Tests |
+|---|---|---|
+| The census, the stamp, the export and the mark | `tools/lnd-export` | Beside it, on a small real database in bbolt, SQLite and etcd |
+| The format and the proofs | `crates/import` | Each field of a real export is damaged in turn |
+| The phases, the history and the adoption | `crates/router/src/moving` | `lab/sim/tests/moving_model.rs`, `crates/router/tests/forwarding/moving.rs` |
+| The commands | `crates/api/src/cli/moving`, `crates/node/src/importing.rs` | `lab/runner/tests/moving` |
+| The whole move, with real programs | | `lab/interop/moving.py` |
 
-| Piece | Needs | Files | Test |
-|---|---|---|---|
-| **Exporter** | | | |
-| 0. The format, and a small real fixture | | `import/proto/export.proto`, `import/fixtures`, `tools/lnd-export/{main,write,channel}.go` | The fixture has uneven limits, twin and dust HTLCs, an unused channel and an upfront script |
-| E1. Reading only, and obstacles | 0 | `tools/lnd-export/{open,keys,obstacles}.go` | Each backend's contents are unchanged. A wrong path creates nothing. Each obstacle is named, and another schema is refused |
-| E2. The mark | 0 | `tools/lnd-export/{mark,receipt}.go` | A kill after each write. Finishing races undoing. A running LND, and its standby |
-| E3. History, channels in parallel | 0 | `tools/lnd-export/{revoked,paid}.go` | All three kinds of log. Any cut gives each commitment the same HTLCs |
-| E4. The census, in Go for LND's client | 0 | `tools/lnd-export/census.go` | Recorded answers with each type of channel |
-| E5. The whole move | All | `lab/interop/moving.py`, `docs/operating/moving-in.md` | 200 channels to LND, Core Lightning and ldk-node: time offline, undo, second import, takeovers, closes, an old cheat |
-| **Importer** | | | |
-| I1. The model | | `lab/sim/tests/moving_model.rs` | With kills and a store put back, never two act, and one always can. Each rule fails it when left out |
-| I2. Phases and staging | I1 | `router/src/moving` | Golden bytes. An image after each step, and a trim of the log |
-| I3. Trial and probation | I2 | `router/src/shard/{trial,probation}.rs`, `node/src/moving.rs` | In Trial nothing leaves. A broken rule closes no channel on probation |
-| I4. History, chain and books | I2 | `router/src/moving/past.rs`, `chain/src/service/arrivals.rs` | A cheat from before the import is punished whole, also after an undo, and if it was mined in Trial |
-| I5. The commands | I3, K2, E2 | `api/src/{moving.rs,cli/moving}`, `node/src/importing.rs`, `lab/runner/tests/moving` | The fixture on a cluster, with a kill at each step. An old export and an old receipt are refused |
-| **Keys** | | | |
-| K1. Imported keys and channels | | `channel/src/keys.rs`, `channel/src/channel/{imported,closing}.rs`, `channel/src/revocations.rs` | A channel rebuilt from its parts pays, and closes to its promised script |
-| K2. Reader and proofs | 0, K1 | `import/src/{read,proofs,revoked,census}.rs` | Each field of the fixture is damaged in turn, and those unnoticed are a fixed list. A benchmark of 4,000 channels |
-| K3. The sealed seed | K2 | `config/src/{sealed,secrets,init,newcomer}.rs`, `node/src/parent.rs`, `recovery/src/command.rs`, `packaging` | A sealed host says so, and votes. Recovery from the safe's copy alone, imported channels too |
-| K4. Mainnet | K3 | `config/src/{settings,shared}.rs`, `router/src/{ceiling.rs,shard/opening.rs}`, `lab/simchain` | Mainnet's genesis, prefixes, heights and graph size. Past the ceiling opens fail, and penalties and withdrawals work |
+## A second look, with real programs
 
-The largest open risk is the five minutes on etcd and Postgres. `state` is read three times, the fence is a transaction for each channel, and 4,000 peers must reconnect. E2 should time its part first.
+A tester that had not written the code, a model, ran these after the fix for copies. The machine's 32 cores had a load of 80 to 260 from other work.
+
+| LND's database | Channels | Kills | Offline | How it ended |
+|---|---|---|---|---|
+| bbolt | 204 | 71 | 14 s | LND's and Core Lightning's cheats were punished. The cheating ldk-node then stopped following the chain, and the trial gave up |
+| bbolt | 204 | 79 | 12 s | All three cheats were punished. The recovery had closed 126 of 174 channels when the trial's 200 blocks were over |
+| SQLite, native SQL | 24 | 93 | 43 s | All three cheats were punished, and no channel with a balance was left to recover |
+| Postgres, native SQL | 24 | 79 | 17 s | Passed whole, without ldk-node |
+| etcd | 16 | 91 | 15 s | As on SQLite, without ldk-node |
+
+In the first, takeovers cost up to 74 s at a load of 240, as the store's commits took seconds and leases ran out. In the second, at half that load, payments went on within 2 s.
+An earlier run on Postgres ended when all three instances were starved at once. Two more, on Postgres and etcd, ended before the move, as ldk-node found no route through LND.
+
+Tried once, by changing the trial:
+
+- Five private zero-conf channels to Core Lightning moved, from an LND that kept no amounts in its revocation log. Invoices from before the move were paid, cheats were punished, and all 11 channels that were left were recovered.
+- A trial of over four minutes closed no channel. Then each program closed one by force, `commit` was killed 28 times, and Picket swept all three.
+- An export that was cut short, altered, or had a login banner before it was refused, as was half a census.
+
+Core Lightning hangs up at each request of a recovery, and each close starts the requests again. So it closes one channel at a time: 20 to 40 s each with five, and 80 s with 17. [That is slow, and has not been mended.](../docs/known-issues.md#a-command-fails-or-a-report-is-wrong)
+
+The five minutes are still missed on etcd with 4,000 channels, as [lnd-exporter.md](lnd-exporter.md) measured.
