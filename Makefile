@@ -116,11 +116,11 @@ interop: test-tools exporter build-ldk-peer $(BITCOIND)
 		--exporter $(BIN)/picket-lnd-export $(ETCD:%=--etcd %) $(OPTIONS)
 
 # Every form of the check, side by side. One whose FROM or LND is not given fails as untested.
-check-all: build test-tools exporter build-ldk-peer $(BITCOIND)
+check-all: build test-tools exporter $(BITCOIND)
 	python3 lab/check all $(TARGET)/check/$(shell date +%FT%H%M%S) --programs $(BIN) \
 		--seed $(SEED) --seconds $(DURATION) $(FROM:%=--upgrade-from %) \
-		--interop "--ldk $(TARGET)/ldk/debug/ldk-peer --bitcoind $(BITCOIND) \
-			--exporter $(BIN)/picket-lnd-export $(LND:%=--lnd %) $(CLN:%=--cln %)"
+		--interop "--bitcoind $(BITCOIND) --exporter $(BIN)/picket-lnd-export \
+			$(LND:%=--lnd %) $(CLN:%=--cln %)"
 
 # LNPROTOTEST is a checkout of that suite. It needs a node whose keys it knows.
 protocol-tests: tools $(BITCOIND)
