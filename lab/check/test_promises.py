@@ -108,6 +108,22 @@ class Breaches(Doctored):
                 self.assertEqual(result.breaches, [])
                 self.assertGreater(result.examined, 0)
 
+    def test_a_late_reestablishment_is_judged_as_of_its_connection(self) -> None:
+        line = next(
+            line
+            for line in self.said(NODE, REESTABLISH)
+            if 2 < int(line[BODY][1:17], 16) < TRUE.wire.channels[line[CHANNEL]].sides[NODE].revoked
+        )
+        link = f"{int(line[LINK], 16) + 1000:x}"
+        handshake = [line[TIME], link, line[HOST], NODE, "0", "00", "x"]
+        self.lines.insert(self.lines.index(line), handshake)
+        self.lines.append(late := [str(END), link, *line[HOST:]])
+        self.assertEqual(state.remembers(self.doctored()).breaches, [])
+        late[BODY] = f"x{1:016x}{0:016x}"
+        self.caught_by(state.remembers)
+        late[LINK], late[BODY] = f"{int(link, 16) + 1:x}", line[BODY]
+        self.caught_by(state.remembers)
+
     def test_a_successor_one_revocation_behind(self) -> None:
         line = self.said(NODE, REESTABLISH)[-1]
         line[BODY] = f"x{int(line[BODY][1:17], 16) - 1:016x}{line[BODY][17:]}"

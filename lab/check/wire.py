@@ -78,6 +78,8 @@ class Channel:
     secrets: dict[int, bytes] = field(default_factory=dict)
     promise_times: list[float] = field(default_factory=list)  # Of new signatures and secrets.
     resumed: list[tuple[float, str]] = field(default_factory=list)  # When, and by which host.
+    # When the node resumed it, and how much it had revoked and signed by then.
+    standings: list[tuple[float, int, int]] = field(default_factory=list)
     revocation: Revocation = field(default_factory=lambda: Revocation(0))
     # The HTLCs that the peer has added or ended, by the node's commitment that first had that.
     unacknowledged: list[tuple[int, Htlc]] = field(default_factory=list)
@@ -178,14 +180,19 @@ class Wire:
         if sender == PEER:
             return
         channel = self.channels[name]
-        node = channel.sides[NODE]
-        channel.resumed.append((at, self.connections[link].host))
+        node, connection = channel.sides[NODE], self.connections[link]
+        # TCP may deliver an abandoned connection's bytes after the channel has resumed on another.
+        # They were written before that.
+        channel.standings.append((at, node.revoked, node.signed))
+        since, revoked, signed = next(it for it in channel.standings if it[0] >= connection.first)
+        if since == at:
+            channel.resumed.append((at, connection.host))
         channel.revocation.is_reported |= revocation >= channel.sides[PEER].revoked
         self.seen["stale"] += 1
         # Revoking n takes commitment n + 1, and signing n takes the revocation of n - 2.
-        if commitment < node.revoked + 1 or revocation < node.signed - 1:
+        if commitment < revoked + 1 or revocation < signed - 1:
             said = f"resumes at {commitment} and {revocation}"
-            done = f"revoked {node.revoked} and signed {node.signed}"
+            done = f"revoked {revoked} and signed {signed}"
             self.breaches["stale"].append((at, channel, f"{said}, but had {done}"))
 
     def _sign(
