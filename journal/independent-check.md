@@ -331,3 +331,47 @@ the times of the cuts. Keeping its list in memory did not cure that: seed 10621 
 In each floating run of 600 s, the lab's own `outage_p99_s` had no end after one fault. In the one that was looked into, a channel that never settled had been closed by the client.
 
 The schedules from 10611 on are the upgrade, and then the last 530 s of a drawing of 1,130 s. They have both cases with slow disks and both long outages, and no host gone for good.
+
+## What it found in 0.7.0
+
+**The check had never run on the shipped limits.** On one machine it used the lab's fixed terms, with the limits on exposure lifted. It also knew only one segment and an empty history.
+
+| To cover | Options | Chosen |
+|---|---|---|
+| Siblings | Small channels that overflow under the load; or paying channels dry behind the lab's back | The second. The first, by arithmetic, overflows only after an outage. It gives 100 to 300 cases a run |
+| Imported channels | LDK peers with a made-up LND database; or the trial of `lab/interop` | The trial, which is not independent and has little load. The first was not built |
+| All forms in ten minutes | Four at once, or two | A form takes about 5 cores, and more behind a backlog. Two at a time give better times |
+
+The first runs showed no sibling at all. The lab wrote into the transcript the channel that a forward arrived on, and not the one that was named.
+
+Each run had 16 cores of a machine with a load of 130 to 220, and 4,000 channels. The builds were `e8498b90`, and `94ade67a` for the last two. No run broke a safety promise.
+
+| Form | Seed | Seconds | Faults | Worst until 99% of channels forwarded, s | With no allowance |
+|---|---|---|---|---|---|
+| Five members, and 7 changes | 70731 | 170 | 28 | 4.4 | 10.0 |
+| The same, beside another run and with no changes | 70021 | 170 | 24 | **50.4** | 60.9 |
+| From 0.6.0, floating | 70732 | 170 | 19 | 1.4 | 3.6 |
+| Routed, five members, aged | 70736 | 140 | 16 | **15.6** | 17.8 |
+| The same, beside another run | 70022 | 170 | | **25.1** | 27.7 |
+| Routed, five members | 70022 | 190 | 25 | **31.6** | 35.6 |
+| Proxy | 70734 | 160 | 18 | 8.6 | 12.4 |
+| From 0.6.0, floating | 70897 | 180 | | 4.1 | |
+| Own addresses | 70736 | 160 | 16 | 7.5 | 12.4 |
+
+The two runs that shared their cores were of `b1c9916f`. In 70021 the node also failed 14 payments of healthy peers, within a backlog of up to 36,000.
+
+**Every routed run missed the 10 s,** in a backlog that further faults interrupted. In 70736 a cut uplink took 4 s to notice between two losses of the quorum. How much is the machine's is open:
+after one stall of 12 s, the peers' threads ran for 17% of the time and waited for a core for 76%, and the backlog drained at 900 a second with the shipped limits and without them.
+With near peers and no relays it drained at 2,100. The lab did not call those runs invalid, because it still started its payments on time.
+
+**A handover slows the move of the address.** In the longer run of 70022 the active's host, which had the address, lost its peers, and handed over 1.7 s later. Its successor asked for the address
+only 5.9 s after that, and the first new payment took 10.2 s. It was seen once, and has not been traced.
+
+Two alarms were the check's own mistakes:
+
+- **Three payers were left waiting** for channels whose peers had cheated while the store had no quorum. That fits a forward that [a doubt holds](bugs/closed-sibling-holds-forwards.md), though that run did not record doubt.
+  The check now polls for it, and allows the wait only if it saw one.
+- **Twenty channels resumed from old numbers,** all on connections through one relay. The active had answered there at 134 s, just as that host rebooted, and TCP delivered the bytes at 142.6 s. In the two that were traced,
+  the numbers were those that it also sent at 135.2 s on the next connection. The lab's peers go on reading a connection that they have replaced. Such a message is now judged by what the node had promised when the channel resumed elsewhere.
+
+With ldk-node among its peers, the move's set-up failed in two of three runs that got so far, before Picket took part: one ldk-node found no route to the other through LND. The form leaves it out.

@@ -43,3 +43,6 @@ The first two are no sign of a fix. They are excerpts, timed by the lab and not 
 A further fault does not restart the clock, so no one part can be cut by enough. Nothing more was tried.
 
 **Test.** `a_cut_is_noticed_soon_enough_to_leave_time_for_a_backlog` is expected to fail.
+
+**In routed zones** [the check of 0.7.0](../independent-check.md#what-it-found-in-070) saw 16 to 32 s, on a busy machine. Once, a handover came 1.7 s after the host with the address had lost its peers,
+and the first new payment took 10.2 s. The handover restarts that host's instance, which may begin its tests again. That is a guess, and no test shows it.
