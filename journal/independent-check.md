@@ -375,3 +375,4 @@ Two alarms were the check's own mistakes:
   the numbers were those that it also sent at 135.2 s on the next connection. The lab's peers go on reading a connection that they have replaced. Such a message is now judged by what the node had promised when the channel resumed elsewhere.
 
 With ldk-node among its peers, the move's set-up failed in two of three runs that got so far, before Picket took part: one ldk-node found no route to the other through LND. The form leaves it out.
+With 24 channels, LND's own load ran the small ones down to 8,500 sat, of which 4,000 is the reserve and the rest is kept for fees. Picket then refused to pay 3,000 over each, twice. The form has four large channels.
