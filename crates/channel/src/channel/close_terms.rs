@@ -12,6 +12,8 @@ use crate::{Effects, Env, Event, Feerate, Side};
 /// How far from the chosen fee we go, a satoshi a round, while a peer that names no range comes to
 /// it. LND comes a tenth nearer each round, so this is enough for a fee 800 times off.
 const HAGGLING: Amount = Amount::from_sat(64);
+/// Of a close whose two scripts are as long as a taproot one.
+const MOST_WEIGHT: u64 = 772;
 
 /// The operator's wishes. The default is a close to the wallet, at the estimate.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -54,6 +56,10 @@ impl Channel {
             return Err("it was bound to another address when it opened");
         } else if script.is_some_and(|script| !is_close_script(script)) {
             return Err("a close can only pay a segwit address");
+        } else if feerate.is_some_and(|rate| {
+            rate.fee(MOST_WEIGHT) + self.terms.local.dust_limit > self.worth().floor()
+        }) {
+            return Err("at that fee rate the fee would take our whole balance");
         } else if env.level < Level::TWO {
             return Err(
                 "an address or a fee rate needs format level 2; see `picket upgrade finish`",

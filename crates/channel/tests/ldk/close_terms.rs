@@ -94,6 +94,8 @@ fn an_order_that_cannot_be_kept_is_refused_and_begins_nothing() {
     let legacy =
         CloseOrder { script: Some(ScriptBuf::new_p2pkh(&Hash::all_zeros())), feerate: None };
     assert!(order(&mut network, OPENED, legacy).unwrap_err().contains("segwit"));
+    let in_other_units = to_vault(u32::MAX);
+    assert!(order(&mut network, OPENED, in_other_units).unwrap_err().contains("whole balance"));
     network.hub.settings.level = Level::ONE;
     assert!(order(&mut network, OPENED, to_vault(300)).unwrap_err().contains("level 2"));
     assert!(!network.channel(OPENED).is_shutting_down());
