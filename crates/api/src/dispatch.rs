@@ -28,6 +28,7 @@ use crate::access::{Access, Holder, Tokens, presented};
 use crate::books::actions::{self, Begun};
 use crate::budget::Budget;
 use crate::instance::Instance;
+use crate::links::Links;
 use crate::methods::{Call, OPEN_CHANNEL, URGENT};
 use crate::resend::{
     CALL_NUMBER, HAS_WAITED, fenced, is_unstarted, never_arrived, rebuild, unstarted,
@@ -59,8 +60,7 @@ pub struct Dispatcher {
     instance: Arc<Instance>,
     pub tokens: Tokens,
     local: Routes,
-    /// For each host, the last URL that it was called at.
-    hosts: [Mutex<Option<(String, Channel)>>; 3],
+    hosts: [Links; 3],
     ca_pem: String,
     /// Settings change one call at a time, in order of arrival. A call reads what it does not set.
     setting: Arc<Mutex<()>>,
@@ -382,16 +382,6 @@ impl Dispatcher {
         (host != self.instance.config.host).then_some(host)
     }
 
-    async fn channel(&self, host: HostId) -> anyhow::Result<Channel> {
-        let (config, mut kept) = (&self.instance.config, self.hosts[host.index()].lock().await);
-        let url = config.url(host, Service::Api);
-        if let Some((_, channel)) = kept.as_ref().filter(|(called, _)| *called == url) {
-            return Ok(channel.clone());
-        }
-        let channel = endpoint(config, host, self.ca_pem.as_bytes())?.connect_lazy();
-        Ok(kept.insert((url, channel)).1.clone())
-    }
-
     async fn pass_on(
         &self,
         call: Call,
@@ -400,13 +390,16 @@ impl Dispatcher {
         request: Request<tonic::body::Body>,
     ) -> anyhow::Result<Response> {
         let exchange = async {
-            let response = self.channel(host).await?.oneshot(request).await?;
+            let (config, ca_pem) = (&self.instance.config, self.ca_pem.as_bytes());
+            let link = self.hosts[host.index()].take(config, host, ca_pem, call.is_stream())?;
+            let response = Channel::clone(&link).oneshot(request).await?;
             if let Some(status) = Status::from_header_map(response.headers()) {
                 anyhow::ensure!(status.code() != Code::Unavailable, Declined(status));
                 return Ok(status.into_http());
             }
             if call.is_stream() {
-                return Ok(response.map(Body::new));
+                // The body keeps the link.
+                return Ok(response.map(|it| Body::new(it.map_err(move |error| (error, &link).0))));
             }
             // Read to the end first, so that an active that dies halfway costs only a retry.
             let (parts, body) = response.into_parts();

@@ -16,6 +16,7 @@ mod entry;
 mod input;
 mod instance;
 mod lane;
+mod links;
 mod lnd;
 mod macaroon;
 mod methods;

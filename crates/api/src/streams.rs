@@ -21,7 +21,10 @@ pub fn until(
         let status: Status = tokio::select! {
             frame = body.frame() => match frame? {
                 Ok(frame) => return Some((Ok::<_, Infallible>(frame), Some((body, end)))),
-                Err(error) => Status::unavailable(format!("{error}; {advice}")),
+                Err(error) => {
+                    tracing::debug!(%error, "a stream broke off");
+                    Status::unavailable(format!("the connection to the active host broke; {advice}"))
+                }
             },
             status = &mut end => status,
         };

@@ -107,13 +107,30 @@ fn peers_policies_and_transactions_are_told_as_they_change() {
     assert_eq!(refused.unwrap_err().code(), Code::InvalidArgument);
 }
 
+fn any_invoice() -> own::Invoice {
+    let keys = Keys::from_seed(&[7; 32]);
+    NewInvoice::default().sign(&keys, bitcoin::Network::Regtest, 9, [1; 32]).unwrap()
+}
+
+/// A client that has yet to see a payment has no `settle_index` to give.
+#[test]
+fn an_invoice_that_ended_while_its_client_was_away_is_not_left_open() {
+    let cluster = Cluster::start(&[]);
+    let receipt = Receipt { index: 1, unix_ms: 0, height: Height(1), parts: Vec::new() };
+    let states = [InvoiceState::Open, InvoiceState::Paid(receipt), InvoiceState::Cancelled];
+    let invoice = |(index, state)| own::Invoice { index, state, ..any_invoice() };
+    cluster.world.lock().till.invoices = (1..).zip(states).map(invoice).collect();
+    let from = InvoiceSubscription { add_index: 1, settle_index: 0 };
+    let mut stream = cluster.wait(cluster.lnd(1).subscribe_invoices(from)).unwrap();
+    let told = [(); 2].map(|()| next(&cluster, &mut stream).unwrap().state().as_str_name());
+    assert_eq!(told, ["SETTLED", "CANCELED"]);
+}
+
 #[test]
 fn invoices_resume_from_any_index_though_the_oldest_were_paid_last() {
     const COUNT: u64 = 1_100;
     let cluster = Cluster::start(&[]);
-    let model = NewInvoice::default()
-        .sign(&Keys::from_seed(&[7; 32]), bitcoin::Network::Regtest, 9, [1; 32])
-        .unwrap();
+    let model = any_invoice();
     let paid = |index| {
         let receipt =
             Receipt { index: COUNT + 1 - index, unix_ms: 0, height: Height(1), parts: Vec::new() };
@@ -127,7 +144,8 @@ fn invoices_resume_from_any_index_though_the_oldest_were_paid_last() {
     };
     for (added, settled) in [(1, 1), (COUNT, COUNT - 1)] {
         let mut stream = subscribe(added, settled).unwrap();
-        let adds = (added + 1..=COUNT).map(|index| (index, 0));
+        // The last was paid first, before the stream begins, and so is not told as open.
+        let adds = (added + 1..=COUNT).map(|index| (index, u64::from(index == COUNT)));
         for due in adds.chain((settled + 1..=COUNT).map(|index| (COUNT + 1 - index, index))) {
             let told = next(&cluster, &mut stream).unwrap();
             assert_eq!((told.add_index, told.settle_index), due);
@@ -135,4 +153,45 @@ fn invoices_resume_from_any_index_though_the_oldest_were_paid_last() {
         }
     }
     assert_eq!(subscribe(1, COUNT + 1).unwrap_err().code(), Code::OutOfRange);
+}
+
+/// The operator's next call and next stream go through the same standby.
+fn assert_the_standby_serves(cluster: &Cluster) {
+    let mut lnd = cluster.lnd(1);
+    let both = async {
+        lnd.get_info(GetInfoRequest {}).await.unwrap();
+        let from = InvoiceSubscription { add_index: 1, settle_index: 0 };
+        lnd.subscribe_invoices(from).await.unwrap().into_inner().message().await.unwrap().unwrap();
+    };
+    let within = async { tokio::time::timeout(Duration::from_secs(20), both).await };
+    cluster.runtime.block_on(within).expect("the standby answers");
+}
+
+fn with_invoices(count: u64) -> Cluster {
+    let (cluster, model) = (Cluster::start(&[]), any_invoice());
+    cluster.world.lock().till.invoices =
+        (1..=count).map(|index| own::Invoice { index, ..model.clone() }).collect();
+    cluster
+}
+
+/// A connection carries 200 calls at a time.
+#[test]
+fn many_subscribers_hold_up_no_other_call_through_their_standby() {
+    let cluster = with_invoices(2);
+    let mut streams = Vec::new();
+    for mut lnd in [(); 2].map(|()| cluster.lnd(1)) {
+        let subscribe = |_| cluster.wait(lnd.subscribe_peer_events(PeerEventSubscription {}));
+        streams.extend((0..100).map(subscribe).map(Result::unwrap));
+    }
+    assert_the_standby_serves(&cluster);
+}
+
+/// What they leave unread counts against their connection's window.
+#[test]
+fn nor_do_subscribers_that_stop_reading() {
+    let cluster = with_invoices(20_000);
+    let from = InvoiceSubscription { add_index: 1, settle_index: 0 };
+    let _unread = [(); 4].map(|()| cluster.wait(cluster.lnd(1).subscribe_invoices(from)).unwrap());
+    std::thread::sleep(Duration::from_secs(2));
+    assert_the_standby_serves(&cluster);
 }

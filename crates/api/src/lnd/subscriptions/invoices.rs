@@ -27,6 +27,7 @@ struct Cursor {
 }
 
 /// Each invoice once as it was added, and once more when it is paid. An index of 0 stands for now.
+/// One that was cancelled, or paid before the stream's first `settle_index`, comes once, as it is.
 pub async fn all(
     payments: Arc<dyn Payments>,
     from: InvoiceSubscription,
@@ -64,9 +65,13 @@ impl Cursor {
         if self.added < last.invoices {
             let indices = advance(&mut self.added, last.invoices);
             let added = self.payments.invoices(page(indices, Only::Any, BATCH)).await?;
-            batch.extend(
-                added.into_iter().map(|it| own::Invoice { state: InvoiceState::Open, ..it }),
-            );
+            batch.extend(added.into_iter().map(|it| match &it.state {
+                // Its payment is told in its turn.
+                InvoiceState::Paid(receipt) if receipt.index > self.settled => {
+                    own::Invoice { state: InvoiceState::Open, ..it }
+                }
+                _ => it,
+            }));
         }
         if self.added == last.invoices && self.settled < last.receipts {
             let receipts = advance(&mut self.settled, last.receipts);
