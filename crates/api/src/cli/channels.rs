@@ -103,7 +103,7 @@ pub async fn peers(mut session: Session, printer: Printer<'_>) -> Result<()> {
         peer.local_sat += channel.local_balance;
         peer.remote_sat += channel.remote_balance;
     }
-    for connected in session.lnd.list_peers(ListPeersRequest {}).await?.into_inner().peers {
+    for connected in session.lnd.list_peers(ListPeersRequest::default()).await?.into_inner().peers {
         peers.entry(connected.pub_key).or_default().address = Some(connected.address);
     }
     let row = |(id, p): (String, PeerRow)| {
@@ -149,7 +149,8 @@ async fn list_open(mut session: Session, printer: Printer<'_>) -> Result<()> {
 }
 
 async fn list_pending(mut session: Session, printer: Printer<'_>) -> Result<()> {
-    let pending = session.lnd.pending_channels(PendingChannelsRequest {}).await?.into_inner();
+    let pending =
+        session.lnd.pending_channels(PendingChannelsRequest::default()).await?.into_inner();
     let opening = pending.pending_open_channels.into_iter().map(|c| ("opening", c.channel, 0));
     let closing = pending.waiting_close_channels.into_iter();
     let sweeping = pending.pending_force_closing_channels.into_iter();
@@ -214,7 +215,7 @@ impl Connect {
     pub async fn run(self, mut session: Session, printer: Printer<'_>) -> Result<()> {
         let (id, host) = self.uri.split_once('@').context("expected NODE_ID@HOST:PORT")?;
         let addr = Some(LightningAddress { pubkey: id.into(), host: host.into() });
-        session.lnd.connect_peer(ConnectPeerRequest { addr, timeout: 0 }).await?;
+        session.lnd.connect_peer(ConnectPeerRequest { addr, ..Default::default() }).await?;
         printer.print(["peer", "connected"], [row![id, true]])
     }
 }

@@ -122,9 +122,11 @@ impl Fees {
 
 async fn list_fees(mut session: Session, printer: Printer<'_>) -> Result<()> {
     let us = session.lnd.get_info(GetInfoRequest {}).await?.into_inner().identity_pubkey;
-    let graph = session
-        .lnd
-        .describe_graph(ChannelGraphRequest { include_unannounced: true, own_only: true });
+    let graph = session.lnd.describe_graph(ChannelGraphRequest {
+        include_unannounced: true,
+        own_only: true,
+        ..Default::default()
+    });
     let row = |edge: ChannelEdge| {
         let (ours, theirs, peer) = match edge.node1_pub == us {
             true => (edge.node1_policy, edge.node2_policy, edge.node2_pub),
@@ -176,7 +178,8 @@ impl Wallet {
                     session.lnd.wallet_balance(WalletBalanceRequest::default()).await?.into_inner();
                 let channels = session.lnd.channel_balance(ChannelBalanceRequest {}).await?;
                 let channels = channels.into_inner();
-                let pending = session.lnd.pending_channels(PendingChannelsRequest {}).await?;
+                let pending =
+                    session.lnd.pending_channels(PendingChannelsRequest::default()).await?;
                 // As in LND, an unconfirmed sweep is both in the wallet's balance and in limbo. The
                 // coins cannot be listed until a chain source has been reached.
                 let coins = session.books.list_coins(CoinQuery {}).await;

@@ -133,7 +133,7 @@ async fn find(session: &mut Session, names: &[String]) -> Result<Vec<(u64, Strin
     let mut found = Vec::new();
     for name in names {
         let chan_id = short_id::parse(name).unwrap_or_default();
-        let request = ChanInfoRequest { chan_id, chan_point: name.clone() };
+        let request = ChanInfoRequest { chan_id, chan_point: name.clone(), ..Default::default() };
         found.push(match session.lnd.get_chan_info(request).await.map(Response::into_inner) {
             Ok(edge) if edge.node1_pub == us => (edge.channel_id, edge.node2_pub),
             Ok(edge) if edge.node2_pub == us => (edge.channel_id, edge.node1_pub),

@@ -20,6 +20,7 @@ pub fn absent(path: &str) -> Status {
         "GetMissionControlConfig" | "SetMissionControlConfig" => {
             "the search for routes has none of LND's estimators, and no settings"
         }
+        "StopDaemon" => "a standby would take over; use `picket stop`",
         "DebugLevel" => "each host takes its log level from PICKET_LOG when it starts",
         "UpdateNodeAnnouncement" => {
             "the alias and the addresses are in each host's picket.toml; change them there, and \

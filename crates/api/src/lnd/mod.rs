@@ -224,7 +224,7 @@ impl Lightning for Lnd {
         &self,
         request: Request<ConnectPeerRequest>,
     ) -> Answer<ConnectPeerResponse> {
-        let ConnectPeerRequest { addr, timeout } = request.into_inner();
+        let ConnectPeerRequest { addr, timeout, .. } = request.into_inner();
         let LightningAddress { pubkey, host } = addr.unwrap_or_default();
         let peer = parse_node_id(&pubkey)?;
         let at = parse_peer_address(&host)

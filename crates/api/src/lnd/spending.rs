@@ -53,13 +53,19 @@ impl Lnd {
     }
 
     pub(super) async fn withdraw(&self, request: SendCoinsRequest) -> Answer<SendCoinsResponse> {
-        if request.refused_send_all || !request.refused_outpoints.is_empty() {
+        if request.send_all || !request.outpoints.is_empty() {
             return Err(Status::unimplemented("give an amount; the wallet chooses the coins"));
         }
         let SendCoinsRequest { target_conf, sat_per_vbyte, sat_per_byte, min_confs, .. } = request;
         let addr_to_amount = [(request.addr, request.amount)].into();
-        let many =
-            SendManyRequest { addr_to_amount, target_conf, sat_per_vbyte, sat_per_byte, min_confs };
+        let many = SendManyRequest {
+            addr_to_amount,
+            target_conf,
+            sat_per_vbyte,
+            sat_per_byte,
+            min_confs,
+            ..Default::default()
+        };
         Ok(SendCoinsResponse { txid: self.withdraw_many(many).await?.txid }.into())
     }
 
@@ -136,7 +142,6 @@ impl Lnd {
         };
         let opening = opening(&BatchOpenChannel {
             node_pubkey,
-            pending_chan_id: Vec::new(),
             local_funding_amount: it.local_funding_amount,
             push_sat: it.push_sat,
             private: it.private,
@@ -152,6 +157,7 @@ impl Lnd {
             use_base_fee: it.use_base_fee,
             use_fee_rate: it.use_fee_rate,
             remote_chan_reserve_sat: it.remote_chan_reserve_sat,
+            ..Default::default()
         })?;
         let rate =
             self.rate(it.target_conf.into(), [signed(it.sat_per_vbyte), it.sat_per_byte]).await?;
@@ -168,6 +174,10 @@ fn opening(channel: &BatchOpenChannel) -> Result<OpenRequest, Status> {
         private,
         zero_conf,
         commitment_type: channel.commitment_type().into(),
+        // LND reads the fees only if `use_base_fee` or `use_fee_rate` is set.
+        base_fee: channel.base_fee,
+        fee_rate: channel.fee_rate,
+        memo: channel.memo.clone(),
         ..Default::default()
     };
     if *channel != plain {

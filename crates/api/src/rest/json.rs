@@ -10,6 +10,8 @@ use serde_json::{Value, json};
 use tokio::sync::Mutex;
 use tonic::Status;
 
+use super::unrepeated::Unrepeated;
+
 /// A larger message would hold up the other calls on its thread.
 const INLINE_BYTES: usize = 16 << 10;
 /// No request nests its fields deeper.
@@ -32,6 +34,11 @@ impl Transcoder {
         // Two encodings, one behind the other, are the encoding of both.
         let both = self.run(body.len(), move || {
             let parts = [from_body(kind.clone(), &body)?, from_parameters(kind, parameters)?];
+            for (field, value) in parts[0].fields() {
+                let agrees = !parts[1].has_field(&field)
+                    || !field.is_list() && *parts[1].get_field(&field) == *value;
+                ensure!(agrees, "`{}` is given twice, in the body and the URL", field.name());
+            }
             Ok(parts.map(|part| part.encode_to_vec()).concat().into())
         });
         both.await.map_err(|error| {
@@ -68,13 +75,11 @@ pub fn status(status: &Status) -> String {
 
 fn from_body(kind: MessageDescriptor, body: &[u8]) -> Result<DynamicMessage> {
     let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
-    let mut text = serde_json::Deserializer::from_slice(match body.trim_ascii() {
-        b"" => b"{}",
-        _ => body,
-    });
+    let body = if body.trim_ascii().is_empty() { b"{}" } else { body };
+    let mut text = serde_json::Deserializer::from_slice(body);
     let unfit = format!("the body is not the JSON of {}", kind.full_name());
-    let message = DynamicMessage::deserialize(kind, &mut text);
-    message.and_then(|message| text.end().map(|()| message)).context(unfit)
+    let checked = serde_json::from_slice(body);
+    checked.and_then(|Unrepeated| DynamicMessage::deserialize(kind, &mut text)).context(unfit)
 }
 
 /// A parameter is named `field`, `field.inner` or `map[key]`. A list's is repeated.

@@ -3,6 +3,7 @@
 
 mod json;
 mod raw;
+mod unrepeated;
 
 use std::collections::HashMap;
 use std::convert::Infallible;

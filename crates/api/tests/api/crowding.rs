@@ -61,7 +61,7 @@ fn dials_that_wait_hold_up_no_other_call() {
     cluster.world.lock().stuck = Some(HostId::ALL[0]);
     let addr = LightningAddress { pubkey: node_id(1).to_string(), host: "127.0.0.1:1".into() };
     for mut lnd in vec![cluster.lnd(0); 40] {
-        let request = ConnectPeerRequest { addr: Some(addr.clone()), timeout: 0 };
+        let request = ConnectPeerRequest { addr: Some(addr.clone()), ..Default::default() };
         cluster.runtime.spawn(async move { lnd.connect_peer(request).await });
     }
     cluster.await_calls(40);
@@ -133,7 +133,7 @@ fn an_opening_or_a_withdrawal_starts_at_once_or_is_refused() {
     cluster.world.lock().stuck = Some(HostId::ALL[0]);
     let peer = LightningAddress { pubkey: node_id(1).to_string(), host: "127.0.0.1:1".into() };
     for mut lnd in (0..128).map(|_| cluster.lnd(0)) {
-        let request = ConnectPeerRequest { addr: Some(peer.clone()), timeout: 0 };
+        let request = ConnectPeerRequest { addr: Some(peer.clone()), ..Default::default() };
         cluster.runtime.spawn(async move { lnd.connect_peer(request).await });
     }
     cluster.await_calls(128);

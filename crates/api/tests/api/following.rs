@@ -142,9 +142,13 @@ fn a_peer_that_is_not_in_the_graph_has_the_features_that_it_offered() {
     let cluster = Cluster::start(&[Stage::Active]);
     cluster.world.lock().edit =
         Some(|it| it.peers.values_mut().for_each(|it| it.features = vec![0, 0, 8]));
-    let peers = cluster.wait(cluster.lnd(0).list_peers(ListPeersRequest {})).unwrap().peers;
+    let peers = cluster.wait(cluster.lnd(0).list_peers(ListPeersRequest::default())).unwrap().peers;
     assert_eq!(peers[0].features[&19].name, "wumbo-channels");
-    let request = NodeInfoRequest { pub_key: node_id(1).to_string(), include_channels: false };
+    let request = NodeInfoRequest {
+        pub_key: node_id(1).to_string(),
+        include_channels: false,
+        ..Default::default()
+    };
     let node = cluster.wait(cluster.lnd(0).get_node_info(request)).unwrap().node.unwrap();
     assert_eq!(node.features, peers[0].features);
 }

@@ -46,8 +46,11 @@ fn the_graph_has_our_channels_and_the_others() {
         assert_eq!((&edge, &edge.chan_point), (&graph.edges[3], &chan_point));
     }
     let node = |number| {
-        let request =
-            NodeInfoRequest { pub_key: node_id(number).to_string(), include_channels: true };
+        let request = NodeInfoRequest {
+            pub_key: node_id(number).to_string(),
+            include_channels: true,
+            ..Default::default()
+        };
         let node = cluster.wait(cluster.lnd(0).get_node_info(request)).map_err(|it| it.code())?;
         Ok((node.channels.len(), node.total_capacity))
     };

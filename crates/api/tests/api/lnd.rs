@@ -46,7 +46,8 @@ fn a_closed_channel_that_its_peer_has_not_funded_holds_nothing_in_limbo() {
         snapshot.channels.iter_mut().for_each(|channel| channel.terms.funder = Side::Remote);
         snapshot.channels[0].scid = None;
     });
-    let pending = cluster.wait(cluster.lnd(0).pending_channels(PendingChannelsRequest {})).unwrap();
+    let pending =
+        cluster.wait(cluster.lnd(0).pending_channels(PendingChannelsRequest::default())).unwrap();
     assert_eq!((pending.pending_open_channels.len(), pending.total_limbo_balance), (1, 600_000));
 }
 
@@ -80,7 +81,8 @@ fn a_closing_channel_is_in_exactly_one_list() {
         assert_eq!(pending[row]["channel_point"], funding(*index).to_string());
         assert_eq!(pending[row]["stage"], *stage);
     }
-    let pending = cluster.wait(cluster.lnd(0).pending_channels(PendingChannelsRequest {})).unwrap();
+    let pending =
+        cluster.wait(cluster.lnd(0).pending_channels(PendingChannelsRequest::default())).unwrap();
     assert_eq!(pending.total_limbo_balance, 599_000 + 70);
     assert_eq!(pending.pending_force_closing_channels[0].blocks_til_maturity, 134);
     let htlc = &pending.pending_force_closing_channels[0].pending_htlcs[0];
@@ -93,7 +95,8 @@ fn a_closing_channel_is_in_exactly_one_list() {
 
     // Unfunded channels can claim more between them than the total can hold.
     cluster.world.lock().closes.values_mut().for_each(|close| close.progress.limbo = Amount::MAX);
-    let pending = cluster.wait(cluster.lnd(0).pending_channels(PendingChannelsRequest {})).unwrap();
+    let pending =
+        cluster.wait(cluster.lnd(0).pending_channels(PendingChannelsRequest::default())).unwrap();
     assert_eq!(pending.total_limbo_balance, i64::MAX);
 }
 
@@ -195,7 +198,8 @@ fn a_confirmed_close_by_agreement_is_not_listed_as_forced() {
     let cluster = Cluster::start(&[Stage::Closed]);
     let close = confirmed_close(0, CloseKind::Cooperative, false);
     cluster.world.lock().closes.insert(ChannelKey(0), close);
-    let pending = cluster.wait(cluster.lnd(0).pending_channels(PendingChannelsRequest {})).unwrap();
+    let pending =
+        cluster.wait(cluster.lnd(0).pending_channels(PendingChannelsRequest::default())).unwrap();
     assert_eq!(pending.pending_force_closing_channels, []);
     let [close] = &pending.waiting_close_channels[..] else { panic!("it is in one list") };
     assert_eq!(close.closing_txid, funding(99).txid.to_string());

@@ -3,6 +3,7 @@
 use std::io::{BufRead, BufReader};
 use std::net::IpAddr;
 
+use base64::Engine;
 use picket_api::model::Stage;
 use picket_config::{HostId, Service};
 use picket_log::{Cause, Offline};
@@ -35,7 +36,6 @@ fn call(cluster: &Cluster, token: &[u8], request: &str) -> (u16, Value) {
 
 #[test]
 fn answers_are_in_lnds_json_and_requests_come_from_the_path_the_query_and_the_body() {
-    use base64::Engine;
     let cluster = Cluster::start(&[Stage::Active, Stage::Active, Stage::Inactive]);
     let ask = |request: &str| {
         let (status, answer) = call(&cluster, &cluster.admin_token(), request);
@@ -81,6 +81,11 @@ fn a_bad_request_is_refused_with_its_reason_and_changes_nothing() {
         ("GET /v1/channels?peer[a]=1", 400, "no map"),
         ("GET /v1/graph/edge/-1", 400, "wrong value"),
         ("GET /v1/graph/edge/1?chan_id=2", 400, "twice"),
+        (r#"POST /v1/transactions?amount=2 {"amount":1}"#, 400, "`amount` is given twice"),
+        (r#"POST /v1/transactions {"amount":1,"amount":2}"#, 400, "twice"),
+        (r#"POST /v1/transactions {"target_conf":1,"targetConf":2}"#, 400, "twice"),
+        (r#"POST /v1/transactions/many {"AddrToAmount":{"a":1,"a":2}}"#, 400, "twice"),
+        (r#"POST /v1/channels/batch {"channels":[{"push_sat":0,"push_sat":2}]}"#, 400, "twice"),
         ("GET /v1/graph/edge/1", 404, ""),
         ("GET /v1/nothing", 404, "no such path"),
         ("PUT /v1/channels", 501, "takes no PUT"),
@@ -95,6 +100,31 @@ fn a_bad_request_is_refused_with_its_reason_and_changes_nothing() {
         );
     }
     assert_eq!(cluster.world.lock().count("set_fees"), 0);
+}
+
+#[test]
+fn lnds_fields_that_have_no_effect_are_taken() {
+    let cluster = Cluster::start(&[Stage::Active]);
+    cluster.world.lock().is_opening_welcome = true;
+    let ask = |request: &str| {
+        let (status, answer) = call(&cluster, &cluster.admin_token(), request);
+        assert_eq!(status, 200, "{request}: {answer}");
+        answer
+    };
+    let address = &ask("GET /v1/newaddress?type=WITNESS_PUBKEY_HASH")["address"];
+    ask("GET /v1/channels?peer_alias_lookup=true");
+    ask("GET /v1/peers?latest_error=true");
+    let coins =
+        r#""label":"rent","spend_unconfirmed":true,"coin_selection_strategy":"STRATEGY_RANDOM""#;
+    ask(&format!(
+        r#"POST /v1/transactions {{"addr":{address},"amount":900,"send_all":false,{coins}}}"#
+    ));
+    ask(&format!(r#"POST /v1/transactions/many {{"AddrToAmount":{{{address}:900}},{coins}}}"#));
+    let peer = base64::engine::general_purpose::STANDARD.encode(node_id(1).0);
+    let channel =
+        format!(r#"{{"node_pubkey":"{peer}","local_funding_amount":1000000,"memo":"new"}}"#);
+    ask(&format!("POST /v1/channels {channel}"));
+    ask(&format!(r#"POST /v1/channels/batch {{"channels":[{channel}],{coins}}}"#));
 }
 
 #[test]
