@@ -364,6 +364,8 @@ The two runs that shared their cores were of `b1c9916f`. In 70021 the node also 
 after one stall of 12 s, the peers' threads ran for 17% of the time and waited for a core for 76%, and the backlog drained at 900 a second with the shipped limits and without them.
 With near peers and no relays it drained at 2,100. The lab did not call those runs invalid, because it still started its payments on time.
 
+A fourth routed run, of `ae5ec94e` with seed 70899, kept every safety promise and found [a bug](bugs/one-way-cut-keeps-the-address.md): 17.9 s.
+
 **A handover slows the move of the address.** In the longer run of 70022 the active's host, which had the address, lost its peers, and handed over 1.7 s later. Its successor asked for the address
 only 5.9 s after that, and the first new payment took 10.2 s. It was seen once, and has not been traced.
 
@@ -375,4 +377,4 @@ Two alarms were the check's own mistakes:
   the numbers were those that it also sent at 135.2 s on the next connection. The lab's peers go on reading a connection that they have replaced. Such a message is now judged by what the node had promised when the channel resumed elsewhere.
 
 With ldk-node among its peers, the move's set-up failed in two of three runs that got so far, before Picket took part: one ldk-node found no route to the other through LND. The form leaves it out.
-With 24 channels, LND's own load ran the small ones down to 8,500 sat, of which 4,000 is the reserve and the rest is kept for fees. Picket then refused to pay 3,000 over each, twice. The form has four large channels.
+With 24 channels, LND's own load ran the small ones down to 8,500 sat, of which 4,000 is the reserve and the rest is kept for fees. Picket then refused to pay 3,000 over each, twice. The form has eight large channels, since four leave none for the trial's total loss.
