@@ -13,7 +13,7 @@ That costs as many reads as invoices were paid among those added after the one t
 It has not been timed on a long history.
 
 An invoice that was paid while the client was away is sent as open and then as paid. Sent only as it is, it would carry a `settle_index` ahead of
-earlier receipts, and a client that was cut off there would miss them.
+earlier receipts, and a client that was cut off there would miss them. One that was cancelled, or paid before the stream's first receipt, [comes as it is](bugs/paid-invoice-told-as-open.md).
 
 ## The others
 
