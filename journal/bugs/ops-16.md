@@ -10,7 +10,8 @@ Rank 2. Fixed.
 
 **Fix.** Members give their quota when they connect, and each uses the largest that it has heard.
 
-**Test.** `a_host_that_still_has_an_earlier_quota_works_with_the_largest`, seen to fail on 0.5.0. The script is right.
+**Test.** `a_host_that_still_has_an_earlier_quota_works_with_the_largest`, seen to fail on 0.5.0. The script grows the store with history that waits for
+an absent host, which 0.7.0 trims. A copy that grows it with open invoices is right, and is wrong on 0.5.0.
 
 **Cost.** A lower quota holds only once all three have it. The greeting between members has one more field at its end, which 0.5.0
 ignores. Other settings of a replaced host still go back.

@@ -17,4 +17,7 @@ equal channels the search takes the one with the fewest HTLCs and the fewest par
 **Test.** `a_full_channel_does_not_rule_out_another_to_the_same_peer` and
 `a_channel_that_refuses_a_payment_gives_way_to_another_with_the_same_peer` fail without the fix.
 
+The tester's script fills 30 slots with one peer's forwards, and 0.7.0 gives one peer 27. A copy that holds the other three with our own payments is right,
+and is wrong on 0.5.0.
+
 **Cost.** `QueryMissionControl` no longer lists local refusals.

@@ -14,6 +14,6 @@ not write; a full disk is no reason to refuse. A mark or list that cannot be sav
 
 **Test.** `a_folder_or_a_mark_that_may_not_be_written_is_refused`, `a_failed_save_is_reported_until_one_succeeds` and
 `a_list_that_cannot_be_written_is_reported_until_it_can` were seen to fail with the fixes taken out. The tester's three
-cases are now right.
+cases are now right. The script gives the cluster 1 s to return where it means 30, so two of them need that mended on a busy machine.
 
 **Cost.** A host with such a folder no longer starts.
