@@ -2,6 +2,84 @@
 
 The runs behind [Performance](../docs/performance.md), and the figures of earlier builds.
 
+## 0.7.0
+
+Two fresh virtual machines with 32 AMD EPYC cores ran nothing else. Each build ran with its own lab, through `experiments/release/run.py`, but for the rates, where
+`experiments/rate/run.py` drove both nodes with the newer lab. Nothing was run again for a better figure. Semicolons part the three runs, and commas the faults of one. Times are in seconds.
+No run failed a safety check, and the node failed payments only where a table says so. Other tenants took CPU time, most of all in the first run of `b1c9916` (57 s) and the second of `94ade67` (98 s).
+
+### `b1c9916` against 0.6.0 (`56e81b1`), in turn
+
+Both files lift the limits on channels. Each had the whole machine, and every run passed.
+
+| | 0.6.0 | `b1c9916` |
+|---|---|---|
+| `internet`: first forward | 0.47, 0.41, 0.38; 0.47, 0.45, 0.30; 0.43, 0.43, 0.28 | 0.48, 0.46, 0.31; 0.44, 0.45, 0.30; 0.46, 0.48, 0.36 |
+| Added wait, p50 | 0.38, 0.36, 0.24; 0.38, 0.36, 0.22; 0.37, 0.35, 0.22 | 0.38, 0.36, 0.22; 0.38, 0.36, 0.23; 0.37, 0.36, 0.23 |
+| p99 | 1.23, 1.24, 1.13; 1.14, 1.15, 1.08; 1.23, 1.20, 1.11 | 1.21, 1.36, 1.10; 0.98, 1.28, 1.11; 1.12, 1.16, 1.04 |
+| Through the node, p50, ms | 4.4; 3.9; 4.1 | 4.6; 4.9; 4.6 |
+| The active's CPU an attempt, ms | 3.78; 3.63; 3.62 | 4.00; 4.14; 3.98 |
+| Memory, MB | 183; 174; 171 | **356; 354; 351** |
+| `peak`: through the node, p50, ms | 2.60; 2.31; 2.34 | 2.42; 2.74; 2.40 |
+| p99, ms | 11.5; 11.3; 11.2 | 11.2; 11.0; 11.3 |
+| The active's CPU an attempt, ms | 3.80; 3.33; 3.56 | 3.73; 3.91; 3.72 |
+| Memory, MB | 181; 178; 180 | 206; 205; 203 |
+
+Takeovers are as they were, and memory is worse. After [a fix](bugs/memory-after-a-load.md), one run of `internet` at `94ade67`, on 16 cores, took 236 MB. Its first forwards took 0.51, 0.41 and 0.38,
+and its added waits 0.39, 0.37 and 0.26 at p50 and 1.15, 1.16 and 1.20 at p99. What is left over 0.6.0 was not traced.
+
+Rates and overload have two cores a host, and ran two at a time on 16 cores each. The hot channel and `capacity` had the machine. 0.6.0's limits are lifted, since it cannot name the wallet for a peak.
+
+| Build | Offered a second | Completed | p99, ms | Refused | 99% of channels after a crash |
+|---|---|---|---|---|---|
+| 0.6.0 | 1,000 | 990; 989; 981 | 290; 180; 382 | 0 | |
+| | 1,200 | 1,138; 1,184; 1,063 | 527; 217; 1,126 | 0 | |
+| | 4,000 into one channel | 1,208; 1,208; 1,207 | 26,230; 26,220; 26,220 | 0 | |
+| `b1c9916` | 2,000 | 1,873; 1,955; 1,977 | **435**; 244; 193 | 0 | |
+| | 2,400 | 2,191; 2,265; 2,273 | **1,344; 1,317; 712** | 287; 0; 0 | |
+| | 4,000 into one channel, limits lifted | 3,659; 3,908; 3,860 | 481; 415; 318 | 0 | |
+| | `capacity`, shipped limits | **4,469; 4,876; 4,884** | **4,484; 1,017; 964** | **7,936**; 0; 0 | |
+| | 4,000 | **1,717; 1,790; 1,705** | 2,108; 2,147; 2,112 | 72,050; 68,980; 75,080 | **38.9; 40.7; 42.9** |
+| | 10,000, all invalid | **368; 393; 318** | 4,092; 3,336; 3,335 | 197,200; 204,900; 199,600 | **81.5; 81.0; 83.6** |
+
+No rate that was tried held 250 ms in three runs of three, on either build, so the ratio of the highest rates is not known. 2,000 over 1,200 is 1.7. At 10,000 the lab started 11 to 16% of its payments late.
+
+### `94ade67` against the baseline (`3e76d9a`), in turn
+
+`host-loss` had the whole machine. Each build passed its own file, whose limits are looser in the baseline. The baseline's lab measures no added wait.
+
+| | Baseline | `94ade67` |
+|---|---|---|
+| First forward | 0.78, 0.73, 0.75; 0.79, 0.73, 0.79; 0.79, 0.84, 0.85 | 0.32, 0.35, 0.33; 0.32, 0.33, 0.33; 0.33, 0.33, 0.32 |
+| 99% of channels, less their allowance | 0.85, 0.82, 0.86; 0.86, 0.81, 0.87; 0.89, 0.92, 1.00 | 0.49, 0.51, 0.51; 0.49, 0.50, 0.51; 0.52, 0.53, 0.53 |
+| Added wait, p50 | | 0.49, 0.47, 0.51; 0.49, 0.46, 0.51; 0.51, 0.50, 0.53 |
+| p99 | | 7.9, 7.8, 7.7; 7.8, 7.7, 7.7; 7.9, 7.7, 7.6 |
+| Through the node, p50 / p99, ms | 5.2 / 24; 5.7 / 23; 6.0 / 25 | 3.1 / 12; 3.2 / 13; 3.5 / 13 |
+| Memory, MB | 231; 213; 209 | 207; 199; 201 |
+
+### `94ade67` in zones, on the shipped limits
+
+The first two had the whole machine. The rest ran two at a time, on 16 cores each. There was time for one run of the last two.
+
+| Workload | Added wait, p50 | p99 | Connections ended, % | Memory, MB |
+|---|---|---|---|---|
+| `zones` | 1.55, 1.59; 1.54, 1.55; 1.52, 1.60 | 2.70, 2.37; 2.72, 2.48; 2.69, 2.44 | 1.0; 0.9; 1.2 | 221; 219; 237 |
+| `zones-slow-move`, which **failed twice** | **9.09**; 8.99; **9.04** | 10.74; 10.69; 10.71 | 1.6; 0.7; 0.9 | 212; 211; 215 |
+| `zones-no-move` | 0, 0.26, 0.50; 0.02, 0.34, 0.44; 0.01, 0.29, 0.47 | 0.34, 0.78, 1.30; 0.55, 0.95, 1.46; 0.57, 0.80, 1.44 | 0.5; 0.7; 0.6 | 285; 245; 324 |
+| `zones-entry-loss` | 0.30, 1.57; 0.27, 1.61; 0.27, 1.54 | 1.02, 2.78; 1.02, 2.45; 1.07, 2.43 | 0 | 329; 298; 248 |
+| `zones-proxy` | 0.39, 0.25, 0.53; 0.36, 0.24, 0.55; 0.33, 0.25, 0.52 | 0.87, 0.57, 2.32; 0.87, 0.59, 1.74; 0.81, 0.56, 1.94 | 2.3; 1.6; 1.4 | 227; 228; 231 |
+| `two-at-once` | 1.60, 1.60; 1.57, 1.59; 1.58, 1.60 | 2.58, 2.45; 2.57, 2.25; 2.45, 2.47 | 1.0; 1.0; 0.8 | 275; 250; 290 |
+| `rush` | 0.64; 0.75; 0.72 | 1.08; 1.22; 1.25 | 3.6; 2.5; 3.8 | 276; 250; 267 |
+| `zones-proxy-loss`, which **failed** | 2.05, 1.86; where neither end entered there, 0.32 | 46, 52 | **49** (40) | 217 |
+| `zones-own-loss` | 11.8, 0.43; where neither end entered there, 0.40 | 68, 41 | 67 | 284 |
+
+`two-at-once`'s first forward took at most 1.74, 1.73 and 1.72 s. `rush` took 115, 121 and 120 ms through the node at p99. In `zones-proxy`, `protected_after_s` was 28.5, 23.2 and 1.8.
+That file does not limit it, and the first two were not traced. Nor was the proxy's 49%, where earlier runs had 34%.
+
+### Age
+
+The page has the one run of 30 million attempts, at `94ade67`. Its copy took 11.0 s. The time ran out while the history of 300 million was being built, before `aged.toml`.
+
 ## Before 0.7.0 was finished
 
 "Now" below means a build between 0.6.0 and 0.7.0. Bold marks a missed target.
