@@ -27,4 +27,4 @@ Why the rule for stalled connections moved nothing either has not been traced.
 
 **Not tried.** Let arriving packets excuse failed tests for a few seconds only, or only packets that acknowledge new data. Dropping the excuse altogether would move the address whenever the tests alone fail, or lag.
 
-**Test.** None expects the right behaviour. `a_lost_uplink_moves_the_address_unless_peers_still_get_through` pins the present rule.
+**Test.** `a_host_that_hears_peers_and_reaches_none_loses_the_address_in_time` is expected to fail. `a_lost_uplink_moves_the_address_unless_peers_still_get_through` pins the present rule.

@@ -219,6 +219,17 @@ fn a_lost_uplink_moves_the_address_unless_peers_still_get_through() {
 }
 
 #[test]
+#[should_panic(expected = "known bug one-way-cut-keeps-the-address")]
+fn a_host_that_hears_peers_and_reaches_none_loses_the_address_in_time() {
+    let mut zones = Zones::settled(ROUTED, 1);
+    zones.peers_speak = true;
+    zones.run(100);
+    zones.links().handle_uplinks([true, false, false]);
+    zones.run(10_000);
+    assert_eq!(zones.exit(), Some(1), "known bug one-way-cut-keeps-the-address");
+}
+
+#[test]
 fn a_link_that_drops_large_datagrams_loses_the_address_and_is_not_given_it() {
     let mut zones = Zones::settled(ROUTED, 1);
     zones.hosts[0].is_narrow = true;
