@@ -54,8 +54,7 @@ fn a_troubled_cluster_of_0_6_0() {
         // 0.6.0 listed a close that is held back as `closing`.
         cluster.recorded.answers.get_mut("channels --pending").unwrap()[0]["stage"] =
             "in-doubt".into();
-        // This peer was away, so its channel is disabled once its last update is 20 minutes old.
-        cluster.recorded.answers.get_mut("fees").unwrap()[1]["disabled"] = true.into();
+        cluster.expect_disabled(1);
         cluster.opens_whole();
     });
 }
@@ -77,8 +76,7 @@ fn an_aged_cluster_of_0_7_0() {
 fn a_troubled_cluster_of_0_7_0() {
     isolated(|| {
         let mut cluster = Unpacked::new("0.7.0-troubled");
-        // That depends on the fixture's age.
-        cluster.recorded.answers.get_mut("fees").unwrap()[1].remove("disabled");
+        cluster.expect_disabled(0);
         cluster.opens_whole();
     });
 }
@@ -107,6 +105,11 @@ impl Unpacked {
 
     pub fn config(&self, host: Host) -> Config {
         Config::load(&self.scratch.path().join(host.to_string()).join("picket.toml")).unwrap()
+    }
+
+    /// The channel of a peer that was away is disabled once its last update is 20 minutes old.
+    fn expect_disabled(&mut self, row: usize) {
+        self.recorded.answers.get_mut("fees").unwrap()[row]["disabled"] = true.into();
     }
 
     /// Requires the recorded answers, the same after a raise of the level, a restart and the conversion
