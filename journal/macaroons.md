@@ -25,3 +25,18 @@ so all that it baked would have lived for a minute, and every stream would have 
 So the last timeout is dropped if it ends within 90 s, and the rest are kept. The gap is closed from the other side: `--expires` is stored with the root key, where it binds all
 descendants, and a macaroon cannot pass on `macaroon:generate`, so `lncli bakemacaroon --timeout` never yields a baker. What remains is a baker that
 someone has limited with `constrainmacaroon --timeout`. In its last 90 s it can bake a macaroon that lasts as long as its root key. The manual says so.
+
+A second look narrowed the rule, and could not close it. `lncli` puts at most one `ipaddr` after a call's timeout, so a timeout with anything else after it is now kept.
+A timeout that is added twice binds too. For the rest, the limited holder and the unlimited holder's `lncli` send the same bytes:
+
+| Idea | Why not |
+|---|---|
+| Pass the timeout on, or refuse to bake with it | Sound, but then plain `lncli bakemacaroon` makes a macaroon of 60 s, or fails. `lncli` cannot leave its timeout out |
+| Trust only `lncli`'s user agent, or only a timeout with 55 to 60 s left | The holder chooses both the header and the moment |
+| Remember timeouts that were seen while they were long | The holder makes no call until the last minute |
+| Confirm the new macaroon once its baker calls again with another timeout | That shows that somebody has the unlimited macaroon, and not that this caller has |
+
+## Ids that came back
+
+A named macaroon got the lowest free id, so a repeated `deletemacaroonid` revoked the next one that had been baked. No revoked macaroon came back, as salts are random.
+The log now keeps the last id, as `last_root_key_id`. Random ids would need nothing stored, but must be long to be safe, and people type them.

@@ -92,6 +92,7 @@ pub const METHODS: &[(&str, Call, &str)] = &[
     ("/walletrpc.WalletKit/RequiredReserve", Read, "onchain:read"),
     ("/picket.Books/BookDeposit", Set, WHOLE_NODE),
     ("/picket.Books/Export", Read, "onchain:read offchain:read invoices:read"),
+    ("/picket.Books/GetOverview", Read, "onchain:read offchain:read"),
     ("/picket.Books/ListActions", Read, "onchain:read offchain:read invoices:read"),
     ("/picket.Books/ListCoins", Read, "onchain:read"),
     ("/picket.Books/ListFailures", Read, "offchain:read"),

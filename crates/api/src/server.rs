@@ -79,6 +79,7 @@ impl Api {
         let grpc = Port {
             tls: Some(server_tls(&tls)?),
             router: crate::rest::routes(dispatcher.clone())
+                .merge(watch::private_page(instance.clone(), dispatcher.clone()))
                 .layer(from_fn_with_state(instance.clone(), crate::anonymous::tell_state)),
             welcomes: Arc::new(move |headers| dispatcher.tokens.access(headers).map(|it| it as u8)),
             door: instance.door.clone(),

@@ -1,7 +1,10 @@
 //! Accounting and failed forwards: what the API needs from the node, and the calls that use it.
 
 pub(crate) mod actions;
+mod explanations;
+mod failures;
 pub(crate) mod names;
+mod overview;
 mod service;
 
 use std::ops::Range;

@@ -1,19 +1,18 @@
 //! The calls behind `export`, `balance`, `actions`, `failures` and `coins`.
 
 use std::cmp::Reverse;
-use std::collections::{HashMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use picket_history::{Action, FAILURES_KEPT, Failed, Limit, Line, Reason};
-use strum::VariantArray;
+use picket_history::{Action, Line};
 use tokio::sync::Mutex;
 use tokio::time::{Interval, MissedTickBehavior};
 use tonic::{Request, Status};
 
-use super::Accounts;
+use super::failures;
 use super::names::name;
+use super::overview::KeptOverview;
 use crate::instance::Instance;
 use crate::lnd::{Answer, address, confirmations};
 use crate::proto::picket::books_server::Books;
@@ -28,13 +27,14 @@ const COUNT_EVERY: Duration = Duration::from_millis(200);
 pub struct Bookkeeper {
     instance: Arc<Instance>,
     counts: Mutex<Interval>,
+    overview: KeptOverview,
 }
 
 impl Bookkeeper {
     pub fn new(instance: Arc<Instance>) -> Self {
         let mut counts = tokio::time::interval(COUNT_EVERY);
         counts.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        Self { instance, counts: counts.into() }
+        Self { instance, counts: counts.into(), overview: KeptOverview::default() }
     }
 }
 
@@ -85,17 +85,18 @@ impl Books for Bookkeeper {
 
     async fn list_failures(&self, request: Request<FailureQuery>) -> Answer<FailureList> {
         let (query, active) = (request.into_inner(), self.instance.active()?);
-        let (reasons, limit) = (parse_reasons(&query.reasons)?, checked_limit(query.limit)?);
-        let view = active.view().await?;
-        let find =
-            move |node: &dyn crate::Node| Ok(failures(node.accounts(), &query, &reasons, limit));
+        let (period, reasons) = (span(query.period), failures::parse_reasons(&query.reasons)?);
+        let (limit, view) = (checked_limit(query.limit)?, active.view().await?);
+        let find = move |node: &dyn crate::Node| {
+            Ok(failures::find(node.accounts(), period, &query, &reasons, limit))
+        };
         let mut list = active.read(find).await?;
-        let alias = |scid: Option<u64>| Some(view.alias_of(&view.with_scid(scid?)?.peer));
-        for row in &mut list.rows {
-            row.from_alias = alias(row.from).unwrap_or_default();
-            row.to_alias = alias(row.to).unwrap_or_default();
-        }
+        failures::name_peers(&mut list.rows, &view);
         Ok(list.into())
+    }
+
+    async fn get_overview(&self, _: Request<OverviewQuery>) -> Answer<Overview> {
+        Ok(self.overview.get(self.instance.active()?).await?.into())
     }
 
     async fn write_off_history(&self, _: Request<WriteOffRequest>) -> Answer<WriteOff> {
@@ -145,90 +146,4 @@ fn book_line(line: &Line) -> BookLine {
         reference: line.reference.map(hex::encode),
         note: line.note.clone(),
     }
-}
-
-fn parse_reasons(words: &[String]) -> Result<Vec<Reason>, Status> {
-    let means = |word: &String, reason: &Reason| {
-        *word == name(reason) || word == "ours" && reason.is_ours()
-    };
-    if let Some(word) = words.iter().find(|word| !Reason::VARIANTS.iter().any(|it| means(word, it)))
-    {
-        let known = Vec::from_iter(Reason::VARIANTS.iter().map(name)).join(", ");
-        return Err(Status::invalid_argument(format!(
-            "{word:?} is not a reason; try ours, {known}"
-        )));
-    }
-    let is_meant = |reason: &Reason| words.is_empty() || words.iter().any(|it| means(it, reason));
-    Ok(Reason::VARIANTS.iter().copied().filter(is_meant).collect())
-}
-
-/// Single failures, oldest first, or sums of them, with the most fees missed first.
-fn failures(
-    accounts: &dyn Accounts,
-    query: &FailureQuery,
-    reasons: &[Reason],
-    limit: usize,
-) -> FailureList {
-    let (period, is_summary) = (span(query.period), query.by_from || query.by_to || query.by_limit);
-    let (mut latest, mut sums) = (VecDeque::new(), HashMap::new());
-    let (mut kept, mut oldest) = (0, u64::MAX);
-    accounts.visit_failures(&mut |failed| {
-        (kept, oldest) = (kept + 1, oldest.min(failed.unix_ms));
-        let Failed { unix_ms, incoming_scid, outgoing_scid, reason, .. } = *failed;
-        let is_wanted = period.contains(&unix_ms)
-            && reasons.contains(&reason)
-            && query.from.is_none_or(|scid| scid == incoming_scid)
-            && query.to.is_none_or(|scid| scid == outgoing_scid);
-        if is_wanted && is_summary {
-            // A payer can name any number of channels that do not exist.
-            let by_to = query.by_to && reason != Reason::UnknownChannel;
-            let key = (
-                query.by_from.then_some(incoming_scid),
-                by_to.then_some(outgoing_scid),
-                reason,
-                failed.limit,
-            );
-            add(sums.entry(key).or_insert_with(|| empty(key, unix_ms)), failed);
-        } else if is_wanted {
-            latest.push_back(*failed);
-            latest.drain(..latest.len().saturating_sub(limit));
-        }
-    });
-    let mut rows: Vec<_> = sums.into_values().collect();
-    rows.sort_by_key(|row| (Reverse((row.fee_msat, row.count)), row.from, row.to));
-    rows.extend(latest.iter().map(|failed| {
-        let key =
-            (Some(failed.incoming_scid), Some(failed.outgoing_scid), failed.reason, failed.limit);
-        let mut row = empty(key, failed.unix_ms);
-        add(&mut row, failed);
-        row
-    }));
-    let is_cut_short = kept == FAILURES_KEPT && period.start < oldest && latest.len() < limit;
-    FailureList { rows, kept_since_unix_ms: is_cut_short.then_some(oldest) }
-}
-
-fn empty(
-    (from, to, reason, limit): (Option<u64>, Option<u64>, Reason, Option<Limit>),
-    unix_ms: u64,
-) -> FailedForwards {
-    let (to, ours) = (to.filter(|scid| *scid != 0), reason.is_ours());
-    FailedForwards {
-        first_unix_ms: unix_ms,
-        from,
-        to,
-        reason: name(reason),
-        ours,
-        limit: limit.map(name),
-        remedy: limit.map(|it| it.remedy().into()),
-        ..Default::default()
-    }
-}
-
-/// The amounts are whatever a payer wrote in an onion.
-fn add(row: &mut FailedForwards, failed: &Failed) {
-    row.last_unix_ms = row.last_unix_ms.max(failed.unix_ms);
-    row.count += 1;
-    row.amount_msat = row.amount_msat.saturating_add(failed.amount_msat);
-    row.largest_msat = row.largest_msat.max(failed.amount_msat);
-    row.fee_msat = row.fee_msat.saturating_add(failed.fee_msat);
 }

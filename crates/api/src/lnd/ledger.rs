@@ -6,6 +6,7 @@ use picket_history::{Forward, Selection};
 use rustc_hash::FxHashMap;
 use tonic::Status;
 
+use crate::Failure;
 use crate::active::Active;
 use crate::model::{Channel, View};
 use crate::proto::lnrpc::*;
@@ -82,13 +83,18 @@ fn event(forward: &Forward, view: Option<&View>) -> ForwardingEvent {
     }
 }
 
-pub async fn fee_report(active: &Active) -> Result<FeeReportResponse, Status> {
+/// The fees of the last day, week and month.
+pub async fn earned_sat(active: &Active) -> Result<[u64; 3], Failure> {
     let now = Duration::from_millis(picket_history::clock::unix_ms());
-    let earned_sat = active.query(move |node| {
+    let sums = active.query(move |node| {
         let since_ms = |days: u32| now.saturating_sub(DAY * days).as_millis() as u64;
         let sat = |days| node.earned_msat(since_ms(days)).map(|msat| msat / 1000);
         Ok([sat(1)?, sat(7)?, sat(30)?])
     });
+    sums.await
+}
+
+pub async fn fee_report(active: &Active) -> Result<FeeReportResponse, Status> {
     let report = |channel: &Channel| ChannelFeeReport {
         chan_id: channel.id(),
         channel_point: channel.terms.funding.to_string(),
@@ -99,6 +105,6 @@ pub async fn fee_report(active: &Active) -> Result<FeeReportResponse, Status> {
         inbound_fee_per_mil: channel.policy.inbound.1,
     };
     let channel_fees = active.view().await?.open_channels().map(report).collect();
-    let [day_fee_sum, week_fee_sum, month_fee_sum] = earned_sat.await?;
+    let [day_fee_sum, week_fee_sum, month_fee_sum] = earned_sat(active).await?;
     Ok(FeeReportResponse { channel_fees, day_fee_sum, week_fee_sum, month_fee_sum })
 }

@@ -34,7 +34,8 @@ use tonic::{Request, Response, Status, Streaming};
 
 pub use self::absent::absent;
 pub use self::acceptor::Open;
-pub use self::channels::{CLOSING, IN_DOUBT};
+pub use self::channels::{CLOSING, IN_DOUBT, balance as channel_balance};
+pub use self::ledger::earned_sat;
 pub use self::seat::Seat;
 use self::subscriptions::Events;
 pub use self::subscriptions::Feeds;

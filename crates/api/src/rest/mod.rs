@@ -27,7 +27,7 @@ use crate::access::{TOKEN_HEADER, presented};
 use crate::dispatch::{Dispatcher, dispatch};
 use crate::methods::{self, Call};
 
-/// Each line has a verb, LND's path, and the method. One that Picket lacks is `UNIMPLEMENTED`.
+/// Each line has a verb, a path, and the method. One of LND's that Picket lacks is `UNIMPLEMENTED`.
 const PATHS: &str = include_str!("paths.txt");
 
 fn bindings() -> impl Iterator<Item = [&'static str; 3]> {
@@ -141,7 +141,7 @@ fn reply(status: StatusCode, body: impl Into<Body>) -> Response {
     (status, [(CONTENT_TYPE, "application/json")], body.into()).into_response()
 }
 
-fn refusal(status: Status) -> Response {
+pub fn refusal(status: Status) -> Response {
     reply(http_status(&status), json::status(&status))
 }
 

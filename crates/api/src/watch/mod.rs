@@ -1,23 +1,28 @@
 //! The health port: endpoints for load balancers, metrics, and the status page.
 //!
-//! It asks for no token, so it shows no balance, peer or payment, and changes nothing.
+//! It asks for no token, so it shows no balance, peer or payment, and changes nothing. The API's port
+//! serves the page too, over TLS, and there it takes a credential and shows those.
 
 mod metrics;
 mod sealed;
 
 use std::sync::Arc;
 
+use axum::body::Bytes;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::http::header::{
     CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS,
 };
+use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
+use picket_config::Service;
 use picket_mesh::listener::{Door, Port};
 
 pub use self::sealed::SealedHealth;
+use crate::dispatch::Dispatcher;
 use crate::instance::{Instance, role_name};
 use crate::verdict::Verdict;
 
@@ -29,18 +34,41 @@ pub fn port(router: Router) -> Port {
     Port { tls: None, router, welcomes: Arc::new(|_| Some(0)), door: Door::default() }
 }
 
+/// The page's files. It links to the private page at `private_port`, or with none is that page.
+fn page(private_port: Option<u16>) -> Router<Arc<Instance>> {
+    const SCRIPT: &str = "text/javascript; charset=utf-8";
+    let file = |kind, text: Bytes| get(async move || typed(kind, text));
+    let port = private_port.map(|port| port.to_string()).unwrap_or_default();
+    let document = include_str!("page.html").replace("PRIVATE_PORT", &port);
+    Router::new()
+        .route("/", file("text/html; charset=utf-8", document.into()))
+        .route("/page.css", file("text/css", include_str!("page.css").into()))
+        .route("/page.js", file(SCRIPT, include_str!("page.js").into()))
+        .route("/credential.js", file(SCRIPT, include_str!("credential.js").into()))
+        .route("/elements.js", file(SCRIPT, include_str!("elements.js").into()))
+        .route("/overview.js", file(SCRIPT, include_str!("overview.js").into()))
+}
+
+/// The page for the API's port. Callers may reach that who cannot reach the health port, so there
+/// even the hosts' status needs a credential.
+pub fn private_page(instance: Arc<Instance>, dispatcher: Arc<Dispatcher>) -> Router {
+    let status = move |State(instance): Shared, mut parts: Parts| async move {
+        match dispatcher.admit("/picket.Operator/Status", &mut parts).await {
+            Ok(_) => Json(instance.public_cluster().await).into_response(),
+            Err(status) => crate::rest::refusal(status),
+        }
+    };
+    page(None).route("/status.json", get(status)).with_state(instance)
+}
+
 pub fn routes(instance: Arc<Instance>) -> Router {
-    let file = |kind, text: &'static str| get(async move || typed(kind, text));
     let check = |passes: fn(&Verdict) -> bool| {
         get(async move |State(instance): Shared| {
             let verdict = instance.verdict();
             health(&verdict, passes(&verdict), None)
         })
     };
-    Router::new()
-        .route("/", file("text/html; charset=utf-8", include_str!("page.html")))
-        .route("/page.css", file("text/css", include_str!("page.css")))
-        .route("/page.js", file("text/javascript; charset=utf-8", include_str!("page.js")))
+    page(Some(instance.config.listen(Service::Api).port()))
         .route(
             "/status.json",
             get(async |State(instance): Shared| Json(instance.public_cluster().await)),
@@ -82,7 +110,7 @@ async fn scrape(State(instance): Shared) -> Response {
 fn typed(kind: &'static str, body: impl IntoResponse) -> Response {
     let headers = [
         (CONTENT_TYPE, kind),
-        (CONTENT_SECURITY_POLICY, "default-src 'self'; img-src data:"),
+        (CONTENT_SECURITY_POLICY, "default-src 'self'; img-src data:; form-action 'none'"),
         (X_CONTENT_TYPE_OPTIONS, "nosniff"),
         (CACHE_CONTROL, "no-cache"),
     ];

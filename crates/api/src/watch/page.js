@@ -1,6 +1,11 @@
-// Draws status.json once a second. Everything from the server becomes a text node, never markup.
+// Draws status.json once a second.
+
+import { Refusal, ask, isLocked, offerSignIn, showAccess } from "./credential.js";
+import { fill, html, number, svg, time } from "./elements.js";
+import { forgetOverview, refreshOverview } from "./overview.js";
 
 const REFRESH_MS = 1000;
+const SIGN_IN_NOTICED_MS = 100;
 const CHART_MS = 60_000;
 const TAKEOVERS_SHOWN = 10;
 const ROLE_TONES = { active: "good", standby: "calm", arbiter: "calm" };
@@ -27,23 +32,6 @@ let previous;
 /** Since when, by the host's clock, there has been no healthy active. 0 if that began unseen.
  * @type {number | undefined} */
 let unwellSinceMs = 0;
-
-/** @type {(namespace: string) => (tag: string, attributes: object, ...children: any[]) => Element} */
-const maker = (namespace) => (tag, attributes, ...children) => {
-  const element = document.createElementNS(namespace, tag);
-  Object.entries(attributes).forEach(([name, value]) => element.setAttribute(name, value));
-  element.append(...children);
-  return element;
-};
-const html = maker("http://www.w3.org/1999/xhtml");
-const svg = maker("http://www.w3.org/2000/svg");
-
-/** @type {(id: string, ...children: any[]) => void} */
-const fill = (id, ...children) => document.getElementById(id).replaceChildren(...children);
-/** @type {(value: number) => string} */
-const number = (value) => value.toLocaleString("en", { maximumFractionDigits: value < 10 ? 1 : 0 });
-/** @type {(unixMs: number) => string} */
-const time = (unixMs) => `${new Date(unixMs).toISOString().slice(0, 19).replace("T", " ")} UTC`;
 
 /** @param {string} tone @param {string} text */
 function summarise(tone, text) {
@@ -90,9 +78,18 @@ function sample(active) {
   });
 }
 
+/** Gives a drawing one unit for each pixel, so that its text is legible on a phone, and returns its width.
+ * @param {string} id @param {number} height */
+function fit(id, height) {
+  const drawing = document.getElementById(id);
+  const width = Math.max(drawing.clientWidth, 200);
+  drawing.setAttribute("viewBox", `0 0 ${width} ${height}`);
+  return width;
+}
+
 /** @param {string} id @param {Series[]} series */
 function drawChart(id, series) {
-  const [left, right, top, bottom] = [40, 516, 8, 130];
+  const [left, right, top, bottom] = [40, fit(id, 150) - 4, 8, 130];
   const highest = Math.max(1, ...samples.flatMap((s) => series.map(({ key }) => s[key] ?? 0)));
   const step = 10 ** Math.floor(Math.log10(highest));
   const ceiling = Math.ceil(highest / step) * step;
@@ -121,7 +118,7 @@ function drawTakeovers({ hosts, takeovers, outages }, nowMs) {
   const shown = [...takeovers, ...outages]
     .toSorted((a, b) => a.epoch - b.epoch)
     .slice(-TAKEOVERS_SHOWN);
-  const [left, right] = [60, 1074];
+  const [left, right] = [60, fit("timeline", 100) - 6];
   const start = shown[0]?.at_unix_ms ?? nowMs;
   const end = Math.max(nowMs, start + 1, ...shown.map((takeover) => takeover.at_unix_ms));
   const x = (/** @type {number} */ at) => left + ((at - start) / (end - start)) * (right - left);
@@ -153,12 +150,20 @@ function drawTakeovers({ hosts, takeovers, outages }, nowMs) {
   }));
 }
 
+/** @param {string} [refusal] Why the host did not take the credential, if there is one. */
+function lock(refusal) {
+  showAccess(false, refusal);
+  forgetOverview();
+  summarise("calm", "Not signed in");
+}
+
 async function refresh() {
+  if (isLocked()) return void setTimeout(refresh, SIGN_IN_NOTICED_MS);
   let active;
   try {
-    const response = await fetch("status.json", { cache: "no-store", signal: AbortSignal.timeout(3000) });
-    const cluster = await response.json();
-    const nowMs = Date.parse(response.headers.get("date"));
+    const { answer: cluster, nowMs } = await ask("status.json", 3000);
+    showAccess(true);
+    refreshOverview();
     active = cluster.hosts.filter((host) => host.role === "active").sort((a, b) => b.epoch - a.epoch)[0];
     unwellSinceMs = active?.activity && !active.reason ? undefined : (unwellSinceMs ?? nowMs);
     if (active && unwellSinceMs !== undefined) {
@@ -174,12 +179,14 @@ async function refresh() {
     fill("alerts", ...(active?.activity?.alerts ?? []).map((text) => html("li", { class: "bad" }, text)));
     fill("hosts", ...[...cluster.hosts, ...cluster.arbiters].map(hostCard));
     drawTakeovers(cluster, nowMs);
-  } catch {
-    summarise("bad", "This host does not answer; what follows is out of date");
+  } catch (error) {
+    if (error instanceof Refusal) lock(error.message);
+    else if (!isLocked()) summarise("bad", "This host does not answer; what follows is out of date");
   }
   sample(active);
   Object.entries(CHARTS).forEach(([id, series]) => drawChart(id, series));
   setTimeout(refresh, REFRESH_MS);
 }
 
+offerSignIn(lock);
 refresh();

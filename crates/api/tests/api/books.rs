@@ -23,7 +23,7 @@ pub struct Records {
     pub entries: Vec<Entry>,
     pub is_pressed_for_room: bool,
     pub unconfirmed: Vec<picket_history::Transaction>,
-    failures: Vec<Failed>,
+    pub failures: Vec<Failed>,
     events: broadcast::Sender<Arc<[Observed]>>,
 }
 

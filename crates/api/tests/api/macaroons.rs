@@ -203,6 +203,45 @@ fn an_expiry_ends_a_stream_and_what_was_baked_but_a_calls_timeout_does_not() {
 }
 
 #[test]
+fn a_timeout_that_lncli_cannot_have_added_for_the_call_is_passed_on() {
+    let cluster = Cluster::start(&[]);
+    let baker = named(&cluster, "baker admin").unwrap();
+    let (brief, range, address) = (&*timeout(80), "iprange 127.0.0.0/8", "ipaddr 127.0.0.1");
+    for (caveats, is_passed_on) in [
+        (&[brief, range][..], true),
+        (&[brief, address, address], true),
+        (&[brief, brief], true),
+        (&[brief, address], false),
+    ] {
+        let limited = caveats.iter().fold(baker.clone(), |file, caveat| with(&file, caveat));
+        let baked = bake(&cluster, &limited, 0, "info:read").unwrap();
+        let has_it = baked.windows(brief.len()).any(|it| it == brief.as_bytes());
+        assert_eq!(has_it, is_passed_on, "{caveats:?}");
+    }
+}
+
+#[test]
+fn a_revoked_id_is_never_given_out_again_so_a_repeated_revocation_harms_nobody() {
+    let cluster = Cluster::start(&[]);
+    let delete = |root_key_id| {
+        let request = DeleteMacaroonIdRequest { root_key_id };
+        cluster.wait(cluster.lnd(1).delete_macaroon_id(request)).unwrap().deleted
+    };
+    let first = named(&cluster, "alice readonly").unwrap();
+    let chosen = bake(&cluster, &cluster.admin_token(), 1_000_002, "info:read").unwrap();
+    assert_eq!([1_000_001, 1_000_002].map(delete), [true; 2]);
+
+    // A successor has only what was stored.
+    let stored = serde_json::to_string(&cluster.world.lock().choices).unwrap();
+    cluster.world.lock().choices = serde_json::from_str(&stored).unwrap();
+    cluster.world.lock().take_over(HostId::ALL[2], Cause::LeaseExpired);
+    let second = named(&cluster, "alice readonly").unwrap();
+    assert_eq!([1_000_001, 1_000_002].map(delete), [false; 2]);
+    let is_valid = [first, chosen, second].map(|it| get_info(&cluster, 0, &it) == Code::Ok);
+    assert_eq!(is_valid, [false, false, true]);
+}
+
+#[test]
 fn nothing_is_baked_at_level_1() {
     let cluster = Cluster::start(&[]);
     cluster.world.lock().level = Some(picket_format::Level::ONE);

@@ -2,6 +2,7 @@
 
 mod acceptor;
 mod books;
+mod browser;
 mod commands;
 mod crowding;
 mod dispatch;
@@ -14,6 +15,7 @@ mod handover;
 mod limits;
 mod lnd;
 mod macaroons;
+mod overview;
 mod paying;
 mod planned_stop;
 mod queries;

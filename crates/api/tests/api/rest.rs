@@ -29,7 +29,7 @@ fn prepare(cluster: &Cluster, token: &[u8], request: &str) -> RequestBuilder {
     request.header("Grpc-Metadata-macaroon", hex::encode_upper(token))
 }
 
-fn call(cluster: &Cluster, token: &[u8], request: &str) -> (u16, Value) {
+pub fn call(cluster: &Cluster, token: &[u8], request: &str) -> (u16, Value) {
     let response = prepare(cluster, token, request).send().unwrap();
     (response.status().as_u16(), serde_json::from_str(&response.text().unwrap()).unwrap())
 }

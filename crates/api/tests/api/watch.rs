@@ -1,6 +1,5 @@
 //! Health, metrics, alert rules and the page.
 
-use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -20,13 +19,8 @@ fn browse(url: &str, expected: &str) -> String {
     // The page reports what answered within a second, which on a busy machine may be nobody.
     for _ in 0..5 {
         let profile = tempfile::tempdir().unwrap();
-        let mut chromium = Command::new("chromium");
-        chromium.args(["--headless", "--disable-gpu", "--disable-background-networking"]);
-        chromium.args(["--no-first-run", "--no-proxy-server", "--virtual-time-budget=2500"]);
-        // Inside the test's namespaces every user is root, as whom Chromium has no sandbox.
-        chromium
-            .args(["--no-sandbox", "--dump-dom", url])
-            .arg(format!("--user-data-dir={}", profile.path().display()));
+        let mut chromium = crate::browser::chromium(profile.path(), "");
+        chromium.args(["--virtual-time-budget=2500", "--dump-dom", url]);
         page = String::from_utf8(chromium.output().expect("chromium is installed").stdout).unwrap();
         if page.contains(expected) && !page.contains("class=\"bad\">unreachable") {
             return page;
