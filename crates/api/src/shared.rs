@@ -51,6 +51,9 @@ pub struct Choices {
     /// Of macaroons, from level 2.
     #[serde(skip_serializing_if = "RootKeys::is_empty")]
     pub(crate) root_keys: RootKeys,
+    /// Named root keys get higher ids than this. From level 2.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) last_root_key_id: Option<u64>,
     /// From level 2.
     #[serde(skip_serializing_if = "ChosenLimits::is_empty")]
     pub peer_limits: ChosenLimits,

@@ -69,13 +69,16 @@ impl Caveats {
     }
 
     /// Those that bind a stream to its end, and the macaroons that this one bakes. That is all but
-    /// the timeout that `lncli` adds for one call, which is the last and is short.
+    /// the timeout that `lncli` adds for one call, which is short, and is followed by at most a
+    /// lock to one address.
     pub fn lasting(&self) -> Self {
         let mut caveats = self.0.clone();
         let last = caveats.iter().rposition(|(_, it)| matches!(it, Condition::Before(_)));
         let soon = SystemTime::now() + CALL_TIMEOUT;
         if let Some(last) = last
             && matches!(caveats[last].1, Condition::Before(end) if end <= soon)
+            && caveats.len() - last <= 2
+            && caveats[last + 1..].iter().all(|(text, _)| text.starts_with("ipaddr "))
         {
             caveats.remove(last);
         }

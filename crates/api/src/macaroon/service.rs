@@ -52,7 +52,8 @@ pub async fn bake(
     sign(key.id, &grant).filter(|file| file.len() <= MAX_MACAROON_BYTES).ok_or_else(too_large)?;
 
     let added = key.clone();
-    let add = move |choices: &mut Choices| choices.root_keys.add(added);
+    let add =
+        move |choices: &mut Choices| choices.root_keys.add(added, &mut choices.last_root_key_id);
     let choices = instance.active()?.change(|node| node.choose(Box::new(add))).await?;
     let is_its = |it: &&RootKey| match key.name {
         Some(_) => it.salt == key.salt,

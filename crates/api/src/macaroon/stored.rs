@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 const MAX_ROOT_KEYS: usize = 256;
 /// Named keys get ids above those that people choose.
 const FIRST_NAMED_ID: u64 = 1_000_001;
+/// Named keys never get this far, so a higher id that someone chose need not be remembered.
+const COUNTED_IDS_END: u64 = 1 << 30;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct RootKey {
@@ -56,8 +58,9 @@ impl RootKeys {
         self.0.retain(|key| is_kept(key) && !key.has_expired());
     }
 
-    /// Adds `key`, unless it has no name and its token has one with its id. A named one gets its id here.
-    pub fn add(&mut self, mut key: RootKey) -> Result<()> {
+    /// Adds `key`, unless it has no name and its token has one with its id. A named one gets an id
+    /// above `last_id`, and so never that of a revoked key, which someone may revoke again.
+    pub fn add(&mut self, mut key: RootKey, last_id: &mut Option<u64>) -> Result<()> {
         self.retain(|_| true);
         if let Some(name) = &key.name {
             ensure!(
@@ -66,7 +69,8 @@ impl RootKeys {
                  revoke {name}`"
             );
             let is_free = |id: &u64| self.0.iter().all(|it| it.id != *id);
-            key.id = (FIRST_NAMED_ID..).find(is_free).expect("there are few keys");
+            let next = last_id.map_or(FIRST_NAMED_ID, |id| id + 1);
+            key.id = (next..).find(is_free).expect("there are few keys");
         } else if let Some(name) =
             self.0.iter().find_map(|it| it.name.as_ref().filter(|_| it.id == key.id))
         {
@@ -78,6 +82,9 @@ impl RootKeys {
             self.0.len() < MAX_ROOT_KEYS,
             "there are {MAX_ROOT_KEYS} root keys; revoke some with `picket macaroon revoke`"
         );
+        if key.name.is_some() || (FIRST_NAMED_ID..COUNTED_IDS_END).contains(&key.id) {
+            *last_id = Some(key.id).max(*last_id);
+        }
         self.0.push(key);
         Ok(())
     }
@@ -94,5 +101,13 @@ mod tests {
         let labels = keys.find(&[u64::MAX, 2]).unwrap().into_iter().map(RootKey::label);
         assert_eq!(Vec::from_iter(labels), ["bos", "0"]);
         assert_eq!(serde_json::to_string(&keys).unwrap(), golden);
+    }
+
+    #[test]
+    fn golden_last_root_key_id() {
+        let golden = r#"{"values":{},"first_values":{},"former_fees":null,"tokens":[],"last_root_key_id":1000007}"#;
+        let choices: crate::shared::Choices = serde_json::from_str(golden).unwrap();
+        assert_eq!(choices.last_root_key_id, Some(1_000_007));
+        assert_eq!(serde_json::to_string(&choices).unwrap(), golden);
     }
 }
