@@ -36,8 +36,8 @@ pub(crate) struct Link {
     small_answers: u64,
     pub lacks_uplink: bool,
     pub has_stalled: bool,
-    /// When a peer's packet last came through it.
-    pub arrival: Option<Time>,
+    /// When a peer last acknowledged something that had left through it.
+    pub receipt: Option<Time>,
 }
 
 impl Link {

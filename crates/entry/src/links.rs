@@ -15,7 +15,7 @@ use crate::{Answer, Defect, Greeting, HOSTS, Permit, Proof};
 pub const GREET_EVERY: Duration = Duration::from_millis(25);
 /// One greeting in so many may ask for a knock.
 const KNOCK_EVERY: u64 = 2;
-/// A host's own tests count against it only if no peer's packet has come through it for this long.
+/// A host's own tests count against it only if no peer has acknowledged its packets for this long.
 const UPLINK_SHOWN_FOR: Duration = Duration::from_secs(2);
 
 /// How packets find a host.
@@ -129,14 +129,17 @@ impl Links {
         host: usize,
         proof: Option<Proof>,
     ) -> Option<usize> {
-        if proof == Some(Proof::Peer) {
-            self.links[host].arrival = Some(now);
-        }
         let Layout::Routed { is_translated } = self.options.layout else { return Some(host) };
         let routed = self.tenure.as_mut()?.routed.as_mut()?;
         routed.handle_arrival(now, host, proof);
         (proof != Some(Proof::Knock) && (!is_translated || routed.carrier == Some(host)))
             .then_some(0)
+    }
+
+    /// A peer has acknowledged something new that left through `host`. Its other packets prove
+    /// nothing of the way out.
+    pub fn handle_receipt(&mut self, now: Time, host: usize) {
+        self.links[host].receipt = Some(now);
     }
 
     /// Says which hosts reach no peer by their own tests, while another does.
@@ -259,11 +262,11 @@ impl Links {
 
     fn sure_defect(&self, now: Time, host: usize) -> Option<Defect> {
         let link = &self.links[host];
-        let is_quiet = link.arrival.is_none_or(|at| now >= at + UPLINK_SHOWN_FOR);
+        let is_unheard = link.receipt.is_none_or(|at| now >= at + UPLINK_SHOWN_FOR);
         let defects = [
             (self.is_silent(host), Defect::Silent),
             (link.is_narrow(), Defect::Narrow),
-            (link.lacks_uplink && is_quiet, Defect::NoUplink),
+            (link.lacks_uplink && is_unheard, Defect::NoUplink),
             (link.says(|it| it.is_stopping), Defect::Stopping),
         ];
         defects.into_iter().find_map(|(has, defect)| has.then_some(defect))

@@ -219,14 +219,27 @@ fn a_lost_uplink_moves_the_address_unless_peers_still_get_through() {
 }
 
 #[test]
-#[should_panic(expected = "known bug one-way-cut-keeps-the-address")]
 fn a_host_that_hears_peers_and_reaches_none_loses_the_address_in_time() {
     let mut zones = Zones::settled(ROUTED, 1);
     zones.peers_speak = true;
     zones.run(100);
+    zones.hosts[0].is_mute = true;
     zones.links().handle_uplinks([true, false, false]);
-    zones.run(10_000);
-    assert_eq!(zones.exit(), Some(1), "known bug one-way-cut-keeps-the-address");
+    assert!(zones.ms_until(|it| it.exit() == Some(1)) <= 3_100);
+}
+
+#[test]
+fn a_way_out_that_comes_and_goes_moves_the_address_once() {
+    for move_ms in [1_000, 8_000] {
+        let mut zones = busy(ROUTED);
+        zones.hosts[1].move_ms = move_ms;
+        for is_mute in [true, false].repeat(10) {
+            zones.hosts[0].is_mute = is_mute;
+            zones.links().handle_uplinks([is_mute, false, false]);
+            zones.run(2_500);
+        }
+        assert_eq!((zones.moves, zones.exit()), (1, Some(1)));
+    }
 }
 
 #[test]

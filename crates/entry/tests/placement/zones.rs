@@ -38,6 +38,8 @@ pub struct Host {
     /// How long it must ask before it gets the address.
     pub move_ms: u64,
     pub is_narrow: bool,
+    /// Whether what it sends to peers is lost.
+    pub is_mute: bool,
     asked_ms: u64,
 }
 
@@ -173,8 +175,14 @@ impl Zones {
     fn arrive(&mut self, proof: Proof) -> Option<usize> {
         let entry = self.address_at?;
         let served = self.hosts[entry].relay.as_ref()?.serves()?;
+        let is_receipt = proof == Proof::Peer && !self.hosts[entry].is_mute;
         let (holder, links) = self.hosts[self.active].instance.as_mut()?;
-        (served == *holder && !self.is_cut[entry][self.active])
-            .then(|| links.handle_arrival(self.now, entry, Some(proof)))?
+        if served != *holder || self.is_cut[entry][self.active] {
+            return None;
+        }
+        if is_receipt {
+            links.handle_receipt(self.now, entry);
+        }
+        links.handle_arrival(self.now, entry, Some(proof))
     }
 }

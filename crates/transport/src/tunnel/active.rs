@@ -7,11 +7,12 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use std::os::fd::AsFd;
 use std::sync::{Arc, OnceLock};
 
-use picket_entry::{Defect, HOSTS, Layout, Links, Options, PathState, View};
+use picket_entry::{Defect, HOSTS, Layout, Links, Options, PathState, Proof, View};
 use picket_log::priority::Mutex;
 use picket_log::{Callback, Epoch, Gate, GateState, Time};
 
 use super::packets::{self, Way};
+use super::receipts::Receipts;
 use super::seal::{Key, Message};
 use super::waiting::{MOST_PACKETS, Waiting};
 use super::{MTU, PACKETS_PER_TURN, Pump, open_udp, routing, wait_for_any};
@@ -63,6 +64,8 @@ struct State {
     paths: Vec<Path>,
     /// For each path.
     outbound: [Waiting; HOSTS],
+    /// For each host.
+    receipts: [Receipts; HOSTS],
     /// Input waits while the gate is shut, so that its sessions stay at rest for a successor.
     inbound: VecDeque<Vec<u8>>,
     gate: Option<Gate>,
@@ -74,11 +77,11 @@ impl Tunnel {
     pub fn start(own: IpAddr, options: Options) -> io::Result<Self> {
         let dark = |inner| Path { inner, state: PathState::Dark, since: Time::now() };
         let paths = inner_addresses(options.layout).into_iter().map(dark).collect();
-        let (access, outbound, inbound, gate, listeners) = Default::default();
+        let (access, outbound, receipts, inbound, gate, listeners) = Default::default();
         let links = Links::new(options);
-        let state = Mutex::new(State { links, access, paths, outbound, inbound, gate, listeners });
+        let state = State { links, access, paths, outbound, receipts, inbound, gate, listeners };
         let udp = open_udp((own, 0).into())?;
-        let shared = Arc::new(Shared { udp, device: OnceLock::new(), state });
+        let shared = Arc::new(Shared { udp, device: OnceLock::new(), state: Mutex::new(state) });
         let pumped = shared.clone();
         Ok(Self { shared, _pump: Pump::start("tunnel", move || pumped.turn())? })
     }
@@ -188,9 +191,13 @@ impl Shared {
         match state.access[host].as_ref()?.key.open(datagram)? {
             Message::Answer(answer) => {
                 state.links.handle_answer(Time::now(), host, answer);
-                state.outbound.iter_mut().for_each(|waiting| waiting.confirm(host, Time::now()));
+                let worked = state.receipts[host].doubted_since().unwrap_or_else(Time::now);
+                state.outbound.iter_mut().for_each(|waiting| waiting.confirm(host, worked));
             }
             Message::Inbound { proof, packet } => {
+                if state.receipts[host].handle_inbound(packet) && proof == Some(Proof::Peer) {
+                    state.links.handle_receipt(Time::now(), host);
+                }
                 let path = state.links.handle_arrival(Time::now(), host, proof)?;
                 let mut packet = packet.to_vec();
                 packets::translate(&mut packet, Way::Inbound, state.paths[path].inner)?;
@@ -205,11 +212,12 @@ impl Shared {
 
     /// Says whether more is ready.
     fn send_waiting(&self, state: &mut State, mut device: &File) -> bool {
-        let (State { links, access, paths, outbound, .. }, now) = (state, Time::now());
-        let send = |path, packet: &mut [u8]| {
+        let (State { links, access, paths, outbound, receipts, .. }, now) = (state, Time::now());
+        let mut send = |path, packet: &mut [u8]| {
             let (host, permit) = links.permit(now, path)?;
             let access = access[host].as_ref()?;
             if packets::translate(packet, Way::Outbound, access.outer).is_some() {
+                receipts[host].handle_outbound(packet, now);
                 self.tell(access, &Message::Outbound { permit, packet });
             }
             Some(())

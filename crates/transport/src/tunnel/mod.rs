@@ -11,6 +11,7 @@ mod active;
 mod address;
 mod knock;
 mod packets;
+mod receipts;
 mod relay;
 mod routing;
 mod seal;

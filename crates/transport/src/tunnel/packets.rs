@@ -58,8 +58,12 @@ pub(super) fn segment(packet: &[u8]) -> Option<(Ipv4Addr, TcpHeaderSlice<'_>)> {
 pub(super) fn arrival(packet: &[u8]) -> Option<Arrival> {
     let ((sender, tcp), ours) = (segment(packet)?, end_of_segment(packet, Way::Inbound)?);
     let (theirs, sequence) = (SocketAddrV4::new(sender, tcp.source_port()), tcp.sequence_number());
-    let has_data = packet.len() > header(packet)?.1 + tcp.slice().len();
-    has_data.then_some(Arrival { ours, theirs, sequence })
+    has_data(packet, &tcp).then_some(Arrival { ours, theirs, sequence })
+}
+
+/// Whether anything follows `tcp`, the header of this [`segment`].
+pub(super) fn has_data(packet: &[u8], tcp: &TcpHeaderSlice) -> bool {
+    header(packet).is_some_and(|(_, length)| packet.len() > length + tcp.slice().len())
 }
 
 fn end_of_segment(packet: &[u8], way: Way) -> Option<SocketAddrV4> {

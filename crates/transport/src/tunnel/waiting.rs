@@ -37,7 +37,7 @@ pub(super) struct Waiting {
     /// The host whose relay carries the path.
     carrier: Option<usize>,
     unsent: VecDeque<Vec<u8>>,
-    /// They went to a relay that may have been dead by then.
+    /// They went to a relay that may have been dead by then, or unable to send.
     unconfirmed: VecDeque<(Time, Vec<u8>)>,
     /// Their ACKs may not have reached a relay.
     arrivals: VecDeque<(Time, Arrival)>,
@@ -77,11 +77,11 @@ impl Waiting {
         !self.unsent.is_empty()
     }
 
-    /// The relay of `host` has answered.
-    pub fn confirm(&mut self, host: usize, now: Time) {
-        let is_there = |(sent, _): &mut (Time, _)| *sent + ON_ITS_WAY <= now;
+    /// The relay of `host` has answered, and nothing says that it could not send at `worked`.
+    pub fn confirm(&mut self, host: usize, worked: Time) {
+        let is_there = |(sent, _): &mut (Time, _)| *sent + ON_ITS_WAY <= worked;
         while self.carrier == Some(host) && self.unconfirmed.pop_front_if(is_there).is_some() {}
-        let is_acked = |(came, _): &mut (Time, _)| *came + ACK_DELAY + ON_ITS_WAY <= now;
+        let is_acked = |(came, _): &mut (Time, _)| *came + ACK_DELAY + ON_ITS_WAY <= worked;
         while self.carrier == Some(host) && self.arrivals.pop_front_if(is_acked).is_some() {}
     }
 

@@ -7,7 +7,7 @@ use std::thread::{self, sleep};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use picket_entry::{Layout, Options, Request};
+use picket_entry::{Defect, Layout, Options, Request};
 use picket_log::{Epoch, Filter, Gate, Gatekeeper, HolderId, Time};
 use picket_testbed::isolated;
 use picket_transport::tunnel::{Access, Key, Relay, RelayOptions, Tunnel};
@@ -98,6 +98,12 @@ impl Connection {
         self.peers.read(&mut [0; 9]).is_ok()
     }
 
+    /// A call from the peer shows that the address has moved.
+    fn prove_move_to(&self, relay: &Relay) {
+        wait_until("the relay asks for the address", || relay.request() != Request::Withdraw);
+        _ = self.spare.connect_timeout(&SocketAddr::from((ADDRESS, PORT)).into(), PATIENCE);
+    }
+
     /// The kernel merges so many bytes into segments that no tunnel could carry whole.
     fn echoes_a_megabyte(&self) {
         let sent: Vec<u8> = (0..1 << 20).map(|at: u32| (at % 251) as u8).collect();
@@ -179,11 +185,36 @@ fn a_peer_that_missed_an_ack_as_the_dark_began_does_not_sit_out_its_backoff() {
 
         let second = start_relay(1);
         active.join(&second, 1, 1);
-        wait_until("the relay asks for the address", || second.request() != Request::Withdraw);
-        // Its call shows that the address has moved.
-        _ = connection.spare.connect_timeout(&SocketAddr::from((ADDRESS, PORT)).into(), PATIENCE);
+        connection.prove_move_to(&second);
         connection.ours.set_read_timeout(Some(10 * QUIET)).unwrap();
         connection.ours.read_exact(&mut [0; 2]).expect("the peer sends again at once");
+    });
+}
+
+/// Left alone, our kernel would send again after about 6.5 s, and then after 13 s.
+#[test]
+fn a_host_that_cannot_send_loses_the_address_and_what_it_dropped_goes_again() {
+    on_a_host(|| {
+        let first = start_relay(0);
+        let (active, mut connection) = (Instance::behind(&first, 0), Connection::open());
+        active.tunnel.set_uplinks([true, false, false]);
+        connection.echoes_a_megabyte();
+        assert_eq!(active.tunnel.view().defects[0], None);
+
+        let hook = "type filter hook postrouting priority 0";
+        nft(&format!("table ip cut {{ chain out {{ {hook}; ip saddr {ADDRESS} drop; }}; }}"));
+        assert!(!connection.is_heard_within(Duration::from_secs(7)));
+        connection.peers.write_all(&[1]).unwrap();
+        connection.ours.read_exact(&mut [0]).unwrap();
+        assert_eq!(active.tunnel.view().defects[0], Some(Defect::NoUplink));
+
+        drop(first);
+        nft("delete table ip cut");
+        let second = start_relay(1);
+        active.join(&second, 1, 1);
+        connection.prove_move_to(&second);
+        connection.peers.set_read_timeout(Some(10 * QUIET)).unwrap();
+        connection.peers.read_exact(&mut [0]).expect("the lost byte goes again at once");
     });
 }
 
