@@ -74,7 +74,11 @@ The first two had the whole machine. The rest ran two at a time, on 16 cores eac
 | `zones-own-loss` | 11.8, 0.43; where neither end entered there, 0.40 | 68, 41 | 67 | 284 |
 
 `two-at-once`'s first forward took at most 1.74, 1.73 and 1.72 s. `rush` took 115, 121 and 120 ms through the node at p99. In `zones-proxy`, `protected_after_s` was 28.5, 23.2 and 1.8.
-That file does not limit it, and the first two were not traced. Nor was the proxy's 49%, where earlier runs had 34%.
+That file does not limit it, and the first two were not traced.
+
+The proxy's 49% is of the workload's second fault, which was added after the limit of 40% had been set. The first lost host's peers reconnect through the other two and stay there,
+so each then has a third and a sixth. At three tenths of the size the first loss ended 343 of 975 connections, and the second 49.1% of those then open. The second alone ended 33.2%, at a tenth.
+So the workload cannot pass as it stands. The node could even out the entries only by ending healthy connections.
 
 ### Age
 

@@ -1,6 +1,6 @@
 # A standby that cannot send keeps the routed address
 
-Rank 2. Open. It breaks the promised 10 s with one fault, and loses no payment.
+Fixed before any release. It broke the promised 10 s with one fault, and lost no payment.
 
 **Found** by the independent check of 0.7.0, whose author is a model (seed 70899, routed, with arbiters).
 
@@ -22,9 +22,33 @@ direction = "outbound"
 for_s = 30
 ```
 
-**Cause,** from reading `sure_defect` in `crates/entry/src/links.rs`. A host's failed tests count against it only if no peer's packet has come through it for 2 s. In a one-way cut the peers' packets keep coming.
-Why the rule for stalled connections moved nothing either has not been traced.
+**Cause.** A host's failed tests counted against it only if no peer's packet had come through it for 2 s. In a one-way cut the peers' packets keep coming.
+The rule for stalled connections moved nothing either, since at an entry it counts only narrow ones, and these were dark.
 
-**Not tried.** Let arriving packets excuse failed tests for a few seconds only, or only packets that acknowledge new data. Dropping the excuse altogether would move the address whenever the tests alone fail, or lag.
+| What excuses failed tests | |
+|---|---|
+| Nothing | The address would move whenever the tests alone fail, or lag |
+| Any packet, for a few seconds only | The same, later. And those seconds would be added to the outage |
+| **A *receipt*: an acknowledgement of a segment that left through that host** | Chosen. The others were not built |
 
-**Test.** `a_host_that_hears_peers_and_reaches_none_loses_the_address_in_time` is expected to fail. `a_lost_uplink_moves_the_address_unless_peers_still_get_through` pins the present rule.
+**Fix.** The active's end of the tunnel finds receipts, so no message between hosts has changed. A receipt from any peer will do, so one broken path moves nothing while another peer answers.
+The path is never dark in such a cut, so nothing would undo TCP's back-off. The tunnel therefore keeps what has left since the last receipt, and sends it again after the move, with new permits. That part was not timed by itself.
+
+The peers of `zones-slow-move` at a tenth of the size, and a cut of 25 s. One run each at a load average of 140 to 260, and the fixed build was barely optimised.
+
+| The host that cannot send | Build | Longest gap | Added wait, p50 / p99 | Connections ended, of 325 |
+|---|---|---|---|---|
+| A standby with the address; a move of 1 s | Before | 26.6 | 34.3 / 75.8 | 80 |
+| | After | 3.9 | 5.5 / 7.3 | 0 |
+| The same, translated; a move of 3 s | After | 5.9 | 7.7 / 12.8 | 0 |
+| [The active's, with the address](handover-outruns-the-move.md) | Before | 5.9 | 6.9 / 65.4 | 247 |
+| | After | 4.1 | 6.3 / 63.8 | 204 |
+
+**Tests.** `a_host_that_hears_peers_and_reaches_none_loses_the_address_in_time` and `a_way_out_that_comes_and_goes_moves_the_address_once` in virtual time, and
+`a_host_that_cannot_send_loses_the_address_and_what_it_dropped_goes_again` on real sockets.
+
+**What stays,** from reading the code.
+
+- One busy peer that the host still reaches keeps the address there.
+- A node whose peers have no IP address makes no tests, so such a cut moves nothing.
+- A node that has sent nothing for 2 s goes by the tests alone.
