@@ -122,6 +122,7 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [status-page](status-page.md) | Earnings, liquidity and failures on the page, behind a credential |
 | [macaroons](macaroons.md), [rest](rest.md), [streams](streams.md) | LND's credentials, its REST paths and its subscriptions |
 | [everyday-calls](everyday-calls.md) | What `lncli` needs each day, and closes to an address |
+| [psbt-funding](psbt-funding.md) | Funding channels from an outside wallet |
 | [api-names](api-names.md) | Further names in the API's certificate |
 | [shared-settings](shared-settings.md) | Tokens, default fees and channel limits in the log |
 | [own-payments](own-payments.md) | Invoices and payments that a takeover neither loses nor repeats |

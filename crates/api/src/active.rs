@@ -205,14 +205,23 @@ impl Active {
         mut requests: Vec<OpenRequest>,
         feerate: Option<FeeRate>,
     ) -> Result<Vec<OutPoint>, Failure> {
-        if !(1..=MAX_OPENINGS).contains(&requests.len()) {
+        requests.iter_mut().for_each(|request| request.feerate = feerate);
+        self.open_with(requests.len(), |node, is_wanted| node.open(requests, is_wanted)).await
+    }
+
+    /// Runs a call that opens so many `channels`, and can ask whether its caller is still there.
+    pub async fn open_with<T: Send + 'static>(
+        &self,
+        channels: usize,
+        call: impl FnOnce(&dyn Node, &dyn Fn() -> bool) -> Result<T, Failure> + Send + 'static,
+    ) -> Result<T, Failure> {
+        if !(1..=MAX_OPENINGS).contains(&channels) {
             return Err(Failure::Refused(format!("open 1 to {MAX_OPENINGS} channels at a time")));
         }
-        requests.iter_mut().for_each(|request| request.feerate = feerate);
         // This future is then dropped, and `waiting` with it.
         let waiting = Arc::new(());
         let caller = Arc::downgrade(&waiting);
-        self.spend(move |node| node.open(requests, &|| caller.strong_count() > 0)).await
+        self.spend(move |node| call(node, &|| caller.strong_count() > 0)).await
     }
 
     /// The lock travels with the blocking call, so callers that give up cannot pile up reads.

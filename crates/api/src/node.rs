@@ -114,6 +114,8 @@ pub trait Node: Send + Sync {
     fn payments(&self) -> Arc<dyn crate::Payments>;
     /// The books, the record of actions and the failed forwards.
     fn accounts(&self) -> &dyn Accounts;
+    /// Openings by PSBT, or without absent peers.
+    fn funder(&self) -> &dyn crate::funding::Funder;
     /// The settings and tokens.
     fn choices(&self) -> Result<Arc<Choices>, Failure>;
     /// The graph of other nodes' channels, which is not in the log.

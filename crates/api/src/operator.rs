@@ -9,6 +9,7 @@ use picket_format::Level;
 use tonic::{Request, Response, Status};
 
 use crate::close::{close, locate};
+use crate::funding::Step;
 use crate::input::*;
 use crate::instance::{Instance, check_ready};
 use crate::lnd::Answer;
@@ -16,7 +17,7 @@ use crate::model::{Bounds, Channel, PolicyChange};
 use crate::proto::picket::operator_server::Operator;
 use crate::proto::picket::*;
 use crate::shared::{Choices, Token};
-use crate::{Node, planned_stop};
+use crate::{Node, opening, planned_stop};
 
 pub struct Operations(pub Arc<Instance>);
 
@@ -122,19 +123,29 @@ impl Operator for Operations {
         Ok(self.open_channels(Request::new(request)).await?.map(|mut all| all.opened.remove(0)))
     }
 
+    async fn open_present(&self, request: Request<OpenManyRequest>) -> Answer<OpenedPresent> {
+        Ok(opening::open_present(&self.0, request.into_inner()).await?.into())
+    }
+
+    async fn propose_channels(&self, request: Request<ProposeRequest>) -> Answer<Proposed> {
+        Ok(opening::propose_many(&self.0, request.into_inner()).await?.into())
+    }
+
+    async fn fund_channels(&self, request: Request<FundRequest>) -> Answer<OpenedMany> {
+        let FundRequest { transaction, check, no_publish } = request.into_inner();
+        let step = match (check, no_publish) {
+            (true, _) => Step::Verify,
+            (_, true) => Step::Commit,
+            _ => Step::Finalize,
+        };
+        let fundings = opening::fund(&self.0, None, transaction, step).await?.into_iter();
+        let opened = fundings.map(|at| Opened { channel_point: at.to_string() }).collect();
+        Ok(OpenedMany { opened }.into())
+    }
+
     async fn open_channels(&self, request: Request<OpenManyRequest>) -> Answer<OpenedMany> {
         let OpenManyRequest { channels, sat_per_vb } = request.into_inner();
-        let parse = |OpenRequest { peer, address, capacity_sat, push_sat, private, zero_conf }| {
-            parse_opening(
-                parse_node_id(&peer)?,
-                address.as_deref(),
-                capacity_sat,
-                push_sat,
-                private,
-                zero_conf,
-            )
-        };
-        let requests = channels.into_iter().map(parse).collect::<Result<_, _>>()?;
+        let requests = opening::parse_openings(&channels)?;
         let rate = sat_per_vb.map(parse_fee_rate).transpose()?;
         let fundings = self.0.active()?.open(requests, rate).await?.into_iter();
         let opened = fundings.map(|at| Opened { channel_point: at.to_string() }).collect();

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use bitcoin::{Transaction, Txid};
-use picket_channel::{ChannelKey, Height, ShortChannelId};
+use picket_channel::{ChannelKey, Height, ShortChannelId, Side};
 use picket_onchain::deadlines::{FUNDING, is_buried};
 use picket_onchain::{Finding, Watch};
 
@@ -143,7 +143,9 @@ impl Fundings {
         let funded = ours.flat_map(|(txid, attempt)| {
             self.funded_by(attempt.tx(), txid).map(|watch| watch.key).chain(attempt.key)
         });
-        let ours: BTreeSet<_> = funded.collect();
+        let handed = state.outside.live().flat_map(|(txid, it)| self.funded_by(&it.tx, txid));
+        let handed = handed.filter(|watch| watch.funder == Side::Local).map(|watch| watch.key);
+        let ours: BTreeSet<_> = funded.chain(handed).collect();
         let mut findings = Vec::new();
         self.unsettled.retain(|key| {
             let funding = self.all.get_mut(key).expect("only watched channels are unsettled");

@@ -15,6 +15,7 @@ use picket_log::Position;
 use picket_onchain::{Feerates, Finding, Holdings, ToChain, View};
 
 use crate::follower::GRACE;
+use crate::service::Running;
 use crate::source::Source;
 use crate::state::Record;
 use crate::{Estimate, OwnAddress, Pulse, Purse, Rpc, State, Worth};
@@ -84,6 +85,7 @@ pub(crate) type Audit = Box<dyn FnOnce(Worth, &Holdings) + Send>;
 
 pub(crate) enum Command {
     Audit(Audit),
+    Job(Box<dyn FnOnce(&mut Running) + Send>),
     Purse(Sender<Option<Purse>>),
     Reserve(usize, Sender<Amount>),
     Addresses(Sender<Vec<OwnAddress>>),
@@ -275,7 +277,17 @@ impl Handle {
         child.recv().context("the node is stopping")?
     }
 
-    fn await_first_reading(&self) {
+    /// Has the service's thread do `job`.
+    pub(crate) fn on_service<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&mut Running) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (reply, answer) = mpsc::channel();
+        self.command(Command::Job(Box::new(move |service| drop(reply.send(job(service))))));
+        answer.recv().context("the node is stopping")?
+    }
+
+    pub(crate) fn await_first_reading(&self) {
         while self.started.elapsed() < FIRST_READING_WITHIN
             && self.sources.iter().all(|source| source.reading().is_none())
         {

@@ -129,7 +129,9 @@ fn ended(state: &State, spenders: &HashMap<OutPoint, Txid>) -> Vec<Txid> {
             .any(|spender| *spender != parent.compute_txid()));
         lost_parent || attempt.inputs().any(|outpoint| spenders.contains_key(&outpoint))
     });
-    attempts.map(|(txid, _)| *txid).collect()
+    let handed = (state.outside.live())
+        .filter(|(_, it)| it.tx.input.iter().any(|it| spenders.contains_key(&it.previous_output)));
+    attempts.map(|(txid, _)| *txid).chain(handed.map(|(txid, _)| *txid)).collect()
 }
 
 /// The claims that were kept from a displaced close, where another has now taken its place.

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::books::pruning::Pruning;
 use crate::books::{Books, Step};
 use crate::fundings::Fundings;
+use crate::outside::{self, Outside};
 
 /// The durable state of the chain service.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -56,6 +57,7 @@ pub struct State {
     pub(crate) rewards: BTreeMap<Height, Transaction>,
     /// The [lines](Digest::lines) of the newest blocks, so that undoing one needs no history.
     pub(crate) booked: BTreeMap<Height, Vec<Line>>,
+    pub(crate) outside: Outside,
 }
 
 /// The wallet's money.
@@ -197,6 +199,8 @@ pub(crate) enum Record {
     Filed(Vec<ChannelKey>),
     /// These funding outputs confirmed before they were watched. It takes level 2.
     Imported(Vec<(ChannelKey, ShortChannelId)>),
+    /// It takes level 2.
+    Outside(outside::Change),
 }
 
 impl State {
@@ -257,11 +261,22 @@ impl State {
         self.trails.get(&key)
     }
 
+    /// The channels that are funded by PSBT.
+    pub fn outside(&self) -> &Outside {
+        &self.outside
+    }
+
+    /// Whether the channel's funding output is in a block.
+    pub fn is_funded(&self, key: ChannelKey) -> bool {
+        self.fundings.contains_key(&key)
+    }
+
     /// Whether the channel's funding transaction is neither in the chain nor one that we have out.
     /// A state that was lost may still have sent it, so this is no reason to drop the channel.
     pub fn lacks_funding(&self, key: ChannelKey, funding: Txid) -> bool {
         self.awaited.contains_key(&key)
             && self.attempts.get(&funding).is_none_or(|attempt| attempt.ended.is_some())
+            && self.outside.handed(&funding).is_none_or(|handed| handed.ended.is_some())
     }
 
     /// The tip since which the payment `tx` has waited: when it was made, or last lost its block.
@@ -310,6 +325,10 @@ impl State {
             Record::Balance(balance) => self.balance = balance,
             Record::Market(market) => self.market = market,
             Record::Payout(script) => self.payout = script,
+            Record::Outside(change) => {
+                let (height, _) = self.tip().expect("a state with no tip takes no record");
+                self.outside.change(change, height);
+            }
             Record::Awaited(keys) => {
                 let (height, _) = self.tip().expect("a state with no tip takes no record");
                 self.awaited.extend(keys.into_iter().map(|key| (key, height)));
@@ -360,6 +379,7 @@ impl State {
             self.undone.remove(&tx.compute_txid());
         }
         self.wallet.extend(wallet.map(|block| (height, block)));
+        self.outside.connect(height, &ended);
         for txid in ended {
             self.attempts.entry(txid).and_modify(|attempt| attempt.ended = Some(height));
         }
@@ -372,6 +392,7 @@ impl State {
         let (height, _) = self.recent.pop_back().expect("only a connected block is disconnected");
         self.fundings.retain(|_, scid| scid.block() < height);
         self.rewards.remove(&height);
+        self.outside.disconnect(height);
         self.booked.remove(&height);
         let block = self.wallet.pop_if(|(mined, _)| *mined == height);
         for tx in block.into_iter().flat_map(|(_, block)| block.txdata) {

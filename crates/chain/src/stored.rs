@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::books::pruning::Pruning;
 use crate::books::{Books, Step};
+use crate::outside::{self, Outside};
 use crate::state::{self as live, Attempt, Balance, Close, Record as Live, Sighting};
 
 type Undone = BTreeMap<Txid, (Height, Vec<OutPoint>)>;
@@ -49,6 +50,7 @@ enum Record<'a> {
     Digested(Digest, Vec<DigestField>),
     Filed(Cow<'a, [ChannelKey]>),
     Imported(Cow<'a, [(ChannelKey, ShortChannelId)]>),
+    Outside(Cow<'a, outside::Change>),
 }
 
 frozen! {
@@ -65,7 +67,7 @@ frozen! {
         balance: Balance,
         market: Feerates,
         payout: ScriptBuf,
-    } without { awaited, books, highest_undone, revived, undone, rewards, booked }
+    } without { awaited, books, highest_undone, revived, undone, rewards, booked, outside }
 }
 
 /// A new field is a new last variant. One that is absent has its default.
@@ -78,6 +80,7 @@ enum StateField {
     Undone(Undone),
     Rewards(BTreeMap<Height, Transaction>),
     Booked(BTreeMap<Height, Vec<Line>>),
+    Outside(Outside),
 }
 
 frozen! {
@@ -123,6 +126,7 @@ impl Live {
             Live::Books(step) => Record::Books(Borrowed(step)),
             Live::Pruned(pruning) => Record::Pruned(Borrowed(pruning)),
             Live::Filed(keys) => Record::Filed(Borrowed(keys)),
+            Live::Outside(change) => Record::Outside(Borrowed(change)),
             Live::Imported(places) => Record::Imported(Borrowed(places)),
         })
     }
@@ -169,6 +173,7 @@ impl Live {
             Record::Books(step) => Live::Books(step.into_owned()),
             Record::Pruned(pruning) => Live::Pruned(pruning.into_owned()),
             Record::Filed(keys) => Live::Filed(keys.into_owned()),
+            Record::Outside(change) => Live::Outside(change.into_owned()),
             Record::Imported(places) => Live::Imported(places.into_owned()),
         })
     }
@@ -195,6 +200,7 @@ fn restore(base: State, fields: Vec<StateField>) -> Live {
             StateField::Undone(undone) => state.undone = undone,
             StateField::Rewards(rewards) => state.rewards = rewards,
             StateField::Booked(booked) => state.booked = booked,
+            StateField::Outside(outside) => state.outside = outside,
         }
     }
     Live::Image(state)
@@ -231,6 +237,7 @@ impl live::State {
             StateField::Undone(self.undone.clone()),
             StateField::Rewards(self.rewards.clone()),
             StateField::Booked(self.booked.clone()),
+            StateField::Outside(self.outside.clone()),
         ];
         Record::StateImage(self.base(), fields)
     }
@@ -258,7 +265,7 @@ mod tests {
     /// A state with something in every field.
     fn full() -> live::State {
         let (base, awaited, books, highest_undone, revived, undone, rewards, booked) = value(&[]);
-        let base = <live::State as From<State>>::from(base);
+        let base = live::State { outside: value(&[]), ..<live::State as From<State>>::from(base) };
         live::State { awaited, books, highest_undone, revived, undone, rewards, booked, ..base }
     }
 
@@ -275,10 +282,11 @@ mod tests {
     #[test]
     fn a_checkpoint_restores_all_that_its_level_holds_and_takes_nothing_from_a_standby() {
         assert_eq!(after_checkpoint(live::State::default(), Level::TWO), full());
-        let (highest_undone, revived, booked) = Default::default();
-        let held = live::State { highest_undone, revived, booked, ..full() };
+        let (highest_undone, revived, booked, outside) = Default::default();
+        let held = live::State { highest_undone, revived, booked, outside, ..full() };
         assert_eq!(after_checkpoint(live::State::default(), Level::ONE), held);
-        let standby = live::State { booked: BTreeMap::new(), ..full() };
+        let standby =
+            live::State { booked: BTreeMap::new(), outside: Outside::default(), ..full() };
         assert_eq!(after_checkpoint(standby.clone(), Level::ONE), standby);
     }
 

@@ -48,7 +48,7 @@ pub use replica::{Many, Replica};
 pub use resume::Share;
 pub use settings::{Backlog, Now, Settings, Store};
 pub use shard::{
-    Applicant, HtlcEvent, HtlcStep, InDoubt, Legs, Logging, OpenRequest, PolicyChange,
+    Applicant, HtlcEvent, HtlcStep, InDoubt, Legs, Logging, OpenRequest, Paused, PolicyChange,
     SCREENING_WITHIN, Shard, Stats, Stock, Testimony,
 };
 pub use stale::Stale;

@@ -16,6 +16,8 @@ const MAX_TEXT_BYTES: usize = 2_000;
 const FRAME_HEADER_BYTES: usize = 5;
 /// Fields whose names hold one of these could take a payment, or vouch. Any reader sees the record.
 const SECRETS: [&str; 5] = ["preimage", "receipt", "payment_addr", "custom_records", "opaque"];
+/// With one of these, a reader could broadcast a funding before its channels have commitments.
+const TRANSACTIONS: [&str; 4] = ["psbt", "raw_tx", "transaction", "tx_hex"];
 
 /// The most that the record of a call with this body takes, and of an error that repeats it.
 pub fn most_bytes(body: &[u8]) -> usize {
@@ -77,7 +79,8 @@ fn describe(path: &str, body: &[u8]) -> Option<String> {
 
 fn fields(message: &DynamicMessage) -> String {
     let field = |(field, value): (FieldDescriptor, &Value)| {
-        let is_secret = SECRETS.iter().any(|secret| field.name().contains(secret));
+        let is_secret =
+            SECRETS.iter().chain(&TRANSACTIONS).any(|secret| field.name().contains(secret));
         let value = if is_secret { "(hidden)".to_owned() } else { text(&field, value) };
         format!("{}={value}", field.name())
     };

@@ -4,11 +4,14 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
 
+use super::funding;
 use super::output::{Printer, row};
 use super::session::Session;
 use crate::lnd::{CLOSING, IN_DOUBT};
 use crate::proto::lnrpc::*;
-use crate::proto::picket::{CloseRequest, OpenManyRequest, OpenRequest, VouchRequest};
+use crate::proto::picket::{
+    CloseRequest, OpenManyRequest, OpenRequest, ProposeRequest, VouchRequest,
+};
 use crate::short_id;
 
 #[derive(clap::Args)]
@@ -40,6 +43,13 @@ pub struct Open {
     /// Use the channel before it confirms. The peer must agree, and it must be opened alone
     #[arg(long)]
     zero_conf: bool,
+    /// Pay from an outside wallet: write the channels' outputs to this new file as a PSBT. Have that
+    /// wallet fund and sign it, but NOT broadcast it, and give the result to `picket fund`
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["fee_rate", "zero_conf"])]
+    psbt: Option<std::path::PathBuf>,
+    /// Go on without the peers that refuse, or have not accepted within 10 s
+    #[arg(long)]
+    skip_absent: bool,
 }
 
 #[derive(clap::Args)]
@@ -190,7 +200,15 @@ async fn list_closed(mut session: Session, printer: Printer<'_>) -> Result<()> {
 
 impl Open {
     pub async fn run(self, mut session: Session, printer: Printer<'_>) -> Result<()> {
-        let Self { channels, fee_rate: sat_per_vb, push_sat, private, zero_conf } = self;
+        let Self {
+            channels,
+            fee_rate: sat_per_vb,
+            push_sat,
+            private,
+            zero_conf,
+            psbt,
+            skip_absent,
+        } = self;
         let request = |pair: &[String]| {
             let capacity_sat = pair.get(1).and_then(|sat| sat.parse().ok());
             let capacity_sat = capacity_sat.with_context(|| {
@@ -201,6 +219,13 @@ impl Open {
             Ok(OpenRequest { peer, address, capacity_sat, push_sat, private, zero_conf })
         };
         let mut channels = channels.chunks(2).map(request).collect::<Result<Vec<_>>>()?;
+        if let Some(path) = psbt {
+            let request = ProposeRequest { channels, skip_absent };
+            return funding::propose(session, printer, request, &path).await;
+        } else if skip_absent {
+            let request = OpenManyRequest { channels, sat_per_vb };
+            return funding::open_present(session, printer, request).await;
+        }
         let opened = if channels.len() == 1 && sat_per_vb.is_none() {
             vec![session.spend(channels.remove(0), async |to, it| to.open_channel(it).await).await?]
         } else {

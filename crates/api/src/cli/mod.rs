@@ -5,6 +5,7 @@ mod channels;
 mod cluster;
 mod entry;
 mod forwards;
+mod funding;
 mod limits;
 mod macaroons;
 mod money;
@@ -57,8 +58,10 @@ pub enum Command {
     Disconnect(With<channels::Disconnect>),
     /// List channels
     Channels(With<channels::List>),
-    /// Open channels from the wallet
+    /// Open channels from the wallet, or by PSBT
     Open(With<channels::Open>),
+    /// Fund the channels of `open --psbt` with what an outside wallet has signed
+    Fund(With<funding::Fund>),
     /// Close a channel
     Close(With<channels::Close>),
     /// Declare that a channel in doubt has its latest state, so that it may be force-closed. If
@@ -188,6 +191,7 @@ async fn execute(command: Command, out: &mut dyn Write) -> Result<()> {
         | Command::Connect(With { common, .. })
         | Command::Disconnect(With { common, .. })
         | Command::Open(With { common, .. })
+        | Command::Fund(With { common, .. })
         | Command::Vouch(With { common, .. })
         | Command::BookDeposit(With { common, .. })
         | Command::WriteOffHistory(With { common, .. })
@@ -224,6 +228,7 @@ async fn execute(command: Command, out: &mut dyn Write) -> Result<()> {
         Command::Connect(with) => with.own.run(session, printer).await,
         Command::Disconnect(with) => with.own.run(session, printer).await,
         Command::Open(with) => with.own.run(session, printer).await,
+        Command::Fund(with) => with.own.run(session, printer).await,
         Command::Close(with) => with.own.run(session, printer).await,
         Command::Vouch(with) => with.own.run(session, printer).await,
         Command::Fees(with) => with.own.run(session, printer).await,

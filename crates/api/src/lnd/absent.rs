@@ -2,12 +2,10 @@
 
 use tonic::Status;
 
-pub const NO_PSBT: &str = "funding by PSBT is not built; fund the channel from the node's wallet";
-
 /// The answer to a call that Picket does not have.
 pub fn absent(path: &str) -> Status {
     let reason = match path.rsplit('/').next().unwrap_or_default() {
-        "FundingStateStep" | "FundPsbt" | "SignPsbt" | "FinalizePsbt" => NO_PSBT,
+        "FundPsbt" | "SignPsbt" | "FinalizePsbt" => "the node's wallet signs no PSBT",
         "AddHoldInvoice" | "SettleInvoice" => "hold invoices are not built",
         "ExportChannelBackup"
         | "ExportAllChannelBackups"

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bitcoin::Txid;
 use bitcoin::hashes::Hash;
-use futures_util::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use futures_util::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
 use picket_channel::ChannelKey;
 use tonic::Status;
 
@@ -76,6 +76,14 @@ async fn opened(instance: Arc<Instance>, funding: bitcoin::OutPoint) -> Result<O
     }
 }
 
+pub fn follow_opening(
+    instance: Arc<Instance>,
+    funding: bitcoin::OutPoint,
+) -> impl Stream<Item = Result<Open, Status>> {
+    stream::iter([Ok(Open::ChanPending(pending(funding)))])
+        .chain(stream::once(opened(instance, funding)))
+}
+
 /// The closing transaction that `find` finds, or the one in the history if the channel has gone.
 async fn closing_txid(
     instance: Arc<Instance>,
@@ -99,9 +107,8 @@ impl Lnd {
         request: OpenChannelRequest,
     ) -> Result<Openings, Status> {
         let funding = self.open_one(request).await?;
-        let updates = stream::iter([Ok(Open::ChanPending(pending(funding)))])
-            .chain(stream::once(opened(self.0.clone(), funding)));
-        Ok(updates.map_ok(|update| OpenStatusUpdate { update: Some(update) }).boxed())
+        let unnamed = |update| OpenStatusUpdate { update: Some(update), ..Default::default() };
+        Ok(follow_opening(self.0.clone(), funding).map_ok(unnamed).boxed())
     }
 
     pub(super) async fn close_and_follow(

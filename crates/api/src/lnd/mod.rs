@@ -16,6 +16,7 @@ mod messages;
 mod pathfinding;
 mod payments;
 mod policy;
+mod psbt;
 mod routes;
 mod seat;
 mod sending;
@@ -295,7 +296,18 @@ impl Lightning for Lnd {
         &self,
         request: Request<OpenChannelRequest>,
     ) -> Answer<following::Openings> {
-        Ok(self.open_and_follow(request.into_inner()).await?.into())
+        let mut request = request.into_inner();
+        Ok(match request.funding_shim.take() {
+            Some(shim) => self.open_by_psbt(request, shim).await?.into(),
+            None => self.open_and_follow(request).await?.into(),
+        })
+    }
+
+    async fn funding_state_step(
+        &self,
+        request: Request<FundingTransitionMsg>,
+    ) -> Answer<FundingStateStepResp> {
+        self.step_funding(request.into_inner()).await.map(|()| FundingStateStepResp {}.into())
     }
 
     async fn open_channel_sync(

@@ -6,7 +6,6 @@ use bitcoin::{FeeRate, TxOut};
 use picket_router::OpenRequest;
 use tonic::{Request, Status};
 
-use super::absent::NO_PSBT;
 use super::following::pending;
 use super::transactions::outpoint;
 use super::{Answer, Lnd, sat, signed, wallet};
@@ -128,8 +127,17 @@ impl Lnd {
         it: OpenChannelRequest,
     ) -> Result<bitcoin::OutPoint, Status> {
         if it.funding_shim.is_some() {
-            return Err(Status::unimplemented(NO_PSBT));
-        } else if it.fund_max || !it.outpoints.is_empty() {
+            return Err(Status::unimplemented("funding by PSBT takes the stream of `OpenChannel`"));
+        }
+        let (opening, rate) = self.parse_one(it).await?;
+        Ok(self.0.active()?.open(vec![opening], rate).await?.remove(0))
+    }
+
+    pub(super) async fn parse_one(
+        &self,
+        it: OpenChannelRequest,
+    ) -> Result<(OpenRequest, Option<FeeRate>), Status> {
+        if it.fund_max || !it.outpoints.is_empty() {
             return Err(Status::unimplemented("give an amount; the wallet chooses the coins"));
         }
         check_min_confs(it.min_confs)?;
@@ -161,7 +169,7 @@ impl Lnd {
         })?;
         let rate =
             self.rate(it.target_conf.into(), [signed(it.sat_per_vbyte), it.sat_per_byte]).await?;
-        Ok(self.0.active()?.open(vec![opening], rate).await?.remove(0))
+        Ok((opening, rate))
     }
 }
 

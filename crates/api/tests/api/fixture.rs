@@ -536,6 +536,10 @@ impl Node for Scripted {
         })
     }
 
+    fn funder(&self) -> &dyn picket_api::funding::Funder {
+        unimplemented!("openings in steps are tested on a cluster")
+    }
+
     fn open(&self, _: Vec<OpenRequest>, _: &dyn Fn() -> bool) -> Result<Vec<OutPoint>, Failure> {
         if self.1.lock().is_opening_welcome {
             return self.call("open", |_| vec![funding(0)]);

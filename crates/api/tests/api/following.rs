@@ -87,7 +87,7 @@ fn a_field_that_cannot_be_honoured_opens_and_closes_nothing() {
     let cluster = start(Stage::Active);
     let mut lnd = cluster.lnd(0);
     for (request, reason) in [
-        (OpenChannelRequest { funding_shim: Some(FundingShim {}), ..opening() }, "PSBT"),
+        (OpenChannelRequest { funding_shim: Some(FundingShim::default()), ..opening() }, "PSBT"),
         (OpenChannelRequest { fund_max: true, ..opening() }, "give an amount"),
         (OpenChannelRequest { close_address: "x".into(), ..opening() }, "other terms"),
         (OpenChannelRequest { use_fee_rate: true, ..opening() }, "other terms"),

@@ -133,7 +133,14 @@ impl<'a> Classifier<'a> {
         }
         for watch in funded.into_iter().filter_map(|key| self.fundings.get(key)) {
             let Watch { key, outpoint, output, worth, .. } = watch;
-            let paid = if ours.contains(&outpoint.txid) { msat(output.value) } else { 0 };
+            let (txid, value) = (outpoint.txid, output.value);
+            let handed = self.state.outside.handed(&txid).filter(|_| !ours.contains(&txid));
+            let is_deposit = handed.is_some_and(|it| it.channels.contains(&(*key, *outpoint)));
+            if is_deposit {
+                lines.push(self.paid(Kind::Deposit, msat(value), txid, output));
+                lines.push(self.moved(Kind::Open, value, txid, *key));
+            }
+            let paid = if is_deposit || ours.contains(&txid) { msat(value) } else { 0 };
             let push = self.line(Kind::Push, msat(*worth) - paid, outpoint.txid, Some(*key));
             lines.extend((push.change_msat != 0).then_some(push));
         }

@@ -5,6 +5,7 @@ mod batches;
 mod bookkeeping;
 mod evidence;
 mod following;
+mod handed;
 mod quotes;
 mod stranded;
 mod treasury;
@@ -63,7 +64,7 @@ pub struct Service {
     inbox: Receiver<Command>,
 }
 
-struct Running {
+pub(crate) struct Running {
     inbox: Receiver<Command>,
     commands: Sender<Command>,
     journal: Journal,
@@ -258,6 +259,7 @@ impl Running {
     fn obey(&mut self, command: Command) {
         match command {
             Command::Wake => {}
+            Command::Job(job) => job(self),
             Command::Audit(audit) => self.audit(audit),
             Command::Purse(reply) => drop(reply.send(self.purse())),
             Command::Reserve(more, reply) => _ = reply.send(self.reserve(more)),
@@ -312,8 +314,9 @@ impl Running {
     fn hear(&mut self, message: ToChain) {
         match message {
             ToChain::Watch(watch) => {
-                if self.journal.state().attempts.contains_key(&watch.outpoint.txid) {
-                    self.unsent.insert(watch.outpoint.txid);
+                let (state, txid) = (self.journal.state(), watch.outpoint.txid);
+                if state.attempts.contains_key(&txid) || state.outside.handed(&txid).is_some() {
+                    self.unsent.insert(txid);
                 }
                 self.batches.note_watched(watch.key);
                 self.fundings.watch(*watch);
@@ -351,6 +354,7 @@ impl Running {
         }
         self.cancel_stranded_payments(height);
         self.search_for_lost_coins();
+        self.drop_unsigned_handed(height);
         let mempools = self.follower.mempools();
         let vacated = std::mem::take(&mut self.vacated);
         let rates = self.market.within_reason();
@@ -401,6 +405,11 @@ impl Running {
         // A source that was away must not be handed what has since become needless.
         let before = std::mem::replace(&mut self.offered, due.iter().map(|it| *it.0).collect());
         self.follower.retract(&(&before - &self.offered));
+        for (txid, handed) in self.due_handed(&state) {
+            if sends_all || unsent.contains(txid) {
+                review.broadcasts.push(vec![handed.tx.clone()]);
+            }
+        }
         for (txid, attempt) in due {
             let has_gone = attempt.inputs().any(|outpoint| review.vacated.contains(&outpoint));
             if (sends_all || has_gone || unsent.contains(txid)) && !sent.contains(txid) {

@@ -4,6 +4,7 @@
 mod activity;
 mod books;
 mod control;
+mod funding;
 mod member;
 mod payments;
 mod snapshot;
@@ -142,6 +143,10 @@ impl Node for Ties {
     }
 
     fn accounts(&self) -> &dyn picket_api::books::Accounts {
+        self
+    }
+
+    fn funder(&self) -> &dyn picket_api::funding::Funder {
         self
     }
 

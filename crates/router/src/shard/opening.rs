@@ -81,6 +81,7 @@ impl Shard {
         }
         let openings = self.openings.negotiating.values().flat_map(BTreeMap::values);
         openings.for_each(|opening| funds.expected.accumulate(opening.pushed_to_us()));
+        self.funds_from_outside().for_each(|more| funds.owned.accumulate(more));
         funds
     }
 

@@ -17,7 +17,9 @@ use rand::Rng;
 use super::Shard;
 
 /// How long a peer has to answer, and then how long the outcome is kept for the operator.
-const PATIENCE: Duration = Duration::from_secs(30);
+pub(super) const PATIENCE: Duration = Duration::from_secs(30);
+/// Time to fetch a key from a safe. Most peers give up sooner.
+const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
 
 /// An operator's request for a channel.
 #[derive(Clone, Debug)]
@@ -37,12 +39,24 @@ pub struct OpenRequest {
 pub(super) type Proposals = BTreeMap<ChannelKey, Proposed>;
 
 pub(super) struct Proposed {
-    request: OpenRequest,
-    since: Duration,
-    stage: Stage,
+    pub request: OpenRequest,
+    /// When it is given up.
+    pub until: Duration,
+    pub stage: Stage,
+    pub pause: Pause,
 }
 
-enum Stage {
+/// The wait between the peer's acceptance and the funding.
+pub(super) enum Pause {
+    /// The wallet funds it.
+    None,
+    Ahead,
+    At(TxOut),
+    /// It has this funding output, which adds so much to the node's funds.
+    Resumed(OutPoint, Msat),
+}
+
+pub(super) enum Stage {
     Connecting,
     /// The opening is with the peer's other ones, under this id.
     Negotiating(ChannelId),
@@ -52,12 +66,16 @@ enum Stage {
 impl Shard {
     /// Starts to open a channel to a peer of this shard. Ask [`Shard::open_outcome`] how it went.
     pub fn open(&mut self, request: OpenRequest) -> ChannelKey {
+        self.begin_proposal(request, Pause::None)
+    }
+
+    pub(super) fn begin_proposal(&mut self, request: OpenRequest, pause: Pause) -> ChannelKey {
         let key = ChannelKey(self.rng.random());
         if let Some(address) = request.address.clone() {
             self.dial(request.peer, address);
         }
-        self.proposals
-            .insert(key, Proposed { request, since: self.now.online, stage: Stage::Connecting });
+        let until = self.now.online + PATIENCE;
+        self.proposals.insert(key, Proposed { request, until, stage: Stage::Connecting, pause });
         self.directory.reserve(key, self.id);
         self.advance_proposal(key);
         key
@@ -79,7 +97,7 @@ impl Shard {
             self.advance_proposal(key);
         }
         let now = self.now.online;
-        for (key, _) in self.proposals.extract_if(.., |_, it| now >= it.since + 2 * PATIENCE) {
+        for (key, _) in self.proposals.extract_if(.., |_, it| now >= it.until + PATIENCE) {
             self.directory.proposed.lock().remove(&key);
         }
     }
@@ -93,9 +111,11 @@ impl Shard {
         Ok(())
     }
 
-    fn advance_proposal(&mut self, key: ChannelKey) {
-        let Some(Proposed { request, since, stage }) = self.proposals.get(&key) else { return };
-        let (peer, is_late) = (request.peer, self.now.online >= *since + PATIENCE);
+    pub(super) fn advance_proposal(&mut self, key: ChannelKey) {
+        let Some(Proposed { request, until, stage, pause }) = self.proposals.get(&key) else {
+            return;
+        };
+        let (peer, is_late) = (request.peer, self.now.online >= *until);
         match (stage, self.channel(key).map(|channel| channel.terms().funding)) {
             (Stage::Ended(_), _) => {}
             (_, Some(funding)) => self.set_stage(key, Stage::Ended(Ok(funding))),
@@ -110,6 +130,9 @@ impl Shard {
             }
             (Stage::Negotiating(id), _) if self.openings.key_of(peer, *id) != Some(key) => {
                 self.end_proposal(key, "the peer disconnected");
+            }
+            _ if is_late && matches!(pause, Pause::At(_)) => {
+                self.end_proposal(key, "no funding transaction came within an hour");
             }
             _ if is_late => self.end_proposal(key, "the peer did not answer"),
             _ => {}
@@ -153,7 +176,10 @@ impl Shard {
         let key = opening.key();
         let request = self.proposals.get(&key).map(|proposed| &proposed.request);
         let (feerate, batch) = request.map(|it| (it.feerate, it.batch)).unwrap_or_default();
-        self.turn.output.chain.push(ToChain::Fund { key, output, feerate, batch });
+        match self.proposals.get_mut(&key).filter(|it| matches!(it.pause, Pause::Ahead)) {
+            Some(it) => (it.pause, it.until) = (Pause::At(output), self.now.online + LONGEST_PAUSE),
+            None => self.turn.output.chain.push(ToChain::Fund { key, output, feerate, batch }),
+        }
         self.openings.insert(peer, opening);
     }
 
@@ -197,6 +223,8 @@ impl Shard {
             self.refuse_opening(peer, opening.id(), reason);
         }
         self.set_stage(key, Stage::Ended(Err(reason.into())));
+        let soon = self.now.online + PATIENCE;
+        self.proposals.entry(key).and_modify(|it| it.until = it.until.min(soon));
         self.directory.release(key);
         self.turn.output.chain.push(ToChain::Forget(key));
         self.stop_dialling(peer);

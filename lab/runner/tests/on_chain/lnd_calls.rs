@@ -34,7 +34,7 @@ fn to_standby(stage: &Stage, runtime: &Runtime) -> Transport {
     })
 }
 
-fn standby(stage: &Stage, runtime: &Runtime) -> LightningClient<Transport> {
+pub fn standby(stage: &Stage, runtime: &Runtime) -> LightningClient<Transport> {
     LightningClient::new(to_standby(stage, runtime))
 }
 

@@ -5,6 +5,7 @@ mod accounting;
 mod batches;
 mod books;
 mod closes;
+mod cold_storage;
 mod doubt;
 mod expiry;
 mod exposure;

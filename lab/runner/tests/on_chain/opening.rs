@@ -10,7 +10,7 @@ use crate::stage::{Stage, with_fee, with_peers};
 const CAPACITY: u64 = 3_000_000;
 const OPEN_CHANNEL: u16 = 32;
 pub const ACCEPT_CHANNEL: u16 = 33;
-const FUNDING_CREATED: u16 = 34;
+pub const FUNDING_CREATED: u16 = 34;
 pub const FUNDING_SIGNED: u16 = 35;
 
 fn try_open(stage: &Stage, peer: usize, sat: u64) -> Result<String, String> {
