@@ -15,3 +15,7 @@ source, and none was timed.
 | When is an unconfirmed channel dropped? | After 2,016 blocks, as a peer's is, or only after a rival | After a rival. A late broadcast would otherwise fund a forgotten channel. The cost is that half a failed batch stays listed |
 
 The record of actions would have shown the signed transaction to every reader, who could have broadcast it early. It now hides those fields.
+
+**`bos open`** funds by PSBT even from the node's own wallet. A general signer would have needed stored leases, and a reserve check for transactions with foreign
+inputs. So `FundPsbt` pays only waiting channels, keeps its draft in memory, and `FinalizePsbt` signs only that. When it is due, it becomes an ordinary attempt,
+with its coins and the reserve checked again. The caller holds the signed transaction before the commitments exist, as LND's order of calls demands.

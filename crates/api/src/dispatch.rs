@@ -51,8 +51,8 @@ const CALLER_WITHIN: Duration = Duration::from_secs(5);
 const CALLER_SILENT: &str = "nothing was done, as the caller may have left: it did not answer an HTTP/2 PING within 5 s, \
     or connected by HTTP/1 longer ago than that";
 const LOOK_FIRST: &str = "it may have taken effect, so look before you repeat it";
-const OPENS_ANYWAY: &str = "a pending channel goes on opening, so do not repeat the call. One that \
-    still awaited its PSBT may have been given up, so broadcast nothing yourself";
+const OPENS_ANYWAY: &str = "if its PSBT was not finalized yet, broadcast nothing. Otherwise the \
+    channel goes on opening, so do not repeat the call";
 const CONNECT_WITHIN: Duration = Duration::from_secs(2);
 /// An eighth of what the smallest quota keeps for claims.
 const URGENT_RECORD_BYTES: usize = 64 << 10;

@@ -4,8 +4,8 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use bitcoin::absolute::LockTime;
 use bitcoin::transaction::Version;
-use bitcoin::{OutPoint, Psbt, Transaction, TxOut};
-use picket_chain::Ticket;
+use bitcoin::{FeeRate, OutPoint, Psbt, Transaction, TxOut};
+use picket_chain::{Lease, Ticket};
 use picket_router::OpenRequest;
 use tonic::Status;
 
@@ -37,6 +37,16 @@ pub trait Funder {
     ) -> Result<Vec<OutPoint>, Failure>;
     /// The channel's funding output, once every channel of that transaction has its commitment.
     fn funded(&self, ticket: Ticket) -> Result<Option<OutPoint>, Failure>;
+    /// Has the node's own wallet fund `template`, whose outputs must all be proposed channels'.
+    fn draft(
+        &self,
+        template: Transaction,
+        rate: Option<FeeRate>,
+    ) -> Result<(Psbt, Vec<Lease>), Failure>;
+    /// Signs and finalizes such a PSBT.
+    fn sign_draft(&self, psbt: Psbt) -> Result<Psbt, Failure>;
+    /// Frees the coins of the one that holds `coin`.
+    fn release(&self, id: [u8; 32], coin: OutPoint) -> Result<(), Failure>;
     /// Gives up a channel for which the peer has not been asked to sign.
     fn cancel(&self, ticket: Ticket) -> Result<(), Failure>;
 }

@@ -179,6 +179,8 @@ pub trait Node: Send + Sync {
     fn addresses(&self) -> Result<Vec<OwnAddress>, Failure>;
     /// The outputs of closed channels that unconfirmed transactions of ours spend.
     fn sweeps(&self) -> Result<Vec<Sweep>, Failure>;
+    /// The wallet's coins that PSBTs hold.
+    fn leases(&self) -> Result<Vec<picket_chain::Lease>, Failure>;
     /// The wallet's reserve if the node had `more` channels.
     fn reserve_with(&self, more: usize) -> Result<Amount, Failure>;
     /// Signs a message with the node's key, under a prefix that no transaction or gossip can have.

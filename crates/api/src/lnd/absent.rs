@@ -5,7 +5,7 @@ use tonic::Status;
 /// The answer to a call that Picket does not have.
 pub fn absent(path: &str) -> Status {
     let reason = match path.rsplit('/').next().unwrap_or_default() {
-        "FundPsbt" | "SignPsbt" | "FinalizePsbt" => "the node's wallet signs no PSBT",
+        "SignPsbt" | "LeaseOutput" => "the wallet leases and signs only what `FundPsbt` has made",
         "AddHoldInvoice" | "SettleInvoice" => "hold invoices are not built",
         "ExportChannelBackup"
         | "ExportAllChannelBackups"

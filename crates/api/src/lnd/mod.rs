@@ -5,6 +5,7 @@ mod acceptor;
 mod blinded;
 mod channels;
 mod closing;
+mod drafts;
 mod features;
 mod following;
 mod graph;

@@ -9,6 +9,7 @@ use tonic::{Request, Status};
 use super::following::pending;
 use super::transactions::outpoint;
 use super::{Answer, Lnd, sat, signed, wallet};
+use crate::funding::Step;
 use crate::input::*;
 use crate::proto::lnrpc::*;
 use crate::proto::walletrpc::wallet_kit_server::WalletKit;
@@ -18,7 +19,7 @@ use crate::proto::walletrpc::{self, BumpFeeRequest, BumpFeeResponse};
 const NORMAL_TARGET: i64 = 12;
 const MAX_OUTPUTS: usize = 100;
 
-fn check_min_confs(min_confs: i32) -> Result<(), Status> {
+pub fn check_min_confs(min_confs: i32) -> Result<(), Status> {
     match min_confs {
         0 | 1 => Ok(()),
         _ => Err(Status::unimplemented("`min_confs` may be 0 or 1; the wallet chooses the coins")),
@@ -102,7 +103,7 @@ impl Lnd {
         .into())
     }
 
-    fn outputs(&self, amounts: &HashMap<String, i64>) -> Result<Vec<TxOut>, Status> {
+    pub(super) fn outputs(&self, amounts: &HashMap<String, i64>) -> Result<Vec<TxOut>, Status> {
         if !(1..=MAX_OUTPUTS).contains(&amounts.len()) {
             return Err(Status::invalid_argument(format!(
                 "pay 1 to {MAX_OUTPUTS} addresses at a time"
@@ -148,12 +149,14 @@ impl Lnd {
             }
             _ => return Err(Status::invalid_argument("the request names two different peers")),
         };
+        // Some tools always name the smallest HTLC. The one in the settings needs no exception.
+        let least = signed(self.0.member.choices().settings().channels.min_htlc_msat);
         let opening = opening(&BatchOpenChannel {
             node_pubkey,
             local_funding_amount: it.local_funding_amount,
             push_sat: it.push_sat,
             private: it.private,
-            min_htlc_msat: it.min_htlc_msat,
+            min_htlc_msat: if it.min_htlc_msat == least { 0 } else { it.min_htlc_msat },
             remote_csv_delay: it.remote_csv_delay,
             close_address: it.close_address,
             commitment_type: it.commitment_type,
@@ -245,12 +248,42 @@ impl WalletKit for Lnd {
         Ok(wallet::pending_sweeps(&self.0).await?.into())
     }
 
-    /// No call leases a coin.
+    async fn fund_psbt(
+        &self,
+        request: Request<walletrpc::FundPsbtRequest>,
+    ) -> Answer<walletrpc::FundPsbtResponse> {
+        self.draft(request.into_inner()).await
+    }
+
+    async fn finalize_psbt(
+        &self,
+        request: Request<walletrpc::FinalizePsbtRequest>,
+    ) -> Answer<walletrpc::FinalizePsbtResponse> {
+        self.sign_draft(request.into_inner()).await
+    }
+
+    async fn release_output(
+        &self,
+        request: Request<walletrpc::ReleaseOutputRequest>,
+    ) -> Answer<walletrpc::ReleaseOutputResponse> {
+        self.release(request.into_inner()).await
+    }
+
+    async fn publish_transaction(
+        &self,
+        request: Request<walletrpc::Transaction>,
+    ) -> Answer<walletrpc::PublishResponse> {
+        crate::opening::fund(&self.0, None, request.into_inner().tx_hex, Step::Finalize).await?;
+        Ok(walletrpc::PublishResponse::default().into())
+    }
+
     async fn list_leases(
         &self,
         _: Request<walletrpc::ListLeasesRequest>,
     ) -> Answer<walletrpc::ListLeasesResponse> {
-        Ok(walletrpc::ListLeasesResponse {}.into())
+        let leases = self.0.active()?.read(|node| node.leases()).await?;
+        let locked_utxos = leases.into_iter().map(super::drafts::lease).collect();
+        Ok(walletrpc::ListLeasesResponse { locked_utxos }.into())
     }
 
     async fn list_addresses(

@@ -536,6 +536,10 @@ impl Node for Scripted {
         })
     }
 
+    fn leases(&self) -> Result<Vec<picket_chain::Lease>, Failure> {
+        Ok(Vec::new())
+    }
+
     fn funder(&self) -> &dyn picket_api::funding::Funder {
         unimplemented!("openings in steps are tested on a cluster")
     }

@@ -87,15 +87,16 @@ impl Running {
         let rate = picket_onchain::Feerates::padded(fee / tx.weight());
         check_rate(rate, self.market.rates.floor)?;
         self.check_reserve_for(tx)?;
-        Ok(Some(self.wallet.received(tx)))
+        Ok((!self.spends_wallet(tx)).then(|| self.wallet.received(tx)))
     }
 
     fn check_reserve_for(&self, tx: &Transaction) -> Result<()> {
+        if self.spends_wallet(tx) {
+            return self.check_draft(tx);
+        }
         if self.journal.state().outside.handed(&tx.compute_txid()).is_some() {
             return Ok(());
         }
-        let is_foreign = spent_by(tx).iter().all(|coin| self.wallet.value_of(coin).is_none());
-        ensure!(is_foreign, "the transaction spends coins of the node's wallet");
         let channels = self.journal.state().outside.paid_by(tx)?.len();
         let deposits = tx.output.iter().filter(|it| self.wallet.owns(it)).map(|it| it.value);
         let funds = self.balance(0).1 + reserve::funds(deposits, &self.market.rates);
@@ -122,6 +123,8 @@ impl Running {
         self.journal.record(Record::Outside(Change::Handed(handed)));
         self.unsent.insert(txid);
         self.reviewed = None;
+        self.adopt_drafts();
+        self.refresh_balance();
         Ok(())
     }
 

@@ -3,6 +3,7 @@
 mod arrivals;
 mod batches;
 mod bookkeeping;
+mod drafts;
 mod evidence;
 mod following;
 mod handed;
@@ -11,6 +12,7 @@ mod stranded;
 mod treasury;
 mod versions;
 
+pub use self::drafts::Lease;
 pub use self::treasury::check_rate;
 
 use std::collections::{HashMap, HashSet};
@@ -73,6 +75,7 @@ pub(crate) struct Running {
     scanner: Scanner,
     fundings: Fundings,
     batches: batches::Batches,
+    drafts: Vec<drafts::Draft>,
     closes: Closes,
     wallet: Wallet,
     market: Market,
@@ -165,6 +168,7 @@ impl Service {
             scanner,
             fundings,
             batches: Default::default(),
+            drafts: Vec::new(),
             closes: Closes::new(journal.clone(), keys),
             journal,
             wallet,
@@ -355,6 +359,7 @@ impl Running {
         self.cancel_stranded_payments(height);
         self.search_for_lost_coins();
         self.drop_unsigned_handed(height);
+        self.adopt_drafts();
         let mempools = self.follower.mempools();
         let vacated = std::mem::take(&mut self.vacated);
         let rates = self.market.within_reason();
@@ -406,7 +411,8 @@ impl Running {
         let before = std::mem::replace(&mut self.offered, due.iter().map(|it| *it.0).collect());
         self.follower.retract(&(&before - &self.offered));
         for (txid, handed) in self.due_handed(&state) {
-            if sends_all || unsent.contains(txid) {
+            let is_own = state.attempts.contains_key(txid) || self.spends_wallet(&handed.tx);
+            if !is_own && (sends_all || unsent.contains(txid)) {
                 review.broadcasts.push(vec![handed.tx.clone()]);
             }
         }

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use bitcoin::{Amount, FeeRate, OutPoint, TxOut, Txid};
+use bitcoin::{Amount, FeeRate, OutPoint, Transaction, TxOut, Txid};
 use picket_channel::ChannelKey;
 use picket_onchain::{Input, reserve};
 use tracing::error;
@@ -12,7 +12,7 @@ use tracing::error;
 use super::Running;
 use crate::bidder::{Allowance, Bidder, Lineage, Payment};
 use crate::books::{outputs, total};
-use crate::state::Record;
+use crate::state::{Attempt, Record, spent_by};
 use crate::{Balance, Estimate};
 
 /// How often the shards are asked about their HTLCs.
@@ -51,27 +51,8 @@ impl Running {
         outputs: &[TxOut],
         rate: Option<FeeRate>,
     ) -> Result<Vec<OutPoint>> {
-        let rate = self.checked_rate(rate)?;
-        let value: Amount = outputs.iter().map(|output| output.value).sum();
-        let ((balance, funds), sat) = (self.balance(0), value.to_sat());
-        ensure!(
-            value <= balance.confirmed,
-            "{sat} sat is more than the wallet's {} sat in free, confirmed coins",
-            balance.confirmed.to_sat()
-        );
-
-        let (attempt, fee) = self.payment(key, outputs, rate)?.sign(self.free_coins())?;
+        let (attempt, fee) = self.sign_payment(key, outputs, rate)?;
         let tx = attempt.tx();
-        let spent = attempt.inputs().filter_map(|coin| self.wallet.value_of(&coin));
-        // Money that goes to one of the wallet's own addresses is not counted on.
-        let change = tx.output.iter().filter(|it| !outputs.contains(it)).map(|it| it.value);
-        let reserve = self.reserve(key.map_or(0, |_| outputs.len()));
-        ensure!(
-            funds + reserve::funds(change, &self.market.rates)
-                >= reserve::funds(spent, &self.market.rates) + reserve,
-            "the wallet must keep {} sat to pay for claims; deposit more, or spend less than {sat} sat",
-            reserve.to_sat()
-        );
         let txid = tx.compute_txid();
         let vout = |output| tx.output.iter().position(|paid| paid == output).expect("it is paid");
         let outpoints = outputs.iter().map(|it| OutPoint::new(txid, vout(it) as u32)).collect();
@@ -79,6 +60,57 @@ impl Running {
         let allowance = Allowance { fee, evictions: BTreeSet::new() };
         lineage.log(&self.journal, &attempt, &BTreeSet::new(), &allowance)?;
         Ok(outpoints)
+    }
+
+    /// Signs such a payment, if it leaves the reserve. Also returns the most that it should pay.
+    pub(super) fn sign_payment(
+        &mut self,
+        key: Option<ChannelKey>,
+        outputs: &[TxOut],
+        rate: Option<FeeRate>,
+    ) -> Result<(Attempt, Amount)> {
+        let rate = self.checked_rate(rate)?;
+        let value: Amount = outputs.iter().map(|output| output.value).sum();
+        let (balance, sat) = (self.balance(0).0, value.to_sat());
+        ensure!(
+            value <= balance.confirmed,
+            "{sat} sat is more than the wallet's {} sat in free, confirmed coins",
+            balance.confirmed.to_sat()
+        );
+
+        let (attempt, fee) = self.payment(key, outputs, rate)?.sign(self.free_coins())?;
+        self.check_reserve_after(attempt.tx(), outputs, key.map_or(0, |_| outputs.len()))?;
+        Ok((attempt, fee))
+    }
+
+    /// Requires that `tx` and all drafts leave the reserve, with so many `more` channels. Money that
+    /// is `paid` to one of the wallet's own addresses is not counted on.
+    pub(super) fn check_reserve_after(
+        &self,
+        tx: &Transaction,
+        paid: &[TxOut],
+        mut more: usize,
+    ) -> Result<()> {
+        let (txid, mut all) = (tx.compute_txid(), vec![tx]);
+        for draft in self.drafts().filter(|draft| draft.tx.compute_txid() != txid) {
+            all.push(&draft.tx);
+            if self.journal.state().outside.handed(&draft.tx.compute_txid()).is_none() {
+                more += draft.channels;
+            }
+        }
+        let inputs = all.iter().flat_map(|tx| &tx.input);
+        let spent = inputs.filter_map(|input| self.wallet.value_of(&input.previous_output));
+        let is_change = |output: &&TxOut| self.wallet.owns(output) && !paid.contains(output);
+        let change = all.iter().flat_map(|tx| &tx.output).filter(is_change).map(|it| it.value);
+        let reserve = self.reserve(more);
+        ensure!(
+            self.balance(0).1 + reserve::funds(change, &self.market.rates)
+                >= reserve::funds(spent, &self.market.rates) + reserve,
+            "the wallet must keep {} sat to pay for claims; deposit more, or spend less than {} sat",
+            reserve.to_sat(),
+            total(tx.output.iter().filter(|output| !is_change(output))).to_sat()
+        );
+        Ok(())
     }
 
     /// What a withdrawal of `outputs` would spend and pay. Nothing is signed.
@@ -103,7 +135,8 @@ impl Running {
     }
 
     fn free_coins(&self) -> Vec<&Input> {
-        let reserved = self.reserved();
+        let mut reserved = self.reserved();
+        reserved.extend(self.drafts().flat_map(|draft| spent_by(&draft.tx)));
         self.wallet.coins().iter().filter(|coin| !reserved.contains(&coin.outpoint)).collect()
     }
 

@@ -3,10 +3,10 @@
 
 use std::thread::sleep;
 
-use bitcoin::{OutPoint, Transaction, TxOut};
+use bitcoin::{FeeRate, OutPoint, Psbt, Transaction, TxOut};
 use picket_api::Failure;
 use picket_api::funding::{Funder, Proposing, Step};
-use picket_chain::{Offer, Ticket};
+use picket_chain::{Lease, Offer, Ticket};
 use picket_channel::{ChannelKey, Msat};
 use picket_router::{OpenRequest, Paused};
 
@@ -170,6 +170,30 @@ impl Funder for Ties {
             }
             _ => Ok(None),
         }
+    }
+
+    fn draft(
+        &self,
+        template: Transaction,
+        rate: Option<FeeRate>,
+    ) -> Result<(Psbt, Vec<Lease>), Failure> {
+        let chain = &self.active().chain;
+        let channels = chain.with_state(|it| it.outside().paid_by(&template)).map_err(refused)?;
+        if self.stages(&channels)?.len() < template.output.len() {
+            return Err(refused("by PSBT the wallet pays only channels that wait for one"));
+        }
+        let draft = chain.draft(template.output, rate).map_err(refused)?;
+        self.committed(async { draft })
+    }
+
+    fn sign_draft(&self, psbt: Psbt) -> Result<Psbt, Failure> {
+        let signed = self.active().chain.sign_draft(psbt).map_err(refused)?;
+        self.committed(async { signed })
+    }
+
+    fn release(&self, id: [u8; 32], coin: OutPoint) -> Result<(), Failure> {
+        self.active().chain.release(id, coin).map_err(refused)?;
+        self.committed(async {})
     }
 
     fn cancel(&self, ticket: Ticket) -> Result<(), Failure> {

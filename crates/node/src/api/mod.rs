@@ -307,6 +307,11 @@ impl Node for Ties {
         self.committed(async { sweeps })
     }
 
+    fn leases(&self) -> Result<Vec<picket_chain::Lease>, Failure> {
+        let leases = self.active().chain.leases().map_err(refused)?;
+        self.committed(async { leases })
+    }
+
     fn reserve_with(&self, more: usize) -> Result<Amount, Failure> {
         let reserve = self.active().chain.reserve_with(more).map_err(refused)?;
         self.committed(async { reserve })

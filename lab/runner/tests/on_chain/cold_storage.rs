@@ -15,6 +15,10 @@ use picket_api::proto::lnrpc::{
     FundingPsbtFinalize, FundingPsbtVerify, FundingShim, FundingShimCancel, FundingTransitionMsg,
     OpenChannelRequest, OpenStatusUpdate, PsbtShim,
 };
+use picket_api::proto::walletrpc::wallet_kit_client::WalletKitClient;
+use picket_api::proto::walletrpc::{
+    self, FinalizePsbtRequest, FundPsbtRequest, ReleaseOutputRequest, UtxoLease,
+};
 use picket_peers::{Direction, PeerIndex, Presence};
 use picket_simchain::Sender;
 use tokio::runtime::Runtime;
@@ -22,11 +26,11 @@ use tonic::{Status, Streaming};
 
 use crate::accounting::totals;
 use crate::closes::withhold;
-use crate::lnd_calls::standby;
+use crate::lnd_calls::{standby, to_standby};
 use crate::opening::{ACCEPT_CHANNEL, FUNDING_CREATED, FUNDING_SIGNED, wait_until_wallet_is_whole};
 use crate::stage::{Stage, with_peers};
 
-pub const CAPACITY: u64 = 1_000_000;
+const CAPACITY: u64 = 1_000_000;
 const PUSH: u64 = 100_000;
 const COIN: Amount = Amount::from_sat(50_000_000);
 
@@ -85,26 +89,21 @@ fn signed(psbt: &Psbt) -> Psbt {
 }
 
 /// A caller of LND's API, through a standby.
-pub struct Client<'a>(pub &'a Stage, pub Runtime);
+struct Client<'a>(&'a Stage, Runtime);
 
-pub struct Opening {
+struct Opening {
     id: Vec<u8>,
-    pub template: Psbt,
+    template: Psbt,
     updates: Streaming<OpenStatusUpdate>,
 }
 
 impl Client<'_> {
-    pub fn new(stage: &Stage) -> Client<'_> {
+    fn new(stage: &Stage) -> Client<'_> {
         wait_until_wallet_is_whole(stage);
         Client(stage, Runtime::new().unwrap())
     }
 
-    pub fn open(
-        &self,
-        peer: usize,
-        base: Option<&Psbt>,
-        no_publish: bool,
-    ) -> Result<Opening, Status> {
+    fn open(&self, peer: usize, base: Option<&Psbt>, no_publish: bool) -> Result<Opening, Status> {
         let id = rand::random::<[u8; 32]>().to_vec();
         let base_psbt = base.map(Psbt::serialize).unwrap_or_default();
         let psbt_shim = Some(PsbtShim { pending_chan_id: id.clone(), base_psbt, no_publish });
@@ -136,7 +135,7 @@ impl Client<'_> {
         self.1.block_on(standby(self.0, &self.1).funding_state_step(message)).map(drop)
     }
 
-    pub fn verify(&self, opening: &Opening, psbt: &Psbt) -> Result<(), Status> {
+    fn verify(&self, opening: &Opening, psbt: &Psbt) -> Result<(), Status> {
         self.step(Trigger::PsbtVerify(FundingPsbtVerify {
             funded_psbt: psbt.serialize(),
             pending_chan_id: opening.id.clone(),
@@ -144,7 +143,7 @@ impl Client<'_> {
         }))
     }
 
-    pub fn finalize(&self, opening: &Opening, psbt: &Psbt) -> Result<(), Status> {
+    fn finalize(&self, opening: &Opening, psbt: &Psbt) -> Result<(), Status> {
         self.step(Trigger::PsbtFinalize(FundingPsbtFinalize {
             signed_psbt: psbt.serialize(),
             pending_chan_id: opening.id.clone(),
@@ -162,14 +161,14 @@ impl Client<'_> {
 }
 
 #[track_caller]
-pub fn assert_refused<T>(outcome: Result<T, impl std::fmt::Display>, reason: &str) {
+fn assert_refused<T>(outcome: Result<T, impl std::fmt::Display>, reason: &str) {
     let refusal = outcome.err().expect("it should be refused").to_string();
     assert!(refusal.contains(reason), "{refusal}");
 }
 
 /// Mines a block, at which the node sends all that is due.
 #[track_caller]
-pub fn assert_nothing_sent(stage: &Stage) {
+fn assert_nothing_sent(stage: &Stage) {
     stage.mine(1);
     stage.eventually("the node to see the block", || {
         (stage.metric("block_height")? == f64::from(stage.height())).then_some(())
@@ -180,7 +179,7 @@ pub fn assert_nothing_sent(stage: &Stage) {
 
 /// Mines `tx` once it is out, and pays over the two channels that it funds.
 #[track_caller]
-pub fn see_both_open(stage: &Stage, tx: &Transaction) {
+fn see_both_open(stage: &Stage, tx: &Transaction) {
     stage.eventually("the funding", || stage.chain.transaction(tx.compute_txid()).unwrap());
     stage.eventually("both channels", || {
         stage.mine(1);
@@ -392,5 +391,46 @@ fn a_batch_from_the_wallet_goes_on_without_an_absent_peer() {
         let tx = stage.eventually("the funding", || stage.chain.mempool().unwrap().pop()).tx;
         assert_eq!(tx.output.len(), 3);
         see_both_open(stage, &tx);
+    });
+}
+
+#[test]
+fn the_nodes_own_wallet_funds_by_psbt_and_publishes_after_a_takeover() {
+    with_peers(3, |stage| {
+        let client = Client::new(stage);
+        let (runtime, wallet) = (&client.1, || WalletKitClient::new(to_standby(stage, &client.1)));
+        let fund = |psbt: &Psbt| {
+            let request =
+                FundPsbtRequest { psbt: psbt.serialize(), sat_per_vbyte: 3, ..Default::default() };
+            runtime.block_on(wallet().fund_psbt(request)).map(|it| it.into_inner())
+        };
+        let sign = |funded_psbt| {
+            let request = FinalizePsbtRequest { funded_psbt, ..Default::default() };
+            runtime.block_on(wallet().finalize_psbt(request)).map(|it| it.into_inner())
+        };
+        let [first, second] = client.open_two();
+        let mut stranger = second.template.clone();
+        stranger.unsigned_tx.output[0].script_pubkey = segwit();
+        assert_refused(fund(&stranger), "only channels");
+
+        let dropped = fund(&second.template).unwrap();
+        assert_refused(fund(&second.template), "cannot pay");
+        let UtxoLease { id, outpoint, .. } = dropped.locked_utxos[0].clone();
+        runtime.block_on(wallet().release_output(ReleaseOutputRequest { id, outpoint })).unwrap();
+        assert_refused(sign(dropped.funded_psbt), "`FundPsbt` has made");
+
+        let whole = sign(fund(&second.template).unwrap().funded_psbt).unwrap();
+        let psbt = Psbt::deserialize(&whole.signed_psbt).unwrap();
+        client.finalize(&first, &psbt).unwrap();
+        assert_nothing_sent(stage);
+        for _ in 0..2 {
+            stage.take_over();
+            let request =
+                walletrpc::Transaction { tx_hex: whole.raw_final_tx.clone(), label: "".into() };
+            runtime.block_on(wallet().publish_transaction(request)).unwrap();
+            assert_eq!(stage.rows("wallet")[0]["confirmed_sat"], 0);
+        }
+        see_both_open(stage, &psbt.unsigned_tx);
+        assert_eq!(totals(stage, "")["open-fee"], -1000 * psbt.fee().unwrap().to_sat() as i64);
     });
 }

@@ -24,7 +24,7 @@ use crate::stage::{SHARE, Stage, output, with_peers};
 const CLOSING_SIGNED: u16 = 39;
 
 /// It may be the host that was killed last, so this waits until it answers.
-fn to_standby(stage: &Stage, runtime: &Runtime) -> Transport {
+pub fn to_standby(stage: &Stage, runtime: &Runtime) -> Transport {
     stage.eventually("a standby to answer", || {
         runtime.block_on(async {
             let standby = transport(stage, stage.testbed.active().others()[0]).unwrap();
