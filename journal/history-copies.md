@@ -100,8 +100,50 @@ No thread was near a full core during a copy. The window stayed at about 10 piec
 
 Three runs of 30 and 300 million attempts and of `aged.toml` did end on an idle machine, but their script was cut off by its time limit before it printed anything.
 
+## At 300 million
+
+The tries that gave nothing had put every size under one time limit, and making the largest history takes nearly nine minutes by itself. This time each size ran alone, as
+`picket-lab bench age --alone --attempts N --closed-channels N`, which prints each figure as it comes. The build was `c4093dfa`, on an idle virtual machine of 32 AMD EPYC cores.
+
+| | 30 million | Again | 300 million | Wanted |
+|---|---|---|---|---|
+| Making the history; the whole run, s | 45; 95 | 59; 116 | 518; 719 | |
+| The cores' wait for their host, s in all | 0.2 | 31 | 15 | |
+| From a start to `/health/standby`, s | 1.45 | 1.18 | 1.53 | 3 |
+| The first `FeeReport`, s | 0.05 | 0.06 | 0.07 | |
+| A blank machine votes and can take over, s | 0.48 | 0.73 | 0.61 | 30 |
+| It holds everything, s | 10.6 | 12.4 | 99.3 | |
+| The copy's share of its links, % | 79 | **68** | 85 | 70 |
+| The p99's rise, % | 19 | **69** | 47 | 50 |
+| Finding a cheat's HTLCs, s | 0.10 | 0.17 | 0.08 | 1 |
+| One channel's last day, s | 0.13 | 0.20 | 0.13 | 0.5 |
+| The active's memory, MB | 99 | 96 | 104 | 50 more |
+| Exporting the last day, s | **5.5** | **7.6** | **7.4** | 4.9 |
+| That is, ns a forward | 335 | 458 | 392 | 258 for a full day |
+
+With no history the active took 85 MB in each of three runs, on another machine, which was busy. Apart from the copy, ten times the age cost 6 to 8 MB, and less time than two runs of one size differ by.
+
+`aged.toml` passed twice at full size. The outage's p99 was 2.65 and 2.71 s, a host protected the node again within 1.04 and 0.84 s, and memory was 280 and 265 MB.
+A third run was cut off by the clock after 165 s, of which setting up takes about 150, and gave no figures.
+
+`a_host_that_was_wiped_after_the_conversion_punishes_older_htlcs_through_power_losses`, in `lab/runner/tests/age/conversion.rs`, passed six times of six on the busy machine. Each run draws its own moments to cut the power.
+
+### Where an export's time goes
+
+One `perf record` of an export of 2.2 million forwards, at a load of about 250, so only its CPU time means anything.
+
+| Stage | CPU, ns a forward | Largest part |
+|---|---|---|
+| The node reads, verifies and encodes, two pages at a time | 258 | None is over 8%. SHA-256 is 7% |
+| The command decodes | 102 | Varints |
+| It prints, on one thread | 193 | 30% is two loads of the channels' texts, probably cache misses |
+
+The guess that one function was to blame was wrong. Printing alone would take 3.7 s for a day. The rest is probably waiting, which was not measured: each page holds one of
+the two places for queries while a write commits, to prove its answer current, and while it reads the disk. Nothing was changed, since that machine could not have shown a gain.
+
 ## What remains
 
-- **The table at 300 million attempts, `aged.toml`, the export's target and the copy's two are not shown.** They need a quiet machine. On two links of 50 Mbit/s the copy used 81%.
+- **An export misses its target by half.** One streamed call would wait for one commit, where a day's pages wait for 190.
+- **The copy missed both its targets in one run of three**, that in which the machine's host was busiest. 300 million attempts ran only once. On two links of 50 Mbit/s the copy used 81%.
 - Nothing reads the arbiters' files back, so damage there is found only when a host needs that block. The other arbiter has it too.
 - A blank host still fetches unconverted segments one at a time.

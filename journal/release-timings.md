@@ -82,7 +82,11 @@ So the workload cannot pass as it stands. The node could even out the entries on
 
 ### Age
 
-The page has the one run of 30 million attempts, at `94ade67`. Its copy took 11.0 s. The time ran out while the history of 300 million was being built, before `aged.toml`.
+One run of 30 million attempts, at `94ade67`: a start in 1.47 s, a blank machine in 0.64, a cheat's HTLCs in 0.11, a channel's day in 0.13, 98 MB, and an export in **5.6**.
+Its copy took 11.0 s, at 77% of the links, and lifted the p99 from 11 to 14 ms. The time ran out while the history of 300 million was being built, before `aged.toml`.
+
+Shortly before, `aged.toml` with a tenth of its history took 275 to 278 MB in five runs on 16 busy cores. **One missed its limits on the added wait and on a host's return.**
+The page has [later runs at full size](history-copies.md#at-300-million).
 
 ## Before 0.7.0 was finished
 
