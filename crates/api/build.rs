@@ -12,6 +12,8 @@ fn main() -> std::io::Result<()> {
             &[
                 "proto/lnrpc.proto",
                 "proto/invoicesrpc.proto",
+                "proto/chainrpc.proto",
+                "proto/signrpc.proto",
                 "proto/routerrpc.proto",
                 "proto/picket.proto",
                 "proto/books.proto",

@@ -51,6 +51,9 @@ pub use watch::SealedHealth;
 /// The messages, servers and clients generated from `proto/`.
 #[allow(missing_docs, clippy::enum_variant_names, reason = "generated code")]
 pub mod proto {
+    pub mod chainrpc {
+        tonic::include_proto!("chainrpc");
+    }
     pub mod invoicesrpc {
         tonic::include_proto!("invoicesrpc");
     }
@@ -59,6 +62,9 @@ pub mod proto {
     }
     pub mod picket {
         tonic::include_proto!("picket");
+    }
+    pub mod signrpc {
+        tonic::include_proto!("signrpc");
     }
     pub mod verrpc {
         tonic::include_proto!("verrpc");

@@ -34,6 +34,7 @@ pub const METHODS: &[(&str, Call, &str)] = &[
     ("/lnrpc.Lightning/DescribeGraph", Read, "info:read"),
     ("/lnrpc.Lightning/DisconnectPeer", Set, "peers:write"),
     ("/lnrpc.Lightning/EstimateFee", Read, "onchain:read"),
+    ("/lnrpc.Lightning/ExportAllChannelBackups", Read, "offchain:read"),
     ("/lnrpc.Lightning/FeeReport", Read, "offchain:read"),
     ("/lnrpc.Lightning/ForwardingHistory", Read, "offchain:read"),
     ("/lnrpc.Lightning/FundingStateStep", Spend, "onchain:write offchain:write"),
@@ -59,6 +60,7 @@ pub const METHODS: &[(&str, Call, &str)] = &[
     ("/lnrpc.Lightning/SendCoins", Spend, "onchain:write"),
     ("/lnrpc.Lightning/SendMany", Spend, "onchain:write"),
     ("/lnrpc.Lightning/SignMessage", Set, "message:write"),
+    ("/lnrpc.Lightning/SubscribeChannelBackups", Stream, "offchain:read"),
     ("/lnrpc.Lightning/SubscribeChannelEvents", Stream, "offchain:read"),
     ("/lnrpc.Lightning/SubscribeChannelGraph", Stream, "info:read"),
     ("/lnrpc.Lightning/SubscribeInvoices", Stream, "invoices:read"),
@@ -81,7 +83,11 @@ pub const METHODS: &[(&str, Call, &str)] = &[
     ("/routerrpc.Router/SendToRouteV2", Repeatable, "offchain:write"),
     ("/routerrpc.Router/SubscribeHtlcEvents", Stream, "offchain:read"),
     ("/routerrpc.Router/TrackPaymentV2", Stream, "offchain:read"),
+    ("/routerrpc.Router/TrackPayments", Stream, "offchain:read"),
     ("/routerrpc.Router/UpdateChanStatus", Set, "offchain:write"),
+    ("/chainrpc.ChainNotifier/RegisterBlockEpochNtfn", Stream, "onchain:read"),
+    // Its caller could connect to a peer as the node, and have it close a channel.
+    ("/signrpc.Signer/DeriveSharedKey", Set, "signer:generate onchain:write offchain:write"),
     ("/verrpc.Versioner/GetVersion", Read, "info:read"),
     ("/walletrpc.WalletKit/BumpFee", Set, "onchain:write"),
     ("/walletrpc.WalletKit/EstimateFee", Read, "onchain:read"),
@@ -207,7 +213,8 @@ mod tests {
     /// A change that was listed among the reads would be open to every token.
     #[test]
     fn every_method_has_a_row_and_only_those_named_as_reads_are_open_to_readers() {
-        let verbs = "Get List Lookup Query Describe Decode Estimate Export Subscribe Track";
+        let verbs =
+            "Get List Lookup Query Describe Decode Estimate Export Subscribe Track Register";
         let others = "Status ClosedChannels PendingChannels WalletBalance ChannelBalance \
                       ForwardingHistory FeeReport BuildRoute VerifyMessage PendingSweeps \
                       RequiredReserve";

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bitcoin::{Address, Amount, FeeRate, OutPoint, TxOut, Txid};
+use bitcoin::{Address, Amount, BlockHash, FeeRate, OutPoint, TxOut, Txid};
 use picket_chain::{Balance, Close, Estimate, OwnAddress, Sweep};
 use picket_channel::{ChannelKey, Height, HtlcId, NodeId, PeerAddress, ShortChannelId};
 use picket_config::HostId;
@@ -99,6 +99,13 @@ pub trait Node: Send + Sync {
         &self,
         keys: Vec<ChannelKey>,
     ) -> Result<BTreeMap<ChannelKey, Vec<PendingHtlc>>, Failure>;
+    /// The latest blocks, the tip last. It waits for a commit only if the tip is not the `known` one.
+    fn blocks(
+        &self,
+        known: Option<(Height, BlockHash)>,
+    ) -> Result<Vec<(Height, BlockHash)>, Failure>;
+    /// This host's static list of channels, and the outputs in it. It may lag the log or lead it.
+    fn channel_list(&self) -> Result<(Vec<u8>, Vec<OutPoint>), Failure>;
     /// A page of the selected forwards.
     fn forwards(
         &self,

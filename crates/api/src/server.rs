@@ -19,12 +19,14 @@ use crate::dispatch::Dispatcher;
 use crate::instance::{HOST_PATH, Instance};
 use crate::lnd::Lnd;
 use crate::operator::Operations;
+use crate::proto::chainrpc::chain_notifier_server::ChainNotifierServer;
 use crate::proto::invoicesrpc::invoices_server::InvoicesServer;
 use crate::proto::lnrpc::lightning_server::LightningServer;
 use crate::proto::lnrpc::state_server::StateServer;
 use crate::proto::picket::books_server::BooksServer;
 use crate::proto::picket::operator_server::OperatorServer;
 use crate::proto::routerrpc::router_server::RouterServer;
+use crate::proto::signrpc::signer_server::SignerServer;
 use crate::proto::verrpc::versioner_server::VersionerServer;
 use crate::proto::walletrpc::wallet_kit_server::WalletKitServer;
 use crate::{Member, Node, watch};
@@ -71,6 +73,8 @@ impl Api {
             .add_service(StateServer::new(Lnd(instance.clone())))
             .add_service(RouterServer::new(Lnd(instance.clone())))
             .add_service(WalletKitServer::new(Lnd(instance.clone())))
+            .add_service(ChainNotifierServer::new(Lnd(instance.clone())))
+            .add_service(SignerServer::new(Lnd(instance.clone())))
             .add_service(VersionerServer::new(Lnd(instance.clone())))
             .add_service(BooksServer::new(Bookkeeper::new(instance.clone())))
             .add_service(OperatorServer::new(Operations(instance.clone())));

@@ -215,6 +215,11 @@ impl State {
         self.recent.back().copied()
     }
 
+    /// The newest blocks examined, the tip last.
+    pub fn recent_blocks(&self) -> Vec<(Height, BlockHash)> {
+        self.recent.iter().copied().collect()
+    }
+
     /// What the shards are told of this state.
     pub(crate) fn view(&self, is_fresh: bool) -> View {
         let (height, hash) = self.tip().unwrap_or((Height(0), BlockHash::all_zeros()));

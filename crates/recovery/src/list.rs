@@ -278,6 +278,21 @@ impl ChannelList {
         to.flush()
     }
 
+    /// The bytes of the file in `folder`, and the funding outputs that it lists.
+    pub fn copy_from(folder: &Path) -> Result<(Vec<u8>, Vec<OutPoint>)> {
+        #[derive(Deserialize)]
+        struct Named {
+            funding: OutPoint,
+        }
+        let path = folder.join(FILE_NAME);
+        let read = || {
+            let bytes = fs::read(&path)?;
+            let file: File<Vec<Named>> = serde_json::from_slice(&bytes)?;
+            anyhow::Ok((bytes, file.channels.into_iter().map(|row| row.funding).collect()))
+        };
+        read().with_context(|| format!("cannot read the channel list {}", path.display()))
+    }
+
     /// Whether the file is what [`save`](Self::save) would write.
     pub(crate) fn is_saved_in(&self, path: &Path, cluster: &str) -> io::Result<bool> {
         let [mut saved, mut ours] = [(); 2].map(|()| sha256::Hash::engine());

@@ -7,13 +7,13 @@ pub fn absent(path: &str) -> Status {
     let reason = match path.rsplit('/').next().unwrap_or_default() {
         "SignPsbt" | "LeaseOutput" => "the wallet leases and signs only what `FundPsbt` has made",
         "AddHoldInvoice" | "SettleInvoice" => "hold invoices are not built",
-        "ExportChannelBackup"
-        | "ExportAllChannelBackups"
-        | "SubscribeChannelBackups"
-        | "VerifyChanBackup"
-        | "RestoreChannelBackups" => {
-            "LND's backups only restore an LND wallet. Each host keeps node/channels.json in its \
-             data folder, for `picket recover`"
+        "ExportChannelBackup" | "VerifyChanBackup" | "RestoreChannelBackups" => {
+            "the backup is one list of all channels, which `picket recover` checks and uses when \
+             the cluster is lost; get it with `lncli exportchanbackup --all`"
+        }
+        "DeriveNextKey" | "DeriveKey" | "SignOutputRaw" | "ComputeInputScript" => {
+            "the node signs no script for a tool, so coins that one locked to a key from here \
+             could never be spent"
         }
         "GetMissionControlConfig" | "SetMissionControlConfig" => {
             "the search for routes has none of LND's estimators, and no settings"

@@ -21,6 +21,7 @@ mod psbt;
 mod routes;
 mod seat;
 mod sending;
+mod shared_key;
 mod spending;
 mod state;
 mod subscriptions;
@@ -145,6 +146,22 @@ impl Lightning for Lnd {
         _: Request<ChannelEventSubscription>,
     ) -> Answer<Events<ChannelEventUpdate>> {
         self.0.active()?.feeds.channels.subscribe(self).await
+    }
+
+    async fn export_all_channel_backups(
+        &self,
+        _: Request<ChanBackupExportRequest>,
+    ) -> Answer<ChanBackupSnapshot> {
+        Ok(subscriptions::backups::export(self).await?.into())
+    }
+
+    type SubscribeChannelBackupsStream = Events<ChanBackupSnapshot>;
+
+    async fn subscribe_channel_backups(
+        &self,
+        _: Request<ChannelBackupSubscription>,
+    ) -> Answer<Events<ChanBackupSnapshot>> {
+        Ok(subscriptions::backups::subscribe(self).await?.into())
     }
 
     type SubscribePeerEventsStream = Events<PeerEvent>;
@@ -447,6 +464,16 @@ impl Router for Lnd {
         let TrackPaymentRequest { payment_hash, no_inflight_updates } = request.into_inner();
         let hash = payments::parse_hash(&payment_hash)?;
         Ok(payments::track(self.0.clone(), hash, None, no_inflight_updates).await?.into())
+    }
+
+    type TrackPaymentsStream = payments::Updates;
+
+    async fn track_payments(
+        &self,
+        request: Request<crate::proto::routerrpc::TrackPaymentsRequest>,
+    ) -> Answer<payments::Updates> {
+        let only_ends = request.get_ref().no_inflight_updates;
+        Ok(subscriptions::payments::all(self.0.clone(), only_ends).await?.into())
     }
 
     type SubscribeHtlcEventsStream = htlc_events::Events;

@@ -56,7 +56,6 @@ fn any_other_call_is_unimplemented_and_an_oversized_one_refused() {
 }
 
 #[test]
-#[should_panic(expected = "known bug edge 29")]
 fn the_calls_behind_bos_report_are_answered() {
     let cluster = Cluster::start(&[Stage::Active]);
     let mut grpc = tonic::client::Grpc::new(cluster.connect(0, cluster.admin_token()));
@@ -70,7 +69,7 @@ fn the_calls_behind_bos_report_are_answered() {
     };
     assert_eq!(refusal("/lnrpc.Lightning/GetInfo"), None);
     assert_eq!(refusal("/walletrpc.WalletKit/PendingSweeps"), None);
-    assert_eq!(refusal("/lnrpc.Lightning/ExportAllChannelBackups"), None, "known bug edge 29");
+    assert_eq!(refusal("/lnrpc.Lightning/ExportAllChannelBackups"), None);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Signed messages, payments to several addresses, and the small calls of an operator's week.
 
 use bitcoin::secp256k1::SecretKey;
+use bitcoin::secp256k1::ecdh::SharedSecret;
 use bitcoin::{Address, Network, Script};
 use lightning::util::message_signing::sign;
 use picket_api::model::Stage;
@@ -8,6 +9,8 @@ use picket_api::proto::lnrpc::state_client::StateClient;
 use picket_api::proto::lnrpc::*;
 use picket_api::proto::routerrpc::RouteFeeRequest;
 use picket_api::proto::routerrpc::router_client::RouterClient;
+use picket_api::proto::signrpc::signer_client::SignerClient;
+use picket_api::proto::signrpc::{KeyDescriptor, KeyLocator, SharedKeyRequest};
 
 use crate::dispatch::across_a_takeover;
 use crate::fixture::*;
@@ -36,6 +39,36 @@ fn a_signature_is_valid_only_for_its_message_and_from_a_known_node() {
     for bad in ["", "y", "é", &"y".repeat(104)] {
         assert_eq!(verify("hello", bad.into()), (false, String::new()));
     }
+}
+
+#[test]
+fn a_shared_key_is_made_only_with_the_nodes_own_and_not_for_a_reader() {
+    let cluster = Cluster::start(&[]);
+    let derive = |token, key_loc, key_desc| {
+        let request = SharedKeyRequest { ephemeral_pubkey: node_id(4).0.into(), key_loc, key_desc };
+        let mut signer = SignerClient::new(cluster.connect(1, token));
+        let answer = cluster.wait(signer.derive_shared_key(request));
+        answer.map(|it| it.shared_key).map_err(|status| status.code())
+    };
+    let as_admin = |key_loc, key_desc| derive(cluster.admin_token(), key_loc, key_desc);
+    let at = |key_family, key_index| Some(KeyLocator { key_family, key_index });
+    let described =
+        |key_loc, key: &[u8]| Some(KeyDescriptor { key_loc, raw_key_bytes: key.into() });
+
+    let id = cluster.configs[0].keys().unwrap().node_id();
+    let theirs = SharedSecret::new(&id.parse().unwrap(), &SecretKey::from_slice(&[5; 32]).unwrap());
+    for answer in [as_admin(None, None), as_admin(None, described(at(6, 0), &id.0))] {
+        assert_eq!(answer.unwrap(), theirs.secret_bytes());
+    }
+    for answer in [
+        as_admin(at(0, 0), None),
+        as_admin(None, described(at(6, 1), &[])),
+        as_admin(None, described(at(6, 0), &node_id(1).0)),
+    ] {
+        assert_eq!(answer, Err(tonic::Code::Unimplemented));
+    }
+    let reader = std::fs::read(&cluster.configs[0].files.readonly_token).unwrap();
+    assert_eq!(derive(reader, None, None), Err(tonic::Code::PermissionDenied));
 }
 
 #[test]

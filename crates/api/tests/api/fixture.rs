@@ -68,6 +68,9 @@ pub struct World {
     pub applicants: Vec<Applicant>,
     pub is_screening: bool,
     pub closes: BTreeMap<ChannelKey, Close>,
+    pub blocks: Vec<(Height, BlockHash)>,
+    /// How many of the last channels the host has yet to write to its list.
+    pub unlisted: usize,
     pub forwards: Vec<Forward>,
     pub accounts: crate::books::Records,
     pub alerts: Vec<String>,
@@ -487,6 +490,17 @@ impl Node for Scripted {
             matures: Height(497),
         };
         self.call("htlc_outputs", |_| keys.iter().map(|key| (*key, vec![htlc])).collect())
+    }
+
+    fn blocks(&self, _: Option<(Height, BlockHash)>) -> Result<Vec<(Height, BlockHash)>, Failure> {
+        Ok(self.1.lock().blocks.clone())
+    }
+
+    fn channel_list(&self) -> Result<(Vec<u8>, Vec<OutPoint>), Failure> {
+        self.call("channel_list", |world| {
+            let count = world.stages.len() - std::mem::take(&mut world.unlisted);
+            (vec![count as u8], (0..count as u64).map(funding).collect())
+        })
     }
 
     fn forwards(

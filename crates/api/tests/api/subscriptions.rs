@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use bitcoin::hashes::Hash;
 use picket_api::model::{Fees, Stage};
+use picket_api::proto::chainrpc::BlockEpoch;
+use picket_api::proto::chainrpc::chain_notifier_client::ChainNotifierClient;
 use picket_api::proto::lnrpc::channel_event_update::UpdateType::{self, *};
 use picket_api::proto::lnrpc::peer_event::EventType::*;
 use picket_api::proto::lnrpc::*;
@@ -105,6 +107,50 @@ fn peers_policies_and_transactions_are_told_as_they_change() {
     let earlier = GetTransactionsRequest { start_height: 5, ..Default::default() };
     let refused = cluster.wait(lnd.subscribe_transactions(earlier));
     assert_eq!(refused.unwrap_err().code(), Code::InvalidArgument);
+}
+
+#[test]
+fn blocks_resume_from_a_known_one_and_follow_a_reorganisation() {
+    let cluster = Cluster::start(&[]);
+    let set_chain = |names: &[u8]| {
+        let block = |(height, name): (_, &u8)| (Height(height), Hash::from_byte_array([*name; 32]));
+        cluster.world.lock().blocks = (1..).zip(names).map(block).collect();
+    };
+    let block = |height, name| BlockEpoch { height, hash: vec![name; 32] };
+    let mut notifier = ChainNotifierClient::new(cluster.connect(1, cluster.admin_token()));
+    let mut subscribe = |from| cluster.wait(notifier.register_block_epoch_ntfn(from));
+    set_chain(b"abc");
+    let mut streams = [BlockEpoch::default(), block(1, b'a')].map(|it| subscribe(it).unwrap());
+    assert_eq!(next(&cluster, &mut streams[1]).unwrap(), block(2, b'b'));
+    set_chain(b"abxy");
+    for stream in &mut streams {
+        for due in [block(3, b'c'), block(3, b'x'), block(4, b'y')] {
+            assert_eq!(next(&cluster, stream).unwrap(), due);
+        }
+    }
+    assert_eq!(subscribe(block(3, b'c')).unwrap_err().code(), Code::OutOfRange);
+    let no_hash = BlockEpoch { height: 3, hash: Vec::new() };
+    assert_eq!(subscribe(no_hash).unwrap_err().code(), Code::InvalidArgument);
+}
+
+#[test]
+fn a_backup_waits_until_it_has_every_channel_and_has_few_subscribers() {
+    let cluster = Cluster::start(&[Stage::Active]);
+    let subscribe =
+        || cluster.wait(cluster.lnd(1).subscribe_channel_backups(ChannelBackupSubscription {}));
+    let mut stream = subscribe().unwrap();
+    let mut told = || {
+        let all = next(&cluster, &mut stream).unwrap().multi_chan_backup.unwrap();
+        (all.chan_points.len(), all.multi_chan_backup)
+    };
+    assert_eq!(told(), (1, vec![1]));
+    let mut world = cluster.world.lock();
+    world.stages.push(Stage::Opening);
+    world.unlisted = 1;
+    drop(world);
+    assert_eq!(told(), (2, vec![2]));
+    let _others = [(); 7].map(|()| subscribe().unwrap());
+    assert_eq!(subscribe().unwrap_err().code(), Code::ResourceExhausted);
 }
 
 fn any_invoice() -> own::Invoice {

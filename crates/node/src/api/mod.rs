@@ -13,13 +13,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bitcoin::{Address, Amount, FeeRate, OutPoint, TxOut, Txid};
+use bitcoin::{Address, Amount, BlockHash, FeeRate, OutPoint, TxOut, Txid};
 use picket_api::model::{Closing, PolicyChange, PolicyInForce, Progress, Snapshot};
 use picket_api::proto::picket::{Activity, ImportStatus};
 use picket_api::shared::Choices;
 use picket_api::{Change, Failure, Node, moving};
 use picket_chain::{Balance, Close, Estimate, OwnAddress, Sweep};
-use picket_channel::{ChannelKey, HtlcId, NodeId, PeerAddress, ShortChannelId, Source};
+use picket_channel::{ChannelKey, Height, HtlcId, NodeId, PeerAddress, ShortChannelId, Source};
 use picket_config::HostId;
 use picket_history::{Archive, Forward, History};
 use picket_log::{Cause, StopId};
@@ -121,6 +121,20 @@ impl Node for Ties {
         keys: Vec<ChannelKey>,
     ) -> Result<BTreeMap<ChannelKey, Vec<PendingHtlc>>, Failure> {
         self.committed(snapshot::htlc_outputs(self.active(), keys))
+    }
+
+    fn blocks(
+        &self,
+        known: Option<(Height, BlockHash)>,
+    ) -> Result<Vec<(Height, BlockHash)>, Failure> {
+        match self.active().chain.with_state(|chain| chain.recent_blocks()) {
+            same if known.is_some() && same.last() == known.as_ref() => Ok(same),
+            news => self.committed(async { news }),
+        }
+    }
+
+    fn channel_list(&self) -> Result<(Vec<u8>, Vec<OutPoint>), Failure> {
+        picket_recovery::ChannelList::copy_from(&self.0.config.node_dir()).map_err(refused)
     }
 
     fn forwards(

@@ -10,7 +10,7 @@ use picket_channel::PaymentHash;
 use picket_router::own::{self, InvoiceState};
 use tonic::Status;
 
-use super::Events;
+use super::{Events, advance};
 use crate::lnd::invoices::invoice;
 use crate::proto::lnrpc::{Invoice, InvoiceSubscription};
 use crate::{Changes, Failure, Only, Page, Payments};
@@ -63,7 +63,7 @@ impl Cursor {
         };
         let mut batch = Vec::new();
         if self.added < last.invoices {
-            let indices = advance(&mut self.added, last.invoices);
+            let indices = advance(&mut self.added, last.invoices, BATCH);
             let added = self.payments.invoices(page(indices, Only::Any, BATCH)).await?;
             batch.extend(added.into_iter().map(|it| match &it.state {
                 // Its payment is told in its turn.
@@ -74,7 +74,7 @@ impl Cursor {
             }));
         }
         if self.added == last.invoices && self.settled < last.receipts {
-            let receipts = advance(&mut self.settled, last.receipts);
+            let receipts = advance(&mut self.settled, last.receipts, BATCH);
             batch.extend(self.paid(receipts).await?);
         }
         Ok(batch)
@@ -98,12 +98,6 @@ impl Cursor {
         }
         Ok(found.into_values().collect())
     }
-}
-
-/// The next batch of indices after `sent`.
-fn advance(sent: &mut u64, last: u64) -> RangeInclusive<u64> {
-    let before = std::mem::replace(sent, last.min(*sent + BATCH));
-    before + 1..=*sent
 }
 
 fn page(indices: RangeInclusive<u64>, only: Only, limit: u64) -> Page {

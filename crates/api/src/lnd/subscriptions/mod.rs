@@ -1,12 +1,16 @@
 //! LND's streams of events. Most are the differences between two looks at committed state, so
 //! they cost the workers nothing until someone subscribes, and no more for many than for one.
 
+pub mod backups;
+mod blocks;
 mod channels;
 mod graph;
 pub mod invoices;
+pub mod payments;
 mod peers;
 pub mod transactions;
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -28,6 +32,7 @@ pub type Events<E> = BoxStream<'static, Result<E, Status>>;
 
 #[derive(Default)]
 pub struct Feeds {
+    pub backups: backups::Backups,
     pub channels: Feed<channels::Channels>,
     pub peers: Feed<peers::Peers>,
     pub transactions: Feed<transactions::Transactions>,
@@ -86,6 +91,12 @@ async fn watch<W: Watcher>(mut watcher: W, lnd: Lnd, slot: Slot<W::Event>) {
             return *slot = None;
         }
     }
+}
+
+/// The next indices after `sent`, up to `last` and at most `batch` of them.
+fn advance(sent: &mut u64, last: u64, batch: u64) -> RangeInclusive<u64> {
+    let before = std::mem::replace(sent, last.min(*sent + batch));
+    before + 1..=*sent
 }
 
 pub fn too_slow() -> Status {
