@@ -59,6 +59,10 @@ impl Client {
         LightningClient::new(self.0.clone())
     }
 
+    pub fn router(&self) -> RouterClient<Transport> {
+        RouterClient::new(self.0.clone())
+    }
+
     pub async fn invoice(&self) -> AddInvoiceResponse {
         let request = Invoice { value: AMOUNT_SAT, memo: "rebalance".into(), ..Invoice::default() };
         self.lnd().add_invoice(request).await.unwrap().into_inner()

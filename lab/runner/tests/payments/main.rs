@@ -4,6 +4,7 @@
 mod archiving;
 mod books;
 mod client;
+mod searches;
 mod subscriptions;
 
 use std::sync::Arc;
@@ -123,18 +124,21 @@ fn a_takeover_at_each_step(action: Action) {
                 (InvoiceState::Settled, AMOUNT_SAT)
             );
         }
-        scenario.assert_safe();
-        let theirs = scenario.swarm.channels().into_iter().map(|channel| channel.peer_balance_msat);
-        let moved = [AMOUNT_SAT * 1000 + FEE_MSAT, -AMOUNT_SAT * 1000];
-        let due = [0, 1].map(|i| Some((THEIRS_SAT[i] * 1000 + moved[i]) as u64)).repeat(STEPS);
-        assert_eq!(theirs.collect::<Vec<_>>(), due);
-        assert_eq!(picket(scenario, "payments").len(), STEPS);
-        assert_eq!(picket(scenario, "forwards").len(), 0);
-        let books = picket(scenario, "export --summary");
-        let total =
-            |kind: &str| &books.iter().find(|row| row["kind"] == kind).unwrap()["change_msat"];
-        assert_eq!([total("rebalance"), total("rebalance-fee")], [0, -FEE_MSAT * STEPS as i64]);
+        assert_each_loop_paid_once(scenario);
     });
+}
+
+fn assert_each_loop_paid_once(scenario: &Scenario) {
+    scenario.assert_safe();
+    let theirs = scenario.swarm.channels().into_iter().map(|channel| channel.peer_balance_msat);
+    let moved = [AMOUNT_SAT * 1000 + FEE_MSAT, -AMOUNT_SAT * 1000];
+    let due = [0, 1].map(|i| Some((THEIRS_SAT[i] * 1000 + moved[i]) as u64)).repeat(STEPS);
+    assert_eq!(theirs.collect::<Vec<_>>(), due);
+    assert_eq!(picket(scenario, "payments").len(), STEPS);
+    assert_eq!(picket(scenario, "forwards").len(), 0);
+    let books = picket(scenario, "export --summary");
+    let total = |kind: &str| &books.iter().find(|row| row["kind"] == kind).unwrap()["change_msat"];
+    assert_eq!([total("rebalance"), total("rebalance-fee")], [0, -FEE_MSAT * STEPS as i64]);
 }
 
 #[test]
