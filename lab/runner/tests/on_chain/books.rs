@@ -85,7 +85,7 @@ impl Books {
     }
 }
 
-fn confirmed(chain: &Client) -> HashMap<Txid, Transaction> {
+pub fn confirmed(chain: &Client) -> HashMap<Txid, Transaction> {
     let blocks = chain.blocks_since(None).unwrap().blocks;
     let txs = blocks.into_iter().flat_map(|block| block.txdata.into_iter().skip(1));
     txs.map(|tx| (tx.compute_txid(), tx)).collect()

@@ -38,7 +38,7 @@ pub fn standby(stage: &Stage, runtime: &Runtime) -> LightningClient<Transport> {
     LightningClient::new(to_standby(stage, runtime))
 }
 
-fn closing(funding: OutPoint) -> CloseChannelRequest {
+pub fn closing(funding: OutPoint) -> CloseChannelRequest {
     let (funding_txid_str, output_index) = (funding.txid.to_string(), funding.vout);
     let point = ChannelPoint { funding_txid_str, output_index, ..Default::default() };
     CloseChannelRequest { channel_point: Some(point), ..Default::default() }
