@@ -106,6 +106,7 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [errands](errands.md) | Curve work on the standbys' cores |
 | [overlapping-writes](overlapping-writes.md) | Several chained writes in flight |
 | [many-channels](many-channels.md) | Takeovers, starts and memory at 250,000 channels |
+| [speed-bounds](speed-bounds.md) | Each missed target for speed with its profile and bound, and a profile of the heap |
 | [own-waits](own-waits.md) | The node's own part of a wait: BBR's pacing, and long holds |
 | [separate-machines](separate-machines.md) † | Takeovers on real networks, and distance between hosts |
 | [benchmark-run](benchmark-run.md) † | Fitting the benchmarks in one run, and every trial of it |
