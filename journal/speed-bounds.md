@@ -36,6 +36,7 @@ The first two had not been guessed. LDK's graph for scores also reserves 167 MB,
 | `peak.toml` at 40 payments a second for 25 s, in turn: the active | 175; 175; 179 | 128; 124; 126 |
 | A standby | 108; 108; 108 | 73; 72; 70 |
 | `peak.toml` itself, in turn | 208; 205 | 167; 152 |
+| The same side by side, on 16 cores each. Both were invalid, at a p50 of 9.5 and 10.4 ms | 220 | 165 |
 | `internet.toml`: the first active | 201 | 140 |
 | The same: the highest, a standby as it loads the log | 261 | **254** |
 | 250,000 channels, just opened, with no payments: a standby | 1,160 | 949 |
@@ -43,7 +44,7 @@ The first two had not been guessed. LDK's graph for scores also reserves 167 MB,
 | The active a minute after a cold start | 1,546 | **1,252** |
 | The active that opened them, after one `picket channels` | 2,272 | **1,597** |
 
-Of the six light runs, the second before missed its p99, and the third after was invalid. Of `peak.toml`'s four only the second before passed: the first after was invalid, and the others had a p99 of 1.4 s before and 2.4 s after.
+Of the six light runs, the second before missed its p99, and the third after was invalid. Of `peak.toml`'s four in turn, only the second before passed: the first after was invalid, and the others had a p99 of 1.4 s before and 2.4 s after.
 Both of `internet.toml` were invalid. So no effect on waits is known. One more run of `peak.toml` after, of 175 MB, and the profiled one before, [starved](many-channels.md#a-starved-run-that-seemed-to-lose-payments) and ended with 11,103 and 15,660 payments counted as lost.
 The peak of a load was not profiled.
 
