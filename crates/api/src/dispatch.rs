@@ -423,7 +423,8 @@ impl Dispatcher {
 
 /// The invoice that a repeat finds in its way may be the one that its first copy made.
 fn check_repeat(response: Response, may_have_acted: bool, path: &str) -> Result<Response, Status> {
-    let is_in_doubt = may_have_acted && path == "/lnrpc.Lightning/AddInvoice";
+    let is_in_doubt = may_have_acted
+        && matches!(path, "/lnrpc.Lightning/AddInvoice" | "/invoicesrpc.Invoices/AddHoldInvoice");
     match Status::from_header_map(response.headers()) {
         Some(status) if is_in_doubt && status.code() == Code::AlreadyExists => {
             Err(Status::unavailable(format!("the answer was lost; {LOOK_FIRST}")))

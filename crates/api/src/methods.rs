@@ -71,7 +71,9 @@ pub const METHODS: &[(&str, Call, &str)] = &[
     ("/lnrpc.Lightning/WalletBalance", Read, "onchain:read"),
     ("/lnrpc.State/GetState", Read, "info:read"),
     ("/lnrpc.State/SubscribeState", Stream, "info:read"),
+    ("/invoicesrpc.Invoices/AddHoldInvoice", Repeatable, "invoices:write"),
     ("/invoicesrpc.Invoices/CancelInvoice", Repeatable, "invoices:write"),
+    ("/invoicesrpc.Invoices/SettleInvoice", Repeatable, "invoices:write"),
     ("/invoicesrpc.Invoices/SubscribeSingleInvoice", Stream, "invoices:read"),
     ("/routerrpc.Router/BuildRoute", Read, "offchain:read"),
     ("/routerrpc.Router/EstimateRouteFee", Read, "offchain:read"),
@@ -168,7 +170,8 @@ pub const PRICING: [&str; 3] = [
 ];
 
 /// Changes that do not wait for the store to have room.
-pub const URGENT: [&str; 7] = [
+pub const URGENT: [&str; 8] = [
+    "/invoicesrpc.Invoices/SettleInvoice",
     "/picket.Operator/MoveEntry",
     "/picket.Operator/Handover",
     "/picket.Operator/Stop",

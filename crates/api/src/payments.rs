@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use picket_channel::{BlindedPath, PaymentHash};
+use picket_channel::{BlindedPath, PaymentHash, Preimage};
 use picket_router::own::{
     Attempt, Counters, Invoice, NewInvoice, Order, Path, Payment, Reason, Refused,
 };
@@ -18,8 +18,10 @@ use crate::Failure;
 pub trait Payments: Send + Sync {
     /// Signs an invoice and opens it. No hash gets two.
     async fn add_invoice(&self, invoice: NewInvoice) -> Result<Invoice, PaymentError>;
-    /// Withdraws an invoice if it is open, and gives it as it then is.
+    /// Withdraws an invoice unless it is paid, and gives it as it then is.
     async fn cancel_invoice(&self, hash: PaymentHash) -> Result<Option<Invoice>, Failure>;
+    /// Settles a payment if it is held, and gives its invoice as it then is.
+    async fn settle_invoice(&self, preimage: Preimage) -> Result<Option<Invoice>, PaymentError>;
     /// One invoice.
     async fn invoice(&self, hash: PaymentHash) -> Result<Option<Invoice>, Failure>;
     /// Invoices by index.
@@ -146,7 +148,10 @@ impl From<PaymentError> for Status {
         let status = match refused {
             Refused::Invalid(_) => Status::invalid_argument,
             Refused::Exists | Refused::Paid | Refused::InFlight => Status::already_exists,
-            Refused::Mismatch | Refused::GivenUp => Status::failed_precondition,
+            Refused::Mismatch | Refused::GivenUp | Refused::BelowLevel(_) => {
+                Status::failed_precondition
+            }
+            Refused::Unsure(_) => Status::unavailable,
             Refused::TooManyAttempts | Refused::NoRoom(_) => Status::resource_exhausted,
         };
         status(refused.to_string())

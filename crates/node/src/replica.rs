@@ -100,8 +100,9 @@ impl picket_log::Replica for Replica {
 
     fn stopped(&mut self) {
         let links = || self.router.links();
+        let held = self.router.own().invoices.values().filter_map(|it| it.held_until());
         *self.unwatched.lock() = Unwatched {
-            deadline: links().filter_map(|link| close_by(&link.channel)).min(),
+            deadline: links().filter_map(|link| close_by(&link.channel)).chain(held).min(),
             closing_channels: links().filter(|link| link.is_unswept()).count() as u64,
         };
     }

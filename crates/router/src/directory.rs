@@ -292,6 +292,10 @@ impl Directory {
         }
     }
 
+    pub(crate) fn is_in_doubt(&self, key: ChannelKey) -> bool {
+        self.entries.read().doubted.contains_key(&key)
+    }
+
     pub(crate) fn lift_doubt(&self, key: ChannelKey) {
         self.entries.write().doubted.remove(&key);
     }

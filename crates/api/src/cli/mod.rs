@@ -83,6 +83,10 @@ pub enum Command {
     Graph(Common),
     /// Make an invoice
     Invoice(With<payments::NewInvoice>),
+    /// Collect the payment that is held for a hold invoice
+    SettleInvoice(With<payments::Settle>),
+    /// Withdraw an invoice, and give back any payment that is held for it
+    CancelInvoice(With<payments::Cancel>),
     /// List invoices
     Invoices(With<payments::List>),
     /// List the node's own payments, and how they ended
@@ -199,6 +203,8 @@ async fn execute(command: Command, out: &mut dyn Write) -> Result<()> {
         Command::Graph(common) => (common, Access::Read),
         Command::Pay(With { common, .. })
         | Command::Rebalance(With { common, .. })
+        | Command::SettleInvoice(With { common, .. })
+        | Command::CancelInvoice(With { common, .. })
         | Command::Invoice(With { common, .. }) => (common, Access::Admin),
         Command::Invoices(With { common, .. }) | Command::Payments(With { common, .. }) => {
             (common, Access::Read)
@@ -239,6 +245,8 @@ async fn execute(command: Command, out: &mut dyn Write) -> Result<()> {
         Command::Rebalance(with) => with.own.run(session, printer).await,
         Command::Graph(_) => paying::graph(session, printer).await,
         Command::Invoice(with) => with.own.run(session, printer).await,
+        Command::SettleInvoice(with) => with.own.run(session, printer).await,
+        Command::CancelInvoice(with) => with.own.run(session, printer).await,
         Command::Invoices(with) => with.own.invoices(session, printer).await,
         Command::Payments(with) => with.own.payments(session, printer).await,
         Command::Failures(with) => with.own.run(session, printer).await,

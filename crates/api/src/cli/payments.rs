@@ -1,4 +1,4 @@
-//! `invoice`, `invoices` and `payments`.
+//! `invoice`, `settle-invoice`, `cancel-invoice`, `invoices` and `payments`.
 
 use std::time::Duration;
 
@@ -6,6 +6,7 @@ use anyhow::Result;
 
 use super::output::{Printer, row, timestamp};
 use super::session::Session;
+use crate::proto::invoicesrpc::{AddHoldInvoiceRequest, CancelInvoiceMsg, SettleInvoiceMsg};
 use crate::proto::lnrpc::*;
 
 #[derive(clap::Args)]
@@ -22,17 +23,41 @@ pub struct NewInvoice {
     /// Tell the payer of private channels
     #[arg(long)]
     private: bool,
+    /// Make it for this payment hash, and hold its payment until `settle-invoice` or `cancel-invoice`
+    #[arg(long, value_name = "HASH", value_parser = bytes32)]
+    hold: Option<[u8; 32]>,
+    /// The blocks that a payment must have left. One is held until 18 are left [default: 80]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..))]
+    final_blocks: Option<u16>,
+}
+
+#[derive(clap::Args)]
+pub struct Settle {
+    /// The preimage of the invoice's hash
+    #[arg(value_parser = bytes32)]
+    preimage: [u8; 32],
+}
+
+#[derive(clap::Args)]
+pub struct Cancel {
+    /// The invoice's payment hash
+    #[arg(value_parser = bytes32)]
+    hash: [u8; 32],
 }
 
 /// Which invoices or payments to list.
 #[derive(clap::Args)]
 pub struct List {
     /// Only the one with this payment hash
-    #[arg(value_parser = |text: &str| <[u8; 32] as hex::FromHex>::from_hex(text))]
+    #[arg(value_parser = bytes32)]
     hash: Option<[u8; 32]>,
     /// The latest so many
     #[arg(long, value_name = "COUNT", default_value_t = 100, conflicts_with = "hash")]
     last: u64,
+}
+
+fn bytes32(text: &str) -> Result<[u8; 32], &'static str> {
+    hex::FromHex::from_hex(text).or(Err("it must be 64 hex digits"))
 }
 
 fn lifetime(text: &str) -> Result<Duration> {
@@ -43,15 +68,52 @@ fn lifetime(text: &str) -> Result<Duration> {
 
 impl NewInvoice {
     pub async fn run(self, mut session: Session, printer: Printer<'_>) -> Result<()> {
-        let request = Invoice {
-            value: self.amount_sat.unwrap_or(0),
-            memo: self.memo,
-            expiry: self.expiry.as_secs().try_into().unwrap_or(i64::MAX),
-            private: self.private,
-            ..Invoice::default()
+        let Self { memo, private, .. } = self;
+        let (value, cltv_expiry) =
+            (self.amount_sat.unwrap_or(0), self.final_blocks.unwrap_or(0).into());
+        let expiry = self.expiry.as_secs().try_into().unwrap_or(i64::MAX);
+        let (hash, text) = if let Some(hash) = self.hold {
+            let request = AddHoldInvoiceRequest {
+                hash: hash.into(),
+                value,
+                memo,
+                expiry,
+                cltv_expiry,
+                private,
+                ..Default::default()
+            };
+            (
+                hash.into(),
+                session.invoices.add_hold_invoice(request).await?.into_inner().payment_request,
+            )
+        } else {
+            let request =
+                Invoice { value, memo, expiry, cltv_expiry, private, ..Default::default() };
+            let added = session.lnd.add_invoice(request).await?.into_inner();
+            (added.r_hash, added.payment_request)
         };
-        let added = session.lnd.add_invoice(request).await?.into_inner();
-        printer.print(["hash", "invoice"], [row![hex::encode(added.r_hash), added.payment_request]])
+        printer.print(["hash", "invoice"], [row![hex::encode(hash), text]])
+    }
+}
+
+impl Settle {
+    pub async fn run(self, mut session: Session, printer: Printer<'_>) -> Result<()> {
+        session
+            .invoices
+            .settle_invoice(SettleInvoiceMsg { preimage: self.preimage.into() })
+            .await?;
+        let hash = picket_channel::Preimage(self.preimage).hash().0;
+        List { hash: Some(hash), last: 1 }.invoices(session, printer).await
+    }
+}
+
+impl Cancel {
+    pub async fn run(self, mut session: Session, printer: Printer<'_>) -> Result<()> {
+        session
+            .invoices
+            .cancel_invoice(CancelInvoiceMsg { payment_hash: self.hash.into() })
+            .await?;
+        List { hash: Some(self.hash), last: 1 }.invoices(session, printer).await
     }
 }
 
@@ -96,6 +158,7 @@ impl List {
                 hex::encode(&invoice.r_hash),
                 match invoice.state() {
                     invoice::InvoiceState::Open => "open",
+                    invoice::InvoiceState::Accepted => "held",
                     invoice::InvoiceState::Settled => "paid",
                     invoice::InvoiceState::Canceled => "cancelled",
                 },

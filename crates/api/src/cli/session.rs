@@ -21,6 +21,7 @@ use tower::{BoxError, ServiceExt, service_fn};
 use super::paying::is_cut_off;
 use crate::access::{Access, TOKEN_HEADER, keyholder_token};
 use crate::dispatch::endpoint;
+use crate::proto::invoicesrpc::invoices_client::InvoicesClient;
 use crate::proto::lnrpc::lightning_client::LightningClient;
 use crate::proto::picket::Empty;
 use crate::proto::picket::books_client::BooksClient;
@@ -41,6 +42,7 @@ type Link = BoxCloneService<http::Request<Body>, http::Response<Body>, BoxError>
 pub struct Session {
     pub lnd: LightningClient<Transport>,
     pub router: RouterClient<Transport>,
+    pub invoices: InvoicesClient<Transport>,
     pub wallet: WalletKitClient<Transport>,
     pub operator: OperatorClient<Transport>,
     pub books: BooksClient<Transport>,
@@ -76,6 +78,7 @@ impl Session {
             lnd: LightningClient::new(transport.clone())
                 .max_decoding_message_size(MAX_ANSWER_BYTES),
             router: RouterClient::new(transport.clone()),
+            invoices: InvoicesClient::new(transport.clone()),
             wallet: WalletKitClient::new(transport.clone()),
             books: BooksClient::new(transport.clone()).max_decoding_message_size(MAX_ANSWER_BYTES),
             operator: OperatorClient::new(transport).max_decoding_message_size(MAX_ANSWER_BYTES),

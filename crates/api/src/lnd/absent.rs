@@ -6,7 +6,6 @@ use tonic::Status;
 pub fn absent(path: &str) -> Status {
     let reason = match path.rsplit('/').next().unwrap_or_default() {
         "SignPsbt" | "LeaseOutput" => "the wallet leases and signs only what `FundPsbt` has made",
-        "AddHoldInvoice" | "SettleInvoice" => "hold invoices are not built",
         "ExportChannelBackup" | "VerifyChanBackup" | "RestoreChannelBackups" => {
             "the backup is one list of all channels, which `picket recover` checks and uses when \
              the cluster is lost; get it with `lncli exportchanbackup --all`"

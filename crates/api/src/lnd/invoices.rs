@@ -18,7 +18,8 @@ use crate::input::parse_node_id;
 use crate::model::{Channel, Stage, View};
 use crate::proto::invoicesrpc::invoices_server::Invoices;
 use crate::proto::invoicesrpc::{
-    CancelInvoiceMsg, CancelInvoiceResp, SubscribeSingleInvoiceRequest,
+    AddHoldInvoiceRequest, AddHoldInvoiceResp, CancelInvoiceMsg, CancelInvoiceResp,
+    SettleInvoiceMsg, SettleInvoiceResp, SubscribeSingleInvoiceRequest,
 };
 use crate::proto::lnrpc::*;
 use crate::{Only, Payments};
@@ -28,6 +29,14 @@ const DEFAULT_PAGE: u64 = 100;
 const MAX_OWN_HINTS: usize = 8;
 
 pub async fn add(active: &Active, request: Invoice) -> Result<AddInvoiceResponse, Status> {
+    open(active, request, None).await
+}
+
+async fn open(
+    active: &Active,
+    request: Invoice,
+    hold: Option<picket_channel::PaymentHash>,
+) -> Result<AddInvoiceResponse, Status> {
     let invalid = Status::invalid_argument;
     if request.is_amp || request.is_keysend || request.is_blinded {
         return Err(Status::unimplemented("Picket has no AMP, keysend or blinded invoices"));
@@ -44,11 +53,12 @@ pub async fn add(active: &Active, request: Invoice) -> Result<AddInvoiceResponse
         description: bytes32(&request.description_hash)?
             .map_or(Description::Text(request.memo), Description::Hash),
         preimage: bytes32(&request.r_preimage)?.map(Preimage),
+        hold,
         hints: request.route_hints.iter().map(parse_hint).collect::<Result<_, _>>()?,
         ..NewInvoice::default()
     };
     if !request.r_hash.is_empty() && new.preimage.is_none_or(|p| p.hash().0[..] != request.r_hash) {
-        return Err(Status::unimplemented("Picket has no hold invoices: give the hash's preimage"));
+        return Err(invalid("give the hash's preimage, or call AddHoldInvoice"));
     }
     if request.expiry != 0 {
         new.lifetime = Duration::from_secs(request.expiry.try_into().unwrap_or(0));
@@ -169,6 +179,44 @@ impl Invoices for Lnd {
             _ => Ok(CancelInvoiceResp {}.into()),
         }
     }
+
+    async fn add_hold_invoice(
+        &self,
+        request: Request<AddHoldInvoiceRequest>,
+    ) -> Answer<AddHoldInvoiceResp> {
+        let request = request.into_inner();
+        let hash = parse_hash(&request.hash)?;
+        let terms = Invoice {
+            memo: request.memo,
+            value: request.value,
+            value_msat: request.value_msat,
+            description_hash: request.description_hash,
+            expiry: request.expiry,
+            fallback_addr: request.fallback_addr,
+            cltv_expiry: request.cltv_expiry,
+            route_hints: request.route_hints,
+            private: request.private,
+            ..Invoice::default()
+        };
+        let AddInvoiceResponse { payment_request, add_index, payment_addr, .. } =
+            open(self.0.active()?, terms, Some(hash)).await?;
+        Ok(AddHoldInvoiceResp { payment_request, add_index, payment_addr }.into())
+    }
+
+    async fn settle_invoice(
+        &self,
+        request: Request<SettleInvoiceMsg>,
+    ) -> Answer<SettleInvoiceResp> {
+        let preimage = request.into_inner().preimage.try_into();
+        let preimage = preimage.map_err(|_| Status::invalid_argument("a preimage has 32 bytes"))?;
+        let invoice = self.payments()?.settle_invoice(Preimage(preimage)).await?;
+        // In LND's words, which its clients look for.
+        match invoice.ok_or_else(unknown)?.state {
+            InvoiceState::Paid(_) => Ok(SettleInvoiceResp {}.into()),
+            InvoiceState::Cancelled => Err(Status::failed_precondition("invoice already canceled")),
+            _ => Err(Status::failed_precondition("invoice still open")),
+        }
+    }
 }
 
 pub fn invoice(own: &own::Invoice) -> Invoice {
@@ -196,30 +244,38 @@ pub fn invoice(own: &own::Invoice) -> Invoice {
         ..Invoice::default()
     };
     match &own.state {
-        InvoiceState::Open => {}
+        InvoiceState::Open | InvoiceState::OpenToHold => {}
         InvoiceState::Cancelled => invoice.set_state(invoice::InvoiceState::Canceled),
+        InvoiceState::Held(held) => {
+            invoice.set_state(invoice::InvoiceState::Accepted);
+            invoice.htlcs = htlcs(held, InvoiceHtlcState::Accepted);
+        }
         InvoiceState::Paid(receipt) => {
-            let unix_s = signed(receipt.unix_ms / 1000);
-            let htlc = |part: &own::Part| InvoiceHtlc {
-                chan_id: part.scid.0,
-                htlc_index: part.source.htlc.0,
-                amt_msat: part.amount.0,
-                accept_height: receipt.height.0 as i32,
-                accept_time: unix_s,
-                resolve_time: unix_s,
-                expiry_height: part.expiry.0 as i32,
-                state: InvoiceHtlcState::Settled.into(),
-                mpp_total_amt_msat: part.total.0,
-            };
             invoice.set_state(invoice::InvoiceState::Settled);
-            (invoice.settled, invoice.settle_date) = (true, unix_s);
+            (invoice.settled, invoice.settle_date) = (true, signed(receipt.unix_ms / 1000));
             invoice.settle_index = receipt.index;
-            invoice.htlcs = receipt.parts.iter().map(htlc).collect();
+            invoice.htlcs = htlcs(receipt, InvoiceHtlcState::Settled);
             // Any sooner, a node on the route that knew it could keep the payment.
             invoice.r_preimage = own.preimage.0.into();
         }
     }
     invoice
+}
+
+fn htlcs(receipt: &own::Receipt, state: InvoiceHtlcState) -> Vec<InvoiceHtlc> {
+    let unix_s = signed(receipt.unix_ms / 1000);
+    let htlc = |part: &own::Part| InvoiceHtlc {
+        chan_id: part.scid.0,
+        htlc_index: part.source.htlc.0,
+        amt_msat: part.amount.0,
+        accept_height: receipt.height.0 as i32,
+        accept_time: unix_s,
+        resolve_time: if state == InvoiceHtlcState::Settled { unix_s } else { 0 },
+        expiry_height: part.expiry.0 as i32,
+        state: state.into(),
+        mpp_total_amt_msat: part.total.0,
+    };
+    receipt.parts.iter().map(htlc).collect()
 }
 
 fn malformed(why: impl std::fmt::Display) -> Status {

@@ -56,6 +56,13 @@ impl Payments for Cashier {
         Ok(None)
     }
 
+    async fn settle_invoice(
+        &self,
+        _: picket_channel::Preimage,
+    ) -> Result<Option<Invoice>, PaymentError> {
+        Ok(None)
+    }
+
     async fn invoice(&self, _: PaymentHash) -> Result<Option<Invoice>, Failure> {
         Ok(None)
     }

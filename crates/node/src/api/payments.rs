@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use picket_api::{Changes, Failure, Only, Page, PaymentError, Payments, QueryLane};
-use picket_channel::{BlindedPath, Keys, PaymentHash};
+use picket_channel::{BlindedPath, Keys, PaymentHash, Preimage};
 use picket_history::{Archive, History, Own, OwnKind, OwnPage, clock};
 use picket_router::Shard;
 use picket_router::own::{
@@ -182,6 +182,7 @@ impl Cashier {
         let Some(lost_unix_ms) = self.forgotten_unix_ms(OwnKind::Payment, hash).await? else {
             return Ok(());
         };
+        // A hold invoice may have the hash of another node's.
         let is_ours_and_unpaid = move |shard: &mut Shard| {
             shard.state().own().invoices.get(&hash).is_some_and(|it| it.state == InvoiceState::Open)
         };
@@ -215,12 +216,12 @@ impl Cashier {
 impl Payments for Cashier {
     async fn add_invoice(&self, invoice: NewInvoice) -> Result<Invoice, PaymentError> {
         let unix_s = clock::unix_ms() / 1000;
-        let may_be_old = invoice.preimage.is_some();
+        let may_be_old = invoice.preimage.is_some() || invoice.hold.is_some();
         let invoice = invoice.sign(&self.keys, self.network, unix_s, rand::random())?;
         if may_be_old && self.forgotten_unix_ms(OwnKind::Invoice, invoice.hash).await?.is_some() {
             return Err(refused(
-                "an invoice with this preimage may have been paid, in history that is written off; \
-                 let the node choose the preimage",
+                "an invoice with this hash may have been paid, in history that is written off; \
+                 let the node choose the preimage, or try another hash",
             )
             .into());
         }
@@ -238,6 +239,13 @@ impl Payments for Cashier {
         self.invoice(hash).await
     }
 
+    async fn settle_invoice(&self, preimage: Preimage) -> Result<Option<Invoice>, PaymentError> {
+        if let Err(why) = self.home(move |shard| shard.settle_invoice(preimage)).await {
+            return Err(self.confirmed(why).await?.into());
+        }
+        Ok(self.invoice(preimage.hash()).await?)
+    }
+
     async fn invoice(&self, hash: PaymentHash) -> Result<Option<Invoice>, Failure> {
         self.confirmed(self.find_invoice(hash).await?).await
     }
@@ -246,7 +254,7 @@ impl Payments for Cashier {
         let wanted = page.clone();
         let open = self.home(move |shard| {
             let open = shard.state().own().invoices.values().filter(|invoice| {
-                invoice.state == InvoiceState::Open
+                !invoice.state.is_final()
                     && wanted.admits(invoice.index, invoice.created_unix_s, None)
             });
             wanted.cut(open.collect(), |invoice| invoice.index).into_iter().cloned().collect()

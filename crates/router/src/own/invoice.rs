@@ -16,6 +16,8 @@ use super::Refused;
 /// With a preimage out, a silent peer's channel is closed by `2 * CONFIRM` blocks before the expiry.
 /// The rest is the peer's time to answer.
 const MIN_FINAL_BLOCKS: u16 = 3 * CONFIRM as u16;
+/// As in LND. A later settlement would leave the peer no time to answer before that close.
+const CANCEL_AHEAD_BLOCKS: u32 = 2 * CONFIRM + 2;
 const MAX_HINTS: usize = 20;
 const MAX_LIFETIME: Duration = Duration::from_secs(365 * 24 * 60 * 60);
 
@@ -41,6 +43,8 @@ pub struct NewInvoice {
     pub final_blocks: u16,
     /// `None` draws one.
     pub preimage: Option<Preimage>,
+    /// Makes it a hold invoice for this hash, whose preimage the node learns only to settle it.
+    pub hold: Option<PaymentHash>,
     /// Ways to this node that the graph does not show.
     pub hints: Vec<RouteHint>,
 }
@@ -54,6 +58,7 @@ impl Default for NewInvoice {
             lifetime: Duration::from_secs(24 * 60 * 60),
             final_blocks: 80,
             preimage: None,
+            hold: None,
             hints: Vec::new(),
         }
     }
@@ -66,7 +71,7 @@ pub struct Invoice {
     pub index: u64,
     /// The hash of `preimage`.
     pub hash: PaymentHash,
-    /// What the payer gets.
+    /// What the payer gets. A hold invoice has zeros here until it is paid.
     pub preimage: Preimage,
     /// What the payer's onion must hold.
     pub secret: [u8; 32],
@@ -84,7 +89,7 @@ pub struct Invoice {
     pub state: InvoiceState,
 }
 
-/// Where an invoice stands.
+/// Where an invoice stands. Stored by variant position: add new variants only at the end.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum InvoiceState {
     /// It may be paid.
@@ -93,6 +98,22 @@ pub enum InvoiceState {
     Paid(Receipt),
     /// It expired, or the operator withdrew it.
     Cancelled,
+    /// A hold invoice that may be paid. From level 2.
+    OpenToHold,
+    /// Its whole payment waits to be settled or cancelled, with no index yet. From level 2.
+    Held(Receipt),
+}
+
+impl InvoiceState {
+    /// Whether it waits for a payment.
+    pub fn is_open(&self) -> bool {
+        matches!(self, Self::Open | Self::OpenToHold)
+    }
+
+    /// Whether it will never change again.
+    pub fn is_final(&self) -> bool {
+        matches!(self, Self::Paid(_) | Self::Cancelled)
+    }
 }
 
 /// The payment of an invoice.
@@ -100,9 +121,9 @@ pub enum InvoiceState {
 pub struct Receipt {
     /// Its number among receipts, from 1.
     pub index: u64,
-    /// When the last part came.
+    /// When the last part came, or a held payment was settled.
     pub unix_ms: u64,
-    /// The tip at that time.
+    /// The tip when the last part came.
     pub height: Height,
     /// The HTLCs.
     pub parts: Vec<Part>,
@@ -147,8 +168,11 @@ impl NewInvoice {
         if self.hints.len() > MAX_HINTS || self.hints.iter().any(|hint| hint.0.is_empty()) {
             return Err(invalid(&format!("it may have {MAX_HINTS} route hints, and no empty one")));
         }
-        let preimage = self.preimage.unwrap_or(Preimage(entropy));
-        let hash = preimage.hash();
+        let (hash, preimage, state) = match (self.hold, self.preimage.unwrap_or(Preimage(entropy)))
+        {
+            (Some(hash), _) => (hash, Preimage([0; 32]), InvoiceState::OpenToHold),
+            (None, preimage) => (preimage.hash(), preimage, InvoiceState::Open),
+        };
         let (secret, amount) = (keys.payment_secret(hash), self.amount.filter(|a| a.0 > 0));
         let builder = InvoiceBuilder::new(currency(network))
             .payment_hash(sha256::Hash::from_byte_array(hash.0))
@@ -185,16 +209,16 @@ impl NewInvoice {
             expires_unix_s: unix_s + self.lifetime.as_secs(),
             final_blocks: self.final_blocks,
             request,
-            state: InvoiceState::Open,
+            state,
         })
     }
 }
 
 impl Invoice {
-    /// The HTLCs that paid it.
+    /// The HTLCs that paid it, or are held for it.
     pub fn parts(&self) -> &[Part] {
         match &self.state {
-            InvoiceState::Paid(receipt) => &receipt.parts,
+            InvoiceState::Paid(receipt) | InvoiceState::Held(receipt) => &receipt.parts,
             _ => &[],
         }
     }
@@ -204,9 +228,16 @@ impl Invoice {
         self.parts().iter().map(|part| part.amount).sum()
     }
 
+    /// The height at which its payment is cancelled, if that is held.
+    pub fn held_until(&self) -> Option<Height> {
+        let InvoiceState::Held(held) = &self.state else { return None };
+        let first = held.parts.iter().map(|part| part.expiry).min()?;
+        Some(Height(first.0.saturating_sub(CANCEL_AHEAD_BLOCKS)))
+    }
+
     /// BOLT 4's checks of the final node, for one part.
     pub(crate) fn accepts(&self, part: &Part, tip: Height, unix_s: u64) -> bool {
-        self.state == InvoiceState::Open
+        self.state.is_open()
             && unix_s < self.expires_unix_s
             && self.amount.is_none_or(|amount| (amount..=amount + amount).contains(&part.total))
             && part.expiry >= tip.plus(self.final_blocks.into())
@@ -214,7 +245,7 @@ impl Invoice {
 
     /// About its size in the store.
     pub(crate) fn bytes(&self) -> usize {
-        160 + self.request.len()
+        160 + self.request.len() + 48 * self.parts().len()
     }
 
     pub(crate) fn entry(&self, unix_ms: u64, is_circular: bool) -> Own {

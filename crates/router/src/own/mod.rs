@@ -48,6 +48,12 @@ pub enum Refused {
     /// The store must keep its room for channels.
     #[error("the store has no room for more open {0}; let some end, or raise `store.quota_mb`")]
     NoRoom(&'static str),
+    /// An older release could not take it over.
+    #[error(transparent)]
+    BelowLevel(#[from] picket_format::BelowLevel),
+    /// The node cannot tell whether a held payment is still there.
+    #[error("the payment is still held, and cannot be settled until {0}; call again")]
+    Unsure(&'static str),
 }
 
 /// The last number given to each thing. None is given twice.
@@ -119,7 +125,7 @@ impl Book {
             .chain(onions.map(|(id, onion)| Change::Onion(*id, Some(onion.clone()))))
     }
 
-    /// The incoming HTLCs that a receipt counts. Nothing may fail them.
+    /// The incoming HTLCs that an invoice counts or holds. Nothing else may fail them.
     pub(crate) fn received(&self) -> impl Iterator<Item = Source> {
         self.invoices.values().flat_map(Invoice::parts).map(|part| part.source)
     }

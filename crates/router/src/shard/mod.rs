@@ -12,6 +12,7 @@ mod expiries;
 mod failures;
 mod feerates;
 mod gossip;
+mod holding;
 mod incoming;
 mod messages;
 mod observing;
@@ -291,6 +292,7 @@ impl Shard {
             self.hand_over_inherited_attempts();
             self.give_up_on_callers();
             self.review_invoices();
+            self.cancel_untenable_holds();
         }
     }
 

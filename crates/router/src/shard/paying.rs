@@ -10,8 +10,8 @@ use super::Shard;
 use crate::Item;
 use crate::mail::{Forward, Letter, Settle};
 use crate::own::{
-    self, Attempt, Change, Counters, End, Fault, InvoiceState, Order, Path, Payment, Reason,
-    Refused, Sealed, Status,
+    self, Attempt, Change, Counters, End, Fault, Order, Path, Payment, Reason, Refused, Sealed,
+    Status,
 };
 
 /// Invoices and payments may each take this fraction of the state's budget.
@@ -153,7 +153,7 @@ impl Shard {
     fn is_spent_loop(&self, hash: PaymentHash, path: &Path) -> bool {
         let invoice = self.state.own.invoices.get(&hash);
         path.secret == Some(self.settings.keys.payment_secret(hash))
-            && invoice.is_none_or(|invoice| invoice.state != InvoiceState::Open)
+            && invoice.is_none_or(|invoice| !invoice.state.is_open())
     }
 
     /// After a takeover: hands over each attempt that no channel has offered.

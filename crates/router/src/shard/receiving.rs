@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use picket_channel::{FailureCode, Msat, Outcome, PaymentHash, Source};
+use picket_format::Level;
 use picket_history::Entry;
 
 use super::Shard;
@@ -29,25 +30,34 @@ pub(super) struct Receiving {
 impl Shard {
     /// Opens an invoice on the [`HOME`](crate::own::HOME) shard, and gives it its index.
     pub fn add_invoice(&mut self, mut invoice: Invoice) -> Result<Invoice, Refused> {
+        if invoice.state == InvoiceState::OpenToHold {
+            self.settings.level.require(Level::TWO, "a hold invoice")?;
+        }
         let invoices = &self.state.own.invoices;
         if invoices.contains_key(&invoice.hash) {
             return Err(Refused::Exists);
         }
         self.check_room("invoices", invoices.values().map(Invoice::bytes).sum())?;
         invoice.index = self.count(|counters| &mut counters.invoices);
-        self.change_own(Change::Invoice(invoice.hash, Some(invoice.clone().into())));
-        self.turn.output.payments.push(invoice.hash);
+        self.log_invoice(invoice.clone());
         Ok(invoice)
     }
 
-    /// Withdraws an invoice, if it is open.
+    fn log_invoice(&mut self, invoice: Invoice) {
+        self.turn.output.payments.push(invoice.hash);
+        self.change_own(Change::Invoice(invoice.hash, Some(invoice.into())));
+    }
+
+    /// Withdraws an invoice unless it is paid, and fails what is held for it.
     pub fn cancel_invoice(&mut self, hash: PaymentHash) {
         let invoice = self.state.own.invoices.get(&hash);
-        let Some(open) = invoice.filter(|open| open.state == InvoiceState::Open) else { return };
+        let Some(open) = invoice.filter(|open| !open.state.is_final()) else { return };
         let cancelled = Invoice { state: InvoiceState::Cancelled, ..open.clone() };
+        let held = open.parts().to_vec();
         self.remember(Entry::Own(cancelled.entry(self.now.unix_ms, false).into()));
         self.change_own(Change::Invoice(hash, None));
         self.turn.output.payments.push(hash);
+        held.iter().for_each(|part| self.refuse_part(part));
         self.review_parts(hash);
     }
 
@@ -72,13 +82,13 @@ impl Shard {
         // A cancellation is final.
         let unix_s = self.now.passed_unix_ms / 1000;
         let invoices = self.state.own.invoices.values();
-        let expired = invoices.filter(|invoice| invoice.expires_unix_s <= unix_s);
+        let expired = invoices.filter(|it| it.state.is_open() && it.expires_unix_s <= unix_s);
         for hash in expired.map(|i| i.hash).take(EXPIRIES_PER_TICK).collect::<Vec<_>>() {
             self.cancel_invoice(hash);
         }
     }
 
-    /// Fails the parts that cannot count, and settles the others if they are all there.
+    /// Fails the parts that cannot count, and takes the others if they are all there.
     fn review_parts(&mut self, hash: PaymentHash) {
         let Some((since, parts)) = self.receiving.gathered.remove(&hash) else { return };
         let (invoice, unix_s) = (self.state.own.invoices.get(&hash), self.now.unix_ms / 1000);
@@ -95,7 +105,7 @@ impl Shard {
         let Some(first) = parts.first() else { return };
         // A stale tip makes every expiry look further off than it is.
         if self.chain.is_fresh && parts.iter().map(|part| part.meant).sum::<Msat>() >= first.total {
-            self.log_receipt(hash, parts);
+            self.take_payment(hash, parts);
         } else if self.now.online >= since + WAIT_FOR_PARTS {
             parts.iter().for_each(|part| self.fail_part(part, FailureCode::MppTimeout));
         } else {
@@ -103,22 +113,32 @@ impl Shard {
         }
     }
 
-    fn log_receipt(&mut self, hash: PaymentHash, parts: Vec<Part>) {
+    fn take_payment(&mut self, hash: PaymentHash, parts: Vec<Part>) {
+        let invoice = self.state.own.invoices[&hash].clone();
+        let whole =
+            Receipt { index: 0, unix_ms: self.now.unix_ms, height: self.chain.height, parts };
+        if invoice.state == InvoiceState::OpenToHold {
+            self.log_invoice(Invoice { state: InvoiceState::Held(whole), ..invoice });
+        } else {
+            self.log_receipt(invoice, whole);
+        }
+    }
+
+    pub(super) fn log_receipt(&mut self, mut invoice: Invoice, whole: Receipt) {
         let (index, unix_ms) = (self.count(|counters| &mut counters.receipts), self.now.unix_ms);
-        let state =
-            InvoiceState::Paid(Receipt { index, unix_ms, height: self.chain.height, parts });
-        let invoice = Invoice { state, ..self.state.own.invoices[&hash].clone() };
+        invoice.state = InvoiceState::Paid(Receipt { index, unix_ms, ..whole });
+        let hash = invoice.hash;
         let ours = self.state.own.payments.get(&hash);
         let is_circular = ours.is_some_and(|payment| payment.is_to(self.settings.keys.node_id()));
         self.remember(Entry::Own(invoice.entry(unix_ms, is_circular).into()));
-        self.change_own(Change::Invoice(hash, Some(invoice.into())));
-        self.turn.output.payments.push(hash);
+        self.log_invoice(invoice);
         self.give_preimage(hash);
     }
 
     /// After a takeover: repeats each preimage that a channel may not have logged.
     pub(crate) fn resume_receipts(&mut self) {
-        let paid = self.state.own.invoices.values().filter(|invoice| !invoice.parts().is_empty());
+        let paid =
+            self.state.own.invoices.values().filter(|it| matches!(it.state, InvoiceState::Paid(_)));
         for hash in paid.map(|invoice| invoice.hash).collect::<Vec<_>>() {
             self.give_preimage(hash);
         }

@@ -12,6 +12,7 @@ mod endings;
 mod exposure;
 mod features;
 mod fixture;
+mod holding;
 mod hostile;
 mod implementations;
 mod inbound_fees;

@@ -14,14 +14,14 @@ use picket_router::{Item, Record};
 use crate::fixture::*;
 use crate::take_over_and_reconnect;
 
-const AMOUNT: Msat = Msat(6_000_000);
-const HALF: Msat = Msat(3_000_000);
-const START: Msat = Msat(500_000_000);
-const EXPIRY: Height = TIP.plus(80);
+pub const AMOUNT: Msat = Msat(6_000_000);
+pub const HALF: Msat = Msat(3_000_000);
+pub const START: Msat = Msat(500_000_000);
+pub const EXPIRY: Height = TIP.plus(80);
 /// The receiver knows this one, and not the other.
 const KNOWN: Preimage = Preimage([2; 32]);
 const UNKNOWN: Preimage = Preimage([3; 32]);
-const INCORRECT_DETAILS: u16 = 0x400f;
+pub const INCORRECT_DETAILS: u16 = 0x400f;
 
 pub fn to_receiver(node: &Fixture, amount: Msat) -> Path {
     let node = node.channel(RECEIVER).peer();
@@ -29,7 +29,7 @@ pub fn to_receiver(node: &Fixture, amount: Msat) -> Path {
     Path { hops, secret: Some([1; 32]), total: AMOUNT, ..Path::default() }
 }
 
-fn to_node(node: &Fixture, invoice: &Invoice, amount: Msat) -> Path {
+pub fn to_node(node: &Fixture, invoice: &Invoice, amount: Msat) -> Path {
     let hops = vec![Hop { node: node.node_id(), scid: scid(PAYER), amount, expiry: EXPIRY }];
     Path { hops, secret: Some(invoice.secret), total: AMOUNT, ..Path::default() }
 }
@@ -41,7 +41,7 @@ fn round_loop(node: &Fixture, invoice: &Invoice) -> Path {
     path
 }
 
-fn balances(node: &Fixture) -> [Msat; 2] {
+pub fn balances(node: &Fixture) -> [Msat; 2] {
     [PAYER, RECEIVER].map(|peer| node.channel(peer).balances().local)
 }
 
@@ -54,7 +54,7 @@ pub fn statuses(node: &Fixture) -> Vec<Status> {
     payments(node).iter().map(own::Payment::status).collect()
 }
 
-fn assert_book_is_empty(node: &Fixture) {
+pub fn assert_book_is_empty(node: &Fixture) {
     let book = node.shards[HOME].state().own();
     assert!(book.invoices.is_empty() && book.payments.is_empty(), "{book:?}");
 }
@@ -82,7 +82,12 @@ fn with_a_takeover_at_each_step<T>(start: impl Fn(&mut Fixture) -> T, finish: im
 }
 
 /// What a peer reads of the failure of one HTLC to the node.
-fn refusal(node: &mut Fixture, invoice: &Invoice, path: &Path, tamper: fn(&mut NewHtlc)) -> Fault {
+pub fn refusal(
+    node: &mut Fixture,
+    invoice: &Invoice,
+    path: &Path,
+    tamper: fn(&mut NewHtlc),
+) -> Fault {
     let sealed = node.offer(PAYER, invoice.hash, path, tamper);
     node.settle();
     match node.peers[PAYER].outcomes.pop() {

@@ -4,6 +4,7 @@
 mod archiving;
 mod books;
 mod client;
+mod holding;
 mod searches;
 mod subscriptions;
 
@@ -75,7 +76,11 @@ fn withhold(
         use Message::*;
         let is_step = matches!(
             message,
-            UpdateAddHTLC(_) | UpdateFulfillHTLC(_) | CommitmentSigned(_) | RevokeAndACK(_)
+            UpdateAddHTLC(_)
+                | UpdateFulfillHTLC(_)
+                | UpdateFailHTLC(_)
+                | CommitmentSigned(_)
+                | RevokeAndACK(_)
         );
         match count.take_if(|_| is_step && is_it(direction, message)) {
             Some(count) => (count.fetch_add(1, SeqCst), Verdict::Withhold).1,
@@ -91,6 +96,15 @@ fn wait_for(scenario: &Scenario, count: &AtomicUsize, due: usize) {
 
 fn picket(scenario: &Scenario, line: &str) -> Vec<Value> {
     scenario.ask(scenario.testbed.active(), line).unwrap()
+}
+
+fn fund_wallet(scenario: &Scenario) {
+    let address = picket(scenario, "wallet address")[0]["address"].clone();
+    let address: bitcoin::Address<_> = address.as_str().unwrap().parse().unwrap();
+    let script_pubkey = address.assume_checked().script_pubkey();
+    let value = bitcoin::Amount::from_sat(1_000_000);
+    scenario.chain.fund(vec![bitcoin::TxOut { value, script_pubkey }]).unwrap();
+    scenario.chain.mine(1).unwrap();
 }
 
 /// One payment stands at each step when the fault comes. Both standbys have its call by then.
@@ -235,13 +249,7 @@ fn parts_failures_and_lists_are_as_lnds_clients_expect() {
 #[test]
 fn the_chain_decides_payments_whose_peers_fall_silent() {
     with_loops(2, |scenario, runtime| {
-        let address = picket(scenario, "wallet address")[0]["address"].clone();
-        let address: bitcoin::Address<_> = address.as_str().unwrap().parse().unwrap();
-        let script_pubkey = address.assume_checked().script_pubkey();
-        let value = bitcoin::Amount::from_sat(1_000_000);
-        scenario.chain.fund(vec![bitcoin::TxOut { value, script_pubkey }]).unwrap();
-        scenario.chain.mine(1).unwrap();
-
+        fund_wallet(scenario);
         let (host, withheld) = (standby(scenario, 0), Arc::default());
         withhold(scenario, 0, &withheld, |direction, message| {
             direction == Direction::ToNode && matches!(message, Message::UpdateFulfillHTLC(_))

@@ -108,7 +108,7 @@ fn page(indices: RangeInclusive<u64>, only: Only, limit: u64) -> Page {
 pub fn single(payments: Arc<dyn Payments>, hash: PaymentHash) -> Events<Invoice> {
     let start = (payments.changes(), payments, None);
     let states = stream::try_unfold(start, move |(mut changes, payments, last)| async move {
-        while last.as_ref().is_none_or(|state| *state == InvoiceState::Open) {
+        while last.as_ref().is_none_or(|state: &InvoiceState| !state.is_final()) {
             match payments.invoice(hash).await?.filter(|now| Some(&now.state) != last.as_ref()) {
                 Some(now) => {
                     return Ok(Some((invoice(&now), (changes, payments, Some(now.state)))));

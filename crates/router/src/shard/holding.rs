@@ -1,0 +1,45 @@
+//! Payments that are held for a hold invoice, until its maker gives the preimage or their time is up.
+//!
+//! The parts are logged with the invoice, so a successor neither routes nor fails them. One whose
+//! channel closes stays held, and is claimed on chain: the maker may have paid out for it already.
+
+use picket_channel::Preimage;
+
+use super::Shard;
+use crate::own::{Invoice, InvoiceState, Refused};
+
+impl Shard {
+    /// Settles the payment that is held for `preimage`, if there is one and its time is not up.
+    pub fn settle_invoice(&mut self, preimage: Preimage) -> Result<(), Refused> {
+        self.cancel_untenable_holds();
+        let Some(invoice) = self.state.own.invoices.get(&preimage.hash()) else { return Ok(()) };
+        let InvoiceState::Held(held) = invoice.state.clone() else { return Ok(()) };
+        // Either may hide that the payer has its money back.
+        if !self.chain.is_fresh {
+            return Err(Refused::Unsure("the node trusts its chain tip"));
+        }
+        if held.parts.iter().any(|part| self.directory.is_in_doubt(part.source.channel)) {
+            return Err(Refused::Unsure("its channels are out of doubt"));
+        }
+        self.log_receipt(Invoice { preimage, ..invoice.clone() }, held);
+        Ok(())
+    }
+
+    /// Cancels those that are too near their expiry, or have a part in a channel whose funding is gone.
+    pub(super) fn cancel_untenable_holds(&mut self) {
+        let is_untenable = |invoice: &&Invoice| {
+            invoice.held_until().is_some_and(|end| {
+                end <= self.chain.height
+                    || invoice
+                        .parts()
+                        .iter()
+                        .any(|it| self.directory.is_unfunded(it.source.channel))
+            })
+        };
+        let untenable = self.state.own.invoices.values().filter(is_untenable);
+        for hash in Vec::from_iter(untenable.map(|invoice| invoice.hash)) {
+            tracing::warn!(?hash, "cancelling a held payment that could not safely be collected");
+            self.cancel_invoice(hash);
+        }
+    }
+}
