@@ -129,6 +129,7 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [shared-settings](shared-settings.md) | Tokens, default fees and channel limits in the log |
 | [own-payments](own-payments.md) | Invoices and payments that a takeover neither loses nor repeats |
 | [hold-invoices](hold-invoices.md) | Held parts in the log, and what a close or a doubt does to them |
+| [keysend](keysend.md) | Payments with no invoice, and still no hash paid twice |
 | [network-graph](network-graph.md) | A compact graph and our own search in place of LDK's |
 | [accounting](accounting.md) | Books that are checked against an independent count; failed forwards |
 | [one-clock](one-clock.md) | One agreed clock, and a time that has surely passed |

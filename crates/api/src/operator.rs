@@ -257,6 +257,9 @@ impl Operator for Operations {
         if changes.iter().any(|(key, _)| key.starts_with("funds.")) {
             self.0.require_level_2("a setting of `funds`").map_err(Status::failed_precondition)?;
         }
+        if changes.iter().any(|(key, _)| key.starts_with("receive.")) {
+            self.0.require_level_2("receiving keysend").map_err(Status::failed_precondition)?;
+        }
         let config = self.0.config.clone();
         let change = move |choices: &mut Choices| {
             let checked = choices.settings().funds.copy_code;

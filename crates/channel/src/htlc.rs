@@ -71,6 +71,13 @@ pub enum Route {
         /// What all parts of the payment are to bring.
         total: Msat,
     },
+    /// It is for this node, with no invoice. From level 2.
+    Keysend {
+        /// What the payer meant it to bring. It brings at least that.
+        meant: Msat,
+        /// That of its hash, which the payer chose.
+        preimage: Preimage,
+    },
 }
 
 impl Route {
@@ -78,7 +85,9 @@ impl Route {
     pub fn refusal(&self) -> Option<FailureCode> {
         match self {
             Route::Forward { .. } => Some(FailureCode::TemporaryChannelFailure),
-            Route::Receive { .. } => Some(FailureCode::TemporaryNodeFailure),
+            Route::Receive { .. } | Route::Keysend { .. } => {
+                Some(FailureCode::TemporaryNodeFailure)
+            }
             Route::Reject(_) => None,
         }
     }

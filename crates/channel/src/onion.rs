@@ -21,7 +21,8 @@ use crate::failure::BadOnion;
 use crate::keys::payment_secret_key;
 use crate::tlv::{self, read_fields, read_truncated, take_sized};
 use crate::{
-    AddHtlc, Blinding, Env, Failure, FailureCode, Height, Msat, Point, Route, ShortChannelId, curve,
+    AddHtlc, Blinding, Env, Failure, FailureCode, Height, Msat, Path, Point, Preimage, Route,
+    ShortChannelId, curve,
 };
 
 const PAYLOADS_LENGTH: usize = 1300;
@@ -32,6 +33,7 @@ const HMAC_LENGTH: usize = 32;
 const NO_CHANNEL: ShortChannelId = ShortChannelId(0);
 pub(crate) const ENCRYPTED_DATA: u64 = 10;
 pub(crate) const CURRENT_PATH_KEY: u64 = 12;
+const CUSTOM_RECORDS: u64 = 1 << 16;
 
 /// A payment onion as it is on the wire: version, key, payloads and HMAC.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -143,7 +145,9 @@ pub(crate) fn peel(
         (is_introduction || path_key.is_some()).then(|| Blinding::new(is_introduction, &add.onion));
     let route = layer.and_then(|layer| {
         let (scid, amount, expiry) = match &mut blinding {
-            None if layer.is_last() => return receive(layer.payload, node_secret, add, env.height),
+            None if layer.is_last() => {
+                return receive(layer.payload, node_secret, add, env.height, env.level);
+            }
             None => read_payload(layer.payload)?,
             // The node makes no blinded paths, so none ends here.
             Some(_) if layer.is_last() || !may_blind => return None,
@@ -251,8 +255,17 @@ fn read_blinded_payload(stream: &[u8]) -> Option<(&[u8], Option<PublicKey>)> {
 }
 
 /// BOLT 4's checks of the final node, as far as they need no invoice.
-fn receive(payload: &[u8], node_secret: &SecretKey, add: &AddHtlc, tip: Height) -> Option<Route> {
+fn receive(
+    payload: &[u8],
+    node_secret: &SecretKey,
+    add: &AddHtlc,
+    tip: Height,
+    level: Level,
+) -> Option<Route> {
     let (mut meant, mut expiry, mut payment) = (None, None, None);
+    let keysend = tlv::fields(payload).find(|(kind, _)| *kind == Path::KEYSEND);
+    let keysend = (keysend.and_then(|(_, value)| value.try_into().ok()).map(Preimage))
+        .filter(|preimage| level >= Level::TWO && preimage.hash() == add.hash);
     read_fields(payload, |kind, value| {
         match kind {
             2 => meant = Some(Msat(read_truncated(value)?)),
@@ -263,17 +276,26 @@ fn receive(payload: &[u8], node_secret: &SecretKey, add: &AddHtlc, tip: Height) 
             }
             // A channel, and metadata that no invoice of ours asks for.
             6 | 16 => {}
+            // Wallets put a keysend's message in even records too.
+            CUSTOM_RECORDS.. if keysend.is_some() => {}
             _ if kind % 2 == 0 => return None,
             _ => {}
         }
         Some(())
     })?;
     let (meant, expiry, key) = (meant?, expiry?, payment_secret_key(node_secret));
-    let code = match payment.filter(|(secret, _)| hmac::verify(&key, &add.hash.0, secret).is_ok()) {
+    let route = match keysend {
+        Some(preimage) => payment
+            .is_none_or(|(_, total)| total == meant)
+            .then_some(Route::Keysend { meant, preimage }),
+        None => (payment.filter(|(secret, _)| hmac::verify(&key, &add.hash.0, secret).is_ok()))
+            .map(|(_, total)| Route::Receive { meant, total }),
+    };
+    let code = match route {
         None => FailureCode::IncorrectPaymentDetails(add.amount, tip),
         Some(_) if add.expiry < expiry => FailureCode::FinalIncorrectExpiry(add.expiry),
         Some(_) if add.amount < meant => FailureCode::FinalIncorrectAmount(add.amount),
-        Some((_, total)) => return Some(Route::Receive { meant, total }),
+        Some(_) => return route,
     };
     Some(Route::Reject(code.into()))
 }

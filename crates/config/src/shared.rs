@@ -23,6 +23,16 @@ pub struct SharedSettings {
     pub channels: Limits,
     /// These are in no file, and need format level 2.
     pub funds: FundsSettings,
+    /// Likewise.
+    pub receive: ReceiveSettings,
+}
+
+/// Which payments the node takes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ReceiveSettings {
+    /// Those with no invoice, such as tips. It is off because any stranger could then add to the
+    /// history and the books for a millisatoshi. See `journal/keysend.md`.
+    pub keysend: bool,
 }
 
 /// When the node takes more funds.

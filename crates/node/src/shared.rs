@@ -171,6 +171,7 @@ pub fn impose(choices: &Choices, settings: &mut Settings) {
     let former = choices.earlier_fees.iter().chain(&choices.former_fees);
     settings.former_policies = former.map(|(fees, unix_s)| (policy(*fees), *unix_s)).collect();
     settings.max_expiry = chosen.fees.max_expiry;
+    settings.accepts_keysend = chosen.receive.keysend;
     settings.limits = chosen.channels;
     settings.peer_rules = choices.peer_limits.rules().into();
 }

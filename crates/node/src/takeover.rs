@@ -52,6 +52,7 @@ impl Standing {
             peer_rules: Default::default(),
             ceiling: Default::default(),
             max_expiry: config.fees.max_expiry,
+            accepts_keysend: false,
             reconnect_wait: config.node.reconnect_wait(),
             backlog: Backlog::default(),
             // The log grows to several times the state before a checkpoint trims it.
@@ -163,8 +164,9 @@ impl Standing {
         instance.spawn("vigil", move |instance| duties::vigil::keep(instance, &screen));
         instance.spawn("funds", duties::funds::keep);
         duties::shared::found(instance, instance.active.wait());
-        let cashier = Cashier::new(instance, settings.keys.clone(), network);
-        instance.api.attach(Arc::new(crate::api::Ties(instance.clone(), Arc::new(cashier))));
+        let cashier = Arc::new(Cashier::new(instance, settings.keys.clone(), network));
+        instance.runtime.spawn(cashier.clone().vet_keysends());
+        instance.api.attach(Arc::new(crate::api::Ties(instance.clone(), cashier)));
         instance.spawn("gossip", duties::graph::sync);
         instance.spawn("checkpoints", duties::checkpoints::keep);
         Ok(())

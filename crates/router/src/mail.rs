@@ -4,7 +4,8 @@
 use std::time::Duration;
 
 use picket_channel::{
-    ChannelKey, Extras, Height, NewHtlc, NodeId, Outcome, PaymentHash, ShortChannelId, Source,
+    ChannelKey, Extras, Height, NewHtlc, NodeId, Outcome, PaymentHash, Preimage, ShortChannelId,
+    Source,
 };
 
 use crate::admission::Cause;
@@ -35,6 +36,8 @@ pub(crate) enum Letter {
     Acknowledge(ChannelKey, Source),
     /// To the shard with the invoices, which from now on is the only one that may fail the HTLC.
     Receive(PaymentHash, Part),
+    /// The same for a keysend.
+    Keysend(Preimage, Part),
     /// To a channel's shard: cover has come free for an HTLC that waits there.
     Retry(ChannelKey),
     /// To this peer's shard: an `onion_message` for it, which a takeover may lose.

@@ -32,6 +32,8 @@ pub struct Settings {
     pub former_policies: Vec<(Policy, u32)>,
     /// The furthest ahead, in blocks, that a forwarded HTLC may expire.
     pub max_expiry: u16,
+    /// Whether it takes payments that have no invoice.
+    pub accepts_keysend: bool,
     /// The longest that a payment waits for its outgoing channel.
     pub reconnect_wait: Duration,
     /// When channels wait in line.

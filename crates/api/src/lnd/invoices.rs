@@ -221,7 +221,8 @@ impl Invoices for Lnd {
 
 pub fn invoice(own: &own::Invoice) -> Invoice {
     let text = own.request.parse().ok().and_then(|signed| describe(&signed).ok());
-    let text = text.expect("this node wrote the invoice");
+    let is_keysend = own.request.is_empty();
+    let text = text.or(is_keysend.then(PayReq::default)).expect("this node wrote the invoice");
     let (amount, received) = (own.amount.unwrap_or_default(), own.received());
     let mut invoice = Invoice {
         add_index: own.index,
@@ -233,7 +234,8 @@ pub fn invoice(own: &own::Invoice) -> Invoice {
         amt_paid: signed(received.0),
         amt_paid_sat: whole_sat(received),
         amt_paid_msat: signed(received.0),
-        creation_date: text.timestamp,
+        is_keysend,
+        creation_date: signed(own.created_unix_s),
         expiry: text.expiry,
         cltv_expiry: own.final_blocks.into(),
         memo: text.description,

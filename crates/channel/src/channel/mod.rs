@@ -345,7 +345,7 @@ impl Channel {
         };
         let incoming = self.incoming.iter().map(|htlc| match &htlc.fate {
             Fate::Open(Route::Forward { .. }) => Onion::LENGTH,
-            Fate::Open(Route::Reject(_) | Route::Receive { .. }) => 0,
+            Fate::Open(Route::Reject(_) | Route::Receive { .. } | Route::Keysend { .. }) => 0,
             Fate::Settled(outcome) => failure(outcome),
         });
         let outgoing = self.outgoing.iter().map(|htlc| htlc.removal.as_ref().map_or(0, failure));

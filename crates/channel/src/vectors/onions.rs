@@ -63,7 +63,9 @@ fn forward(secret: &Value, add: &mut AddHtlc) -> (Forwarded, Option<Blinding>) {
             (add.amount, add.expiry, add.onion) = (amount, expiry, onion);
             Ok((scid.0, amount.0, expiry.0))
         }
-        Route::Receive { .. } => panic!("the vector's payment secret is not ours"),
+        Route::Receive { .. } | Route::Keysend { .. } => {
+            panic!("the vector's payment secret is not ours")
+        }
         Route::Reject(failure) => Err(failure),
     };
     (route, blinding)

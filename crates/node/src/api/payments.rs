@@ -56,6 +56,20 @@ impl Cashier {
         }
     }
 
+    /// Tells the shard, of each keysend, whether its hash is sure never to have had an invoice.
+    pub async fn vet_keysends(self: Arc<Self>) {
+        let mut changes = self.changes();
+        loop {
+            for hash in self.home(|shard| shard.waiting_keysends()).await {
+                let _turn = self.turn(hash).await;
+                let is_new = matches!(self.find_invoice(hash).await, Ok(None))
+                    && matches!(self.forgotten_unix_ms(OwnKind::Invoice, hash).await, Ok(None));
+                self.home(move |shard| shard.decide_keysend(hash, is_new)).await;
+            }
+            changes.any().await;
+        }
+    }
+
     async fn turn(&self, hash: PaymentHash) -> MutexGuard<'_, ()> {
         self.turns[usize::from(hash.0[0])].lock().await
     }

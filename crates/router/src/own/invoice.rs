@@ -83,7 +83,7 @@ pub struct Invoice {
     pub expires_unix_s: u64,
     /// The blocks that an HTLC must have left when it comes.
     pub final_blocks: u16,
-    /// The text for the payer.
+    /// The text for the payer. Empty if it only records a keysend.
     pub request: String,
     /// Whether it has been paid.
     pub state: InvoiceState,
@@ -215,6 +215,22 @@ impl NewInvoice {
 }
 
 impl Invoice {
+    /// One for a keysend that has just come.
+    pub(crate) fn for_keysend(preimage: Preimage, amount: Msat, unix_s: u64) -> Self {
+        Self {
+            index: 0,
+            hash: preimage.hash(),
+            preimage,
+            secret: [0; 32],
+            amount: Some(amount),
+            created_unix_s: unix_s,
+            expires_unix_s: unix_s + 1,
+            final_blocks: MIN_FINAL_BLOCKS,
+            request: String::new(),
+            state: InvoiceState::Open,
+        }
+    }
+
     /// The HTLCs that paid it, or are held for it.
     pub fn parts(&self) -> &[Part] {
         match &self.state {

@@ -69,14 +69,19 @@ impl Shard {
         let channel = &link.channel;
         let incoming = channel.incoming_htlc(source.htlc).expect("a locked-in HTLC is listed");
         let is_replay = |onion| self.directory.replays.lock().is_replay(onion, source);
+        let part = |meant, total| {
+            let scid = channel.scid().unwrap_or(channel.alias());
+            Part { source, scid, amount: incoming.amount, expiry: incoming.expiry, meant, total }
+        };
         match incoming.route().expect("an HTLC is routed before it is settled") {
             Route::Reject(failure) => Err(failure.clone()),
             &Route::Receive { meant, total } => {
-                let (amount, expiry) = (incoming.amount, incoming.expiry);
-                let scid = channel.scid().unwrap_or(channel.alias());
-                let part = Part { source, scid, amount, expiry, meant, total };
-                Ok((own::HOME, Letter::Receive(incoming.hash, part)))
+                Ok((own::HOME, Letter::Receive(incoming.hash, part(meant, total))))
             }
+            &Route::Keysend { meant, preimage } if self.settings.accepts_keysend => {
+                Ok((own::HOME, Letter::Keysend(preimage, part(meant, meant))))
+            }
+            Route::Keysend { .. } => Err(FailureCode::InvalidOnionPayload.into()),
             Route::Forward { .. } if channel.is_closed() => {
                 Err(FailureCode::PermanentChannelFailure.into())
             }

@@ -14,6 +14,7 @@ mod feerates;
 mod gossip;
 mod holding;
 mod incoming;
+mod keysend;
 mod messages;
 mod observing;
 mod onion_messages;
@@ -107,6 +108,7 @@ pub struct Shard {
     /// Attempts of our own that a predecessor logged, and that no channel has been given yet.
     inherited_attempts: Vec<u64>,
     receiving: Receiving,
+    keysends: keysend::Waiting,
     announcing: Announcing,
     audience: Audience,
     relaying: Relaying,
@@ -173,6 +175,7 @@ impl Shard {
             callers: Callers::new(),
             inherited_attempts: Vec::new(),
             receiving: Receiving::default(),
+            keysends: Default::default(),
             announcing: Announcing::default(),
             audience: Audience::default(),
             relaying: Relaying::default(),
@@ -293,6 +296,7 @@ impl Shard {
             self.give_up_on_callers();
             self.review_invoices();
             self.cancel_untenable_holds();
+            self.give_up_on_keysends();
         }
     }
 
@@ -305,6 +309,7 @@ impl Shard {
             Letter::OnionMessage(peer, message) => self.send_onion_message(peer, message),
             Letter::Retry(key) => self.retry(key),
             Letter::Receive(hash, part) => self.gather_part(hash, part),
+            Letter::Keysend(preimage, part) => self.queue_keysend(preimage, part),
             Letter::Acknowledge(Source::OWN, source) => self.part_acknowledged(source),
             Letter::Refuse(settle, cause) => self.settle_discreetly(settle, Some(cause)),
             Letter::Acknowledge(key, source) => {

@@ -126,7 +126,7 @@ impl Shard {
                 (None, *code != FailureCode::InvalidOnionPayload)
             }
             Route::Reject(_) => (None, false),
-            Route::Receive { .. } => (None, true),
+            Route::Receive { .. } | Route::Keysend { .. } => (None, true),
         };
         let failure = match &settle.outcome {
             Outcome::Failed(failure) => failure,

@@ -91,16 +91,9 @@ impl Shard {
     /// Fails the parts that cannot count, and takes the others if they are all there.
     fn review_parts(&mut self, hash: PaymentHash) {
         let Some((since, parts)) = self.receiving.gathered.remove(&hash) else { return };
-        let (invoice, unix_s) = (self.state.own.invoices.get(&hash), self.now.unix_ms / 1000);
-        // With the preimage, a hop of a loop can take all that we send round it.
-        let ours = self.state.own.payments.get(&hash);
-        let least = ours.map_or(Msat::ZERO, |ours| ours.meant_for(self.settings.keys.node_id()));
-        // On a closed channel an HTLC may have no output.
-        let (parts, bad): (Vec<_>, Vec<_>) = parts.into_iter().partition(|part| {
-            invoice.is_some_and(|invoice| invoice.accepts(part, self.chain.height, unix_s))
-                && part.total >= least
-                && self.directory.is_open(part.source.channel)
-        });
+        let invoice = self.state.own.invoices.get(&hash);
+        let counts = |part: &Part| invoice.is_some_and(|invoice| self.may_count(invoice, part));
+        let (parts, bad): (Vec<_>, Vec<_>) = parts.into_iter().partition(counts);
         bad.iter().for_each(|part| self.refuse_part(part));
         let Some(first) = parts.first() else { return };
         // A stale tip makes every expiry look further off than it is.
@@ -113,7 +106,17 @@ impl Shard {
         }
     }
 
-    fn take_payment(&mut self, hash: PaymentHash, parts: Vec<Part>) {
+    pub(super) fn may_count(&self, invoice: &Invoice, part: &Part) -> bool {
+        // With the preimage, a hop of a loop can take all that we send round it.
+        let ours = self.state.own.payments.get(&invoice.hash);
+        let least = ours.map_or(Msat::ZERO, |ours| ours.meant_for(self.settings.keys.node_id()));
+        invoice.accepts(part, self.chain.height, self.now.unix_ms / 1000)
+            && part.total >= least
+            // On a closed channel an HTLC may have no output.
+            && self.directory.is_open(part.source.channel)
+    }
+
+    pub(super) fn take_payment(&mut self, hash: PaymentHash, parts: Vec<Part>) {
         let invoice = self.state.own.invoices[&hash].clone();
         let whole =
             Receipt { index: 0, unix_ms: self.now.unix_ms, height: self.chain.height, parts };
@@ -164,7 +167,7 @@ impl Shard {
     }
 
     /// Every reason gets the answer that an unknown hash does.
-    fn refuse_part(&mut self, part: &Part) {
+    pub(super) fn refuse_part(&mut self, part: &Part) {
         self.fail_part(part, FailureCode::IncorrectPaymentDetails(part.amount, self.chain.height));
     }
 

@@ -152,6 +152,7 @@ impl Fixture {
             peer_rules: limits::usual_rules().into(),
             ceiling: Default::default(),
             max_expiry: 2016,
+            accepts_keysend: false,
             reconnect_wait: Duration::from_secs(90),
             backlog: Backlog::default(),
             state_bytes: 256 << 20,

@@ -17,6 +17,7 @@ mod hostile;
 mod implementations;
 mod inbound_fees;
 mod interceptor;
+mod keysend;
 mod moving;
 mod onion_messages;
 mod own;

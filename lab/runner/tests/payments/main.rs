@@ -5,6 +5,7 @@ mod archiving;
 mod books;
 mod client;
 mod holding;
+mod keysend;
 mod searches;
 mod subscriptions;
 

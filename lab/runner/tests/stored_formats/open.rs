@@ -122,7 +122,11 @@ impl Unpacked {
         let blocks: Vec<Block> = serde_json::from_slice(&blocks).unwrap();
         blocks.into_iter().for_each(|block| chain.replay(block).unwrap());
         let mut local = self.start_and_compare(&chain, false);
-        let of_level_2 = ["seed seal --recovery recovery.pub", "settings set funds.ceiling_sat=1"];
+        let of_level_2 = [
+            "seed seal --recovery recovery.pub",
+            "settings set funds.ceiling_sat=1",
+            "settings set receive.keysend=true",
+        ];
         for line in of_level_2.into_iter().filter(|_| self.is_at_level_1) {
             insist(folder, "a refusal below level 2", || {
                 let said = self.run(line).unwrap_err();

@@ -265,6 +265,7 @@ impl App for Payments {
             peer_rules: siblings::peer_rules(schedule).into(),
             ceiling: Default::default(),
             max_expiry: 2_016,
+            accepts_keysend: false,
             reconnect_wait: Duration::from_secs(90),
             backlog: if is_behind { ONE_JOB_A_TURN } else { Backlog::default() },
         };
