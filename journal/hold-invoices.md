@@ -17,3 +17,6 @@ successor settles an expired payment.
 
 After a write-off of history, the node may pay a hash that has an open invoice of its own, as that cannot have been
 paid. That does not hold for a hold invoice, whose hash may be another node's, so it is left out there.
+
+The first version refused at once on a stale tip. The test on a cluster then failed, because every successor's tip is
+stale for a moment. The call now waits up to 10 s.

@@ -11,6 +11,7 @@ were weighed by reading the code, and nothing was timed.
 | Wait in memory while the node looks in the history | Chosen. It takes the same lock and lookups as `AddInvoice` with a given preimage |
 
 One task makes the lookups in turn. At most 1,024 keysends wait, for 30 s at most. One that is refused adds no invoice.
+They also wait out a stale tip. Failing them for it failed a keysend just after a takeover, in the test on a cluster.
 
 It is off by default, as in LND, because a stranger adds an invoice and a line of the books for a millisatoshi. While it
 is off the answer is the old one. Custom records are dropped, since `Invoice` has no place for them. The node does not

@@ -3,7 +3,7 @@
 //! history misses none.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use picket_api::{Changes, Failure, Only, Page, PaymentError, Payments, QueryLane};
 use picket_channel::{BlindedPath, Keys, PaymentHash, Preimage};
@@ -23,6 +23,9 @@ use crate::instance::Instance;
 
 const LOOKUPS_AT_ONCE: usize = 16;
 const LISTS_AT_ONCE: usize = 2;
+/// A successor trusts its tip only once it has heard from a source.
+const SURE_WITHIN: Duration = Duration::from_secs(10);
+const SETTLE_AGAIN_AFTER: Duration = Duration::from_millis(100);
 /// No invoice that is dated further ahead is paid. This allows for a payee in any wrong time zone.
 const PAYEE_AHEAD_S: u64 = 24 * 60 * 60;
 
@@ -254,8 +257,12 @@ impl Payments for Cashier {
     }
 
     async fn settle_invoice(&self, preimage: Preimage) -> Result<Option<Invoice>, PaymentError> {
-        if let Err(why) = self.home(move |shard| shard.settle_invoice(preimage)).await {
-            return Err(self.confirmed(why).await?.into());
+        let give_up = Instant::now() + SURE_WITHIN;
+        while let Err(why) = self.home(move |shard| shard.settle_invoice(preimage)).await {
+            if Instant::now() >= give_up {
+                return Err(self.confirmed(why).await?.into());
+            }
+            tokio::time::sleep(SETTLE_AGAIN_AFTER).await;
         }
         Ok(self.invoice(preimage.hash()).await?)
     }

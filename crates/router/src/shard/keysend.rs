@@ -35,9 +35,13 @@ impl Shard {
     /// Takes or fails a keysend. `is_new` says that the history has no invoice for its hash, and
     /// **no call that adds one may come between that look and this.**
     pub fn decide_keysend(&mut self, hash: PaymentHash, is_new: bool) {
+        // The tip is stale for a moment after each takeover. The next tick asks again.
+        if is_new && !self.chain.is_fresh {
+            return;
+        }
         let Some((_, preimage, part)) = self.keysends.remove(&hash) else { return };
         let invoice = Invoice::for_keysend(preimage, part.meant, self.now.unix_ms / 1000);
-        let is_good = is_new && self.chain.is_fresh && self.may_count(&invoice, &part);
+        let is_good = is_new && self.may_count(&invoice, &part);
         if is_good && self.add_invoice(invoice).is_ok() {
             self.take_payment(hash, vec![part]);
         } else {
@@ -45,11 +49,12 @@ impl Shard {
         }
     }
 
-    pub(super) fn give_up_on_keysends(&mut self) {
+    pub(super) fn review_keysends(&mut self) {
         let late =
             self.keysends.iter().filter(|(_, it)| it.0 + WAIT_FOR_HISTORY <= self.now.online);
         for hash in Vec::from_iter(late.map(|(hash, _)| *hash)) {
             self.decide_keysend(hash, false);
         }
+        self.turn.output.payments.extend(self.keysends.keys().next());
     }
 }

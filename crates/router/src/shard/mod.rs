@@ -296,7 +296,7 @@ impl Shard {
             self.give_up_on_callers();
             self.review_invoices();
             self.cancel_untenable_holds();
-            self.give_up_on_keysends();
+            self.review_keysends();
         }
     }
 

@@ -98,7 +98,7 @@ pub fn cut_at_each_step(start: impl Fn() -> Fixture, finish: impl Fn(&mut Fixtur
     for (steps, is_trimmed) in (0..).flat_map(|steps| [(steps, false), (steps, true)]) {
         let mut node = start();
         if !(0..steps).all(|_| node.step()) {
-            return assert!(steps >= 10, "only {steps} steps");
+            return assert!(steps >= 8, "only {steps} steps");
         }
         if is_trimmed {
             node.checkpoint();

@@ -89,12 +89,21 @@ fn a_keysend_that_cannot_be_taken_leaves_no_invoice() {
     );
     let in_parts = |path: &mut Path| (path.secret, path.hops[0].amount) = (Some([1; 32]), HALF);
     assert_eq!(refusal(&mut node, in_parts), INCORRECT_DETAILS);
-    node.at_home(|shard| shard.set_chain(view(TIP, false)));
-    assert_eq!(refusal(&mut node, |_| ()), INCORRECT_DETAILS);
     offer(&mut node, |_| ());
     node.wait(32);
     assert!(matches!(node.peers[RECEIVER].outcomes[..], [Outcome::Failed(_)]), "never vetted");
     assert_book_is_empty(&node);
+}
+
+#[test]
+fn a_keysend_waits_for_a_tip_that_is_trusted() {
+    let mut node = accepting();
+    offer(&mut node, |_| ());
+    for (is_fresh, due) in [(false, vec![]), (true, vec![Outcome::Fulfilled(PREIMAGE)])] {
+        node.at_home(|shard| shard.set_chain(view(TIP, is_fresh)));
+        finish(&mut node);
+        assert_eq!(node.peers[RECEIVER].outcomes, due);
+    }
 }
 
 #[test]
