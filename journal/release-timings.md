@@ -43,6 +43,7 @@ Rates and overload have two cores a host, and ran two at a time on 16 cores each
 | | 10,000, all invalid | **368; 393; 318** | 4,092; 3,336; 3,335 | 197,200; 204,900; 199,600 | **81.5; 81.0; 83.6** |
 
 No rate that was tried held 250 ms in three runs of three, on either build, so the ratio of the highest rates is not known. 2,000 over 1,200 is 1.7. At 10,000 the lab started 11 to 16% of its payments late.
+With the machine to itself, [overload does much better](overload-window.md).
 
 ### `94ade67` against the baseline (`3e76d9a`), in turn
 
