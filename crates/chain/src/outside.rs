@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Result, ensure};
-use bitcoin::{OutPoint, Transaction, TxOut, Txid};
+use bitcoin::{OutPoint, Script, Transaction, TxOut, Txid};
 use picket_channel::{ChannelKey, Height};
 use picket_onchain::deadlines::{FUNDING, REORG, is_buried};
 use serde::{Deserialize, Serialize};
@@ -87,6 +87,16 @@ impl Outside {
         }
         ensure!(!paid.is_empty(), "the transaction pays no channel that is opened by PSBT");
         Ok(paid)
+    }
+
+    /// Refuses an offer's address for a withdrawal or a close, which no commitment would spend.
+    pub fn check_payee(&self, script: &Script) -> Result<()> {
+        ensure!(
+            self.offers.values().all(|(offer, _)| offer.output.script_pubkey != *script),
+            "that is the address of a channel, and coins that are simply sent there are lost; \
+             only `picket fund` can pay it"
+        );
+        Ok(())
     }
 
     pub(crate) fn live(&self) -> impl Iterator<Item = (&Txid, &Handed)> {

@@ -2,11 +2,11 @@
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bitcoin::amount::CheckedSum;
-use bitcoin::{Amount, Transaction, TxOut, Txid};
+use bitcoin::{Amount, FeeRate, Transaction, TxOut, Txid};
 use picket_channel::Height;
 use picket_format::Level;
 use picket_onchain::deadlines::FUNDING;
-use picket_onchain::reserve;
+use picket_onchain::{Feerates, reserve};
 
 use super::{Running, check_rate};
 use crate::bidder::is_oversize;
@@ -59,6 +59,18 @@ impl Handle {
     }
 }
 
+fn check_relay(tx: &Transaction, fee: Amount, floor: FeeRate) -> Result<()> {
+    for (vout, output) in tx.output.iter().enumerate() {
+        let is_dust = output.value < output.script_pubkey.minimal_non_dust();
+        ensure!(!is_dust, "output {vout} is dust, which the mempool does not take");
+    }
+    // The wallet's own rates are raised to the floor if they come close. This one cannot be.
+    let rate = Feerates::padded(fee / tx.weight());
+    let least = floor.to_sat_per_kwu() as f64 / 250.0;
+    ensure!(rate >= floor, "the fee is too low: pay nothing below {least:.2} sat/vB");
+    check_rate(rate, floor).map(drop)
+}
+
 impl Running {
     fn offer(&mut self, ticket: Ticket, offer: Offer) -> Result<()> {
         ensure!(self.journal.allows(Level::TWO), "it needs `picket upgrade finish` first");
@@ -84,8 +96,10 @@ impl Running {
         };
         let is_final = !tx.is_lock_time_enabled() || tx.lock_time.to_consensus_u32() <= now;
         ensure!(is_final, "the transaction's lock time has not come");
-        let rate = picket_onchain::Feerates::padded(fee / tx.weight());
-        check_rate(rate, self.market.rates.floor)?;
+        // Peers have been asked to sign for a known one, so no better one can take its place.
+        if self.journal.state().outside.handed(&tx.compute_txid()).is_none() {
+            check_relay(tx, fee, self.market.rates.floor)?;
+        }
         self.check_reserve_for(tx)?;
         Ok((!self.spends_wallet(tx)).then(|| self.wallet.received(tx)))
     }

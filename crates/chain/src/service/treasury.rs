@@ -131,6 +131,9 @@ impl Running {
         rate: FeeRate,
     ) -> Result<Payment<'a>> {
         let (tip, _) = self.tip().context("the node has not reached the chain yet")?;
+        for output in outputs.iter().filter(|_| key.is_none()) {
+            self.journal.state().outside.check_payee(&output.script_pubkey)?;
+        }
         Ok(Payment { key, outputs, rate, change: self.wallet.payout_script(), tip })
     }
 

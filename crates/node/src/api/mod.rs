@@ -19,7 +19,9 @@ use picket_api::proto::picket::{Activity, ImportStatus};
 use picket_api::shared::Choices;
 use picket_api::{Change, Failure, Node, moving};
 use picket_chain::{Balance, Close, Estimate, OwnAddress, Sweep};
-use picket_channel::{ChannelKey, Height, HtlcId, NodeId, PeerAddress, ShortChannelId, Source};
+use picket_channel::{
+    ChannelKey, CloseOrder, Height, HtlcId, NodeId, PeerAddress, ShortChannelId, Source,
+};
 use picket_config::HostId;
 use picket_history::{Archive, Forward, History};
 use picket_log::{Cause, StopId};
@@ -256,6 +258,9 @@ impl Node for Ties {
     }
 
     fn close(&self, key: ChannelKey, how: Closing) -> Result<(), Failure> {
+        if let Closing::ByAgreement(CloseOrder { script: Some(to), .. }) = &how {
+            self.active().chain.with_state(|it| it.outside().check_payee(to)).map_err(refused)?;
+        }
         let force = how == Closing::ByForce;
         let close = move |shard: &mut Shard| match how {
             Closing::ByForce => shard.close_for_operator(key, true).map(Ok),

@@ -20,7 +20,7 @@ use picket_api::proto::walletrpc::{
     self, FinalizePsbtRequest, FundPsbtRequest, ReleaseOutputRequest, UtxoLease,
 };
 use picket_peers::{Direction, PeerIndex, Presence};
-use picket_simchain::Sender;
+use picket_simchain::{Fees, Sender};
 use tokio::runtime::Runtime;
 use tonic::{Status, Streaming};
 
@@ -342,6 +342,43 @@ fn a_transaction_that_could_lose_coins_or_pass_a_limit_is_refused() {
         client.cancel(&first).unwrap();
         assert_refused(client.finalize(&second, &signed(&good)), "never broadcast");
         assert_eq!(pending(stage), 0);
+    });
+}
+
+#[test]
+fn neither_a_withdrawal_nor_a_close_pays_a_channels_address() {
+    with_peers(3, |stage| {
+        let [first, _] = Client::new(stage).open_two();
+        let script = &first.template.unsigned_tx.output[0].script_pubkey;
+        let to = bitcoin::Address::from_script(script, bitcoin::Network::Regtest).unwrap();
+        let (to, channel) = (&to.to_string(), &stage.funding(0).to_string());
+        assert_refused(stage.try_picket(&["wallet", "send", to, "1000000"]), "are lost");
+        assert_refused(stage.try_picket(&["close", channel, "--to", to]), "are lost");
+    });
+}
+
+#[test]
+fn what_no_mempool_takes_is_refused_unless_the_peers_have_signed() {
+    with_peers(3, |stage| {
+        let (client, vault) = (Client::new(stage), Vault::new(stage, segwit()));
+        let [first, second] = client.open_two();
+        let good = vault.fund(&second.template);
+        let (mut cheap, mut dusty) = (good.clone(), second.template.clone());
+        cheap.unsigned_tx.output[2].value += Amount::from_sat(1_990);
+        assert_refused(client.finalize(&second, &signed(&cheap)), "nothing below");
+        dusty.unsigned_tx.output.push(TxOut { value: Amount::ONE_SAT, script_pubkey: segwit() });
+        assert_refused(client.finalize(&second, &signed(&vault.fund(&dusty))), "is dust");
+
+        client.finalize(&first, &signed(&good)).unwrap();
+        let relay_floor = bitcoin::FeeRate::from_sat_per_kwu(30 * 250);
+        stage.chain.set_fees(Fees { relay_floor, ..Fees::default() }).unwrap();
+        let third = client.open(0, None, false).unwrap();
+        stage.eventually("the new floor", || {
+            stage.mine(1);
+            let refusal = client.verify(&third, &vault.fund(&third.template)).err()?;
+            refusal.message().contains("nothing below").then_some(())
+        });
+        client.finalize(&first, &signed(&good)).unwrap();
     });
 }
 
