@@ -20,3 +20,9 @@ paid. That does not hold for a hold invoice, whose hash may be another node's, s
 
 The first version refused at once on a stale tip. The test on a cluster then failed, because every successor's tip is
 stale for a moment. The call now waits up to 10 s.
+
+A test with LND then crashed all hosts, and had the payer close its channel meanwhile. No peer ever agrees on a closed
+channel, so settling was refused with no end, and nothing showed that `picket vouch` would help. Settling is now allowed
+once the peer's close has confirmed, as the claim needs no commitment of ours. That confirms money that is gone only if
+the store has lost a cancellation, and its caller then settles the same invoice. A peer that just stayed away raised no
+alert either, since an HTLC with no preimage had no deadline. A held one now counts.

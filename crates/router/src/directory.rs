@@ -6,7 +6,9 @@ use std::sync::Arc;
 use bitcoin::Amount;
 use bitcoin::secp256k1::PublicKey;
 use parking_lot::{Mutex, RwLock};
-use picket_channel::{Channel, ChannelKey, NodeId, PaymentHash, Preimage, ShortChannelId, Source};
+use picket_channel::{
+    Channel, ChannelKey, Closure, NodeId, PaymentHash, Preimage, ShortChannelId, Source,
+};
 use picket_gossip::Catalog;
 use smallvec::SmallVec;
 
@@ -62,6 +64,8 @@ struct Entries {
     open: foldhash::HashSet<ChannelKey>,
     /// Channels whose funding output is gone, whether or not their shards may close them.
     unfunded: HashSet<ChannelKey>,
+    /// Channels that their peers closed on chain.
+    spent: HashSet<ChannelKey>,
     /// Channels whose state may be old.
     /// Each has the preimages that its close has shown.
     doubted: HashMap<ChannelKey, HashMap<PaymentHash, Preimage>>,
@@ -72,8 +76,9 @@ impl Default for Entries {
     fn default() -> Self {
         let (owners, open) =
             (ByKey::from_iter([(Source::OWN, own::HOME)]), [Source::OWN].into_iter().collect());
-        let (peers, by_peer, names, alias_only, scids, unfunded, doubted) = Default::default();
-        Self { owners, peers, by_peer, names, alias_only, scids, open, unfunded, doubted }
+        let (peers, by_peer, names, alias_only, scids, unfunded, spent, doubted) =
+            Default::default();
+        Self { owners, peers, by_peer, names, alias_only, scids, open, unfunded, spent, doubted }
     }
 }
 
@@ -292,8 +297,10 @@ impl Directory {
         }
     }
 
-    pub(crate) fn is_in_doubt(&self, key: ChannelKey) -> bool {
-        self.entries.read().doubted.contains_key(&key)
+    /// Whether a doubt keeps the channel's HTLCs from the chain. It cannot once the peer has closed.
+    pub(crate) fn is_stuck_in_doubt(&self, key: ChannelKey) -> bool {
+        let entries = self.entries.read();
+        entries.doubted.contains_key(&key) && !entries.spent.contains(&key)
     }
 
     pub(crate) fn lift_doubt(&self, key: ChannelKey) {
@@ -319,6 +326,7 @@ impl Directory {
         entries
             .alias_only
             .extend(channel.terms().alias_only.then_some((channel.key(), channel.alias())));
+        entries.spent.extend((channel.closure() == Some(&Closure::OnChain)).then(|| channel.key()));
         if channel.is_closed() {
             entries.open.remove(&channel.key());
         } else {
@@ -387,6 +395,7 @@ impl Directory {
         entries.by_peer.remove(&(channel.peer(), channel.key()));
         entries.scids.remove(&channel.key());
         entries.unfunded.remove(&channel.key());
+        entries.spent.remove(&channel.key());
         entries.doubted.remove(&channel.key());
         entries.alias_only.remove(&channel.key());
         names(channel).for_each(|scid| entries.unname(scid, channel.key()));

@@ -248,7 +248,12 @@ impl Invoice {
     pub fn held_until(&self) -> Option<Height> {
         let InvoiceState::Held(held) = &self.state else { return None };
         let first = held.parts.iter().map(|part| part.expiry).min()?;
-        Some(Height(first.0.saturating_sub(CANCEL_AHEAD_BLOCKS)))
+        Some(Self::end_of_hold(first))
+    }
+
+    /// The height at which a held HTLC with this expiry is failed.
+    pub(crate) fn end_of_hold(expiry: Height) -> Height {
+        Height(expiry.0.saturating_sub(CANCEL_AHEAD_BLOCKS))
     }
 
     /// BOLT 4's checks of the final node, for one part.

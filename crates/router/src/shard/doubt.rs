@@ -102,9 +102,12 @@ impl Shard {
     pub(super) fn note_blocked(&mut self) {
         let (before, soon) =
             (std::mem::take(&mut self.deadlines.blocked), self.chain.height.plus(NOTICE_BLOCKS));
-        let is_blocked = |link: &Link| link.in_doubt && must_close(&link.channel, soon);
-        let busy = self.deadlines.busy.iter();
-        self.deadlines.blocked.extend(busy.filter(|key| is_blocked(&self.state.links[key])));
+        let is_blocked = |link: &Link| {
+            link.in_doubt
+                && (must_close(&link.channel, soon) || self.has_hold_ending(&link.channel, soon))
+        };
+        let busy = self.deadlines.busy.iter().copied();
+        self.deadlines.blocked = busy.filter(|key| is_blocked(&self.state.links[key])).collect();
         for key in self.deadlines.blocked.difference(&before) {
             tracing::error!(
                 channel = %self.state.links[key].channel.terms().funding,

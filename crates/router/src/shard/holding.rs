@@ -3,7 +3,7 @@
 //! The parts are logged with the invoice, so a successor neither routes nor fails them. One whose
 //! channel closes stays held, and is claimed on chain: the maker may have paid out for it already.
 
-use picket_channel::Preimage;
+use picket_channel::{Channel, Height, Preimage, Route, Source};
 
 use super::Shard;
 use crate::own::{Invoice, InvoiceState, Refused};
@@ -18,11 +18,22 @@ impl Shard {
         if !self.chain.is_fresh {
             return Err(Refused::Unsure("the node trusts its chain tip"));
         }
-        if held.parts.iter().any(|part| self.directory.is_in_doubt(part.source.channel)) {
+        if held.parts.iter().any(|part| self.directory.is_stuck_in_doubt(part.source.channel)) {
             return Err(Refused::Unsure("its channels are out of doubt"));
         }
         self.log_receipt(Invoice { preimage, ..invoice.clone() }, held);
         Ok(())
+    }
+
+    /// Whether an open channel has a part of a payment that will have been cancelled by `height`.
+    pub(super) fn has_hold_ending(&self, channel: &Channel, height: Height) -> bool {
+        !channel.is_closed()
+            && channel.incoming().any(|htlc| {
+                matches!(htlc.route(), Some(Route::Receive { .. }))
+                    && htlc.is_locked_in()
+                    && !self.admission.is_unrouted(Source { channel: channel.key(), htlc: htlc.id })
+                    && Invoice::end_of_hold(htlc.expiry) <= height
+            })
     }
 
     /// Cancels those that are too near their expiry, or have a part in a channel whose funding is gone.

@@ -251,6 +251,47 @@ fn nothing_is_settled_on_a_stale_tip_or_in_doubt() {
     assert_ended(&node, true);
 }
 
+/// The payer has agreed on its channel's state, and the receiver stays away.
+fn held_in_doubt() -> Fixture {
+    let mut node = held();
+    node.log.push(Record::of(&Item::Doubt).bytes().to_vec());
+    node.take_over();
+    node.connect(PAYER);
+    node.wait(1);
+    node
+}
+
+#[test]
+fn a_peer_that_closes_a_channel_in_doubt_does_not_prevent_settling() {
+    for is_taken_over in [false, true] {
+        let mut node = held_in_doubt();
+        let key = node.key(RECEIVER);
+        node.turn(RECEIVER, |shard| shard.handle_finding(key, Finding::Spent));
+        if is_taken_over {
+            node.take_over();
+            node.connect(PAYER);
+        }
+        settle(&mut node).unwrap();
+        node.settle();
+        assert_recorded(&node, true);
+        assert_eq!(node.channel(RECEIVER).incoming().next().unwrap().preimage(), Some(PREIMAGE));
+    }
+}
+
+#[test]
+fn a_doubt_raises_the_alert_for_the_36_blocks_before_it_cancels_a_payment() {
+    let mut node = held_in_doubt();
+    for (left, alerts) in [(37, [0, 0]), (36, [0, 1]), (1, [0, 1]), (0, [0, 0])] {
+        // The second look comes after any cancellation.
+        for _ in 0..2 {
+            set_tip(&mut node, Height(LAST_TIP.0 + 1 - left), true);
+            node.wait(1);
+        }
+        let raised = [PAYER, RECEIVER].map(|id| node.shards[id].blocked_closes().count());
+        assert_eq!(raised, alerts, "with {left} blocks left");
+    }
+}
+
 #[test]
 fn the_preimage_may_be_bought_with_a_payment_of_the_same_hash() {
     let mut node = held();
