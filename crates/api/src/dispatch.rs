@@ -248,7 +248,10 @@ impl Dispatcher {
                 copy.headers_mut().insert(PASSED_ON, Stamp::of(head).to_header());
                 let began = Instant::now();
                 let answer = self.pass_on(call, head.epoch, host, copy).await;
-                if call == Call::Repeatable && began.elapsed() > CONNECT_WITHIN * 2 {
+                // The active waits before it refuses this one, and would do so each time.
+                let is_refusal = parts.uri.path() == "/invoicesrpc.Invoices/SettleInvoice"
+                    && answer.as_ref().is_err_and(|error| error.is::<Declined>());
+                if call == Call::Repeatable && !is_refusal && began.elapsed() > CONNECT_WITHIN * 2 {
                     // That was a wait for an HTLC, and not for an active instance.
                     give_up = Instant::now() + PATIENCE;
                 }

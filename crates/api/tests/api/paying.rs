@@ -7,6 +7,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use picket_api::model::{Snapshot, Stage};
+use picket_api::proto::invoicesrpc::SettleInvoiceMsg;
+use picket_api::proto::invoicesrpc::invoices_client::InvoicesClient;
 use picket_api::proto::lnrpc::ChannelBalanceRequest;
 use picket_api::proto::routerrpc::SendPaymentRequest;
 use picket_api::proto::routerrpc::router_client::RouterClient;
@@ -60,7 +62,8 @@ impl Payments for Cashier {
         &self,
         _: picket_channel::Preimage,
     ) -> Result<Option<Invoice>, PaymentError> {
-        Ok(None)
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        Err(Refused::Unsure("the node trusts its chain tip").into())
     }
 
     async fn invoice(&self, _: PaymentHash) -> Result<Option<Invoice>, Failure> {
@@ -195,6 +198,17 @@ fn pay_reports_no_failure_while_a_call_may_still_arrive() {
     cluster.world.lock().unanswered_payments = 1;
     let error = cluster.picket(&pay).unwrap_err();
     assert!(error.contains("cannot tell") && !error.contains("nothing was paid"), "{error}");
+}
+
+#[test]
+fn a_standby_passes_back_a_slow_refusal_to_settle() {
+    let cluster = Cluster::start(&[Stage::Active]);
+    let mut invoices = InvoicesClient::new(cluster.connect(1, cluster.admin_token()));
+    let call = invoices.settle_invoice(SettleInvoiceMsg { preimage: vec![1; 32] });
+    let in_time = async { tokio::time::timeout(Duration::from_secs(40), call).await.unwrap() };
+    let refusal = cluster.wait(in_time).unwrap_err();
+    assert_eq!(refusal.code(), tonic::Code::Unavailable);
+    assert!(refusal.message().contains("still held"), "{refusal}");
 }
 
 #[test]

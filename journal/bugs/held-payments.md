@@ -1,0 +1,12 @@
+# Held payments that could not be settled
+
+**Found** by a tester, a model, with LND on a cluster and by reading. The first three are fixed, and were never released.
+
+| Showed | Cause | Test, seen to fail |
+|---|---|---|
+| After a crash of all hosts, a payer that closed its channel kept its money unless the operator vouched | [The doubt in a closed channel never ends](../hold-invoices.md) | `a_peer_that_closes_a_channel_in_doubt_does_not_prevent_settling` |
+| A payer that stayed away did the same, with no alert | An HTLC with no preimage had no deadline | `a_doubt_raises_the_alert_for_the_36_blocks_before_it_cancels_a_payment` |
+| Through a standby, a refused `SettleInvoice` got no answer | The standby took each 10 s wait for an HTLC's, and began its patience afresh | `a_standby_passes_back_a_slow_refusal_to_settle` |
+
+**Open.** A reorganisation that only moves a funding cancels the payments held on it, though their HTLCs could still be
+claimed. The shard is told the same for a funding that has moved as for one that is gone.
