@@ -216,11 +216,10 @@ mod tests {
     /// A change that was listed among the reads would be open to every token.
     #[test]
     fn every_method_has_a_row_and_only_those_named_as_reads_are_open_to_readers() {
-        let verbs =
-            "Get List Lookup Query Describe Decode Estimate Export Subscribe Track Register";
+        let verbs = "Get List Lookup Query Describe Decode Estimate Export Subscribe Track";
         let others = "Status ClosedChannels PendingChannels WalletBalance ChannelBalance \
                       ForwardingHistory FeeReport BuildRoute VerifyMessage PendingSweeps \
-                      RequiredReserve";
+                      RequiredReserve RegisterBlockEpochNtfn";
         let methods = Vec::from_iter(PROTOS.services().flat_map(|it| Vec::from_iter(it.methods())));
         for method in &methods {
             let name = method.name();

@@ -52,7 +52,7 @@ function cards({ at_unix_ms: at, earned, earned_error, liquidity, wallet, wallet
     card("Liquidity", [
       ["Ours, to send", money(liquidity.local_sat)],
       ["Peers', to receive", money(liquidity.remote_sat)],
-      ["In payments under way", money(liquidity.in_flight_sat)],
+      ["Under way, in plus out", money(liquidity.in_flight_sat)],
       ["In the on-chain wallet", wallet ? money(wallet.confirmed_sat) : "unknown"],
     ], wallet ? `The wallet should hold ${money(wallet.reserve_sat)} for the fees of closes.` : wallet_error),
     card("Channels", [

@@ -134,7 +134,7 @@ fn a_reader_signs_in_on_a_standby_and_sees_the_figures_through_a_takeover_until_
         tab.choose_file(&macaroon);
         let page = tab.await_text("24 hours 1,000 sat Last 7 days 21,000 sat Last 30 days 321,000");
         for expected in [
-            "to send 1,827,001 sat Peers', to receive 1,189,998 sat In payments under way 40,000",
+            "to send 1,827,001 sat Peers', to receive 1,189,998 sat Under way, in plus out 40,000",
             "The wallet should hold 156,100 sat",
             "receive 1 Little to send: under 10% ours 1 Little to receive: over 90% ours 1",
             "in doubt 1 599,000 sat of ours",
