@@ -378,3 +378,16 @@ Two alarms were the check's own mistakes:
 
 With ldk-node among its peers, the move's set-up failed in two of three runs that got so far, before Picket took part: one ldk-node found no route to the other through LND. The form leaves it out.
 With 24 channels, LND's own load ran the small ones down to 8,500 sat, of which 4,000 is the reserve and the rest is kept for fees. Picket then refused to pay 3,000 over each, twice. The form has eight large channels, since four leave none for the trial's total loss.
+
+### Before the last features
+
+Build `8dbc4b07`, seed 70897, 180 s for each form on a quiet machine. Every safety promise was kept. `members` broke the 10 s twice, on slow disks, and nothing has been done about that since.
+The manual's run has another seed, which timed no slow disks in that form.
+
+| Form | Accepted payments, none lost | Worst time until 99% of channels forwarded | With no allowance |
+|---|---|---|---|
+| `upgrade` | 79,906 | 6.5 s | 9.0 s |
+| `members` | 81,102 | 2.8 s, and **16.1 s** while disks took 400 ms to sync | 18.7 s |
+| `routed` | 78,754 | 2.5 s | 5.5 s |
+| `proxy` | 79,226 | 5.9 s | 8.4 s |
+| `imported` | Not counted. Its peers saw 11 of 1,153 payments fail across 12 takeovers | Not timed | |
