@@ -22,7 +22,8 @@ pub(super) struct Gauge {
     pub wait: Wait,
     /// When the first that waits for cover came, and what it would add.
     in_line: Option<(Duration, Burden)>,
-    unfunded: usize,
+    /// How many have failed for want of cover.
+    pub unfunded: usize,
 }
 
 impl Gauge {

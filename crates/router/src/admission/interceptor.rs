@@ -1,5 +1,8 @@
 //! An operator's tool rules on each forward before it is routed.
 //!
+//! A tool may pay out on a question. So it is asked only about what the node could collect, and from
+//! then on only its ruling, the question's own time or the chain's deadline ends the forward.
+//!
 //! Rulings are not logged. A successor asks again about those that have not been offered.
 
 use std::sync::Arc;
@@ -9,14 +12,17 @@ use picket_channel::{
     Channel, Failure, FailureCode, Height, IncomingHtlc, Onion, PaymentHash, Preimage, Route,
     ShortChannelId, Source,
 };
+use picket_history::Reason;
 
-use super::{Admission, Context, longest_wait};
-use crate::Legs;
+use super::inward::{Decision, Unrouted};
+use super::{Admission, Cause, Context, Limit, longest_wait};
+use crate::own::Invoice;
+use crate::{Directory, Legs};
 
 /// Forwards wait for a tool that has left, in case it calls again within this time.
 const TOOL_GONE_AFTER: Duration = Duration::from_secs(3);
-/// A forward is failed this long before it expires, since one that was settled later might not be
-/// claimed in time. No forward with so little left could be offered.
+/// A forward with no ruling is failed this long before it expires. None with so little left could be
+/// offered.
 const FAIL_AHEAD_BLOCKS: u32 = 40;
 
 /// Takes the questions for the tool. They may rest on records that have not committed.
@@ -69,48 +75,80 @@ pub(super) struct Interception {
     awaited_until: Duration,
 }
 
+impl Unrouted {
+    /// Whether a tool may have paid out for it. One that does so has the node wait for it.
+    pub fn may_have_been_asked(&self, context: &Context) -> bool {
+        !matches!(self.hearing, Hearing::Unasked) || self.is_inherited && needs_tool(context)
+    }
+}
+
 impl Interception {
-    /// The ruling on an HTLC that came at `since`, unless it must wait for one.
+    pub fn has_tool(&self) -> bool {
+        self.tool.is_some()
+    }
+
+    /// What becomes of an HTLC that has been admitted, unless it must wait for a ruling.
     pub fn hear(
         &self,
         context: &Context,
+        directory: &Directory,
         htlc: &IncomingHtlc,
-        hearing: &mut Hearing,
-        since: Duration,
-    ) -> Option<Ruling> {
-        let (now, settings, channel) = (context.now.online, context.settings, context.channel()?);
-        let is_expiring = context.chain.height >= fails_at(htlc);
-        let is_late = is_expiring || now >= since + longest_wait(settings.reconnect_wait);
-        match hearing {
-            Hearing::Ruled(Ruling::Settle(_)) if is_expiring => return Some(unanswered()),
+        it: &mut Unrouted,
+    ) -> Option<Decision> {
+        let (now, chain, channel) = (context.now.online, context.chain, context.channel()?);
+        let resumed = Some(Decision::Route(now - it.since));
+        match &it.hearing {
+            // The payer could get both the preimage and its money back.
+            Hearing::Ruled(Ruling::Settle(_))
+                if chain.height >= Invoice::end_of_hold(htlc.expiry) =>
+            {
+                return Some(failed(Reason::BadExpiry));
+            }
             // A stale tip makes every expiry look further off than it is.
-            Hearing::Ruled(Ruling::Settle(_)) if !context.chain.is_fresh => return None,
-            Hearing::Ruled(ruling) => return Some(ruling.clone()),
-            // It may have no output, and routing fails it. But a tool that was asked may have paid out.
-            Hearing::Unasked if channel.is_closed() => return Some(Ruling::Resume),
+            Hearing::Ruled(Ruling::Settle(preimage)) => {
+                return chain.is_fresh.then_some(Decision::Settle(*preimage));
+            }
+            Hearing::Ruled(Ruling::Fail(failure)) => {
+                return Some(Decision::Fail(failure.clone(), Limit::Interceptor.into()));
+            }
+            Hearing::Ruled(Ruling::Resume) => return resumed,
             Hearing::Unasked | Hearing::Asked(_) => {}
         }
-        let is_wanted = self.tool.is_some()
-            || now < self.awaited_until
-            || settings.peer_rules.of(channel.peer()).needs_interceptor;
+        let may_have_been_asked = it.may_have_been_asked(context);
+        // Routing fails a forward from a closed channel.
+        let is_wanted = (self.has_tool() || now < self.awaited_until || needs_tool(context))
+            && (may_have_been_asked || !channel.is_closed());
         let Some(question) = is_wanted.then(|| question(channel, htlc)).flatten() else {
-            return Some(Ruling::Resume);
+            return resumed;
         };
-        if is_late {
-            return Some(unanswered());
+        let lacks_question = !matches!(it.hearing, Hearing::Asked(number) if number == self.number);
+        let can_collect = chain.is_fresh && directory.is_open(context.key);
+        if lacks_question && may_have_been_asked && !can_collect {
+            it.since = now;
         }
-        if let Some(tool) = &self.tool
-            && !matches!(hearing, Hearing::Asked(number) if *number == self.number)
+        if chain.height >= question.fails_at
+            || now >= it.since + longest_wait(context.settings.reconnect_wait)
         {
-            *hearing = Hearing::Asked(self.number);
+            return Some(match lacks_question && !can_collect {
+                true if chain.is_fresh => failed(Reason::Closed),
+                true => failed(Reason::Overload),
+                false => failed(Limit::Interceptor),
+            });
+        }
+        if let Some(tool) = self.tool.as_ref().filter(|_| lacks_question && can_collect) {
+            (it.hearing, it.since) = (Hearing::Asked(self.number), now);
             tool(question);
         }
         None
     }
 }
 
-fn unanswered() -> Ruling {
-    Ruling::Fail(FailureCode::TemporaryChannelFailure.into())
+fn needs_tool(context: &Context) -> bool {
+    context.channel().is_some_and(|it| context.settings.peer_rules.of(it.peer()).needs_interceptor)
+}
+
+fn failed(cause: impl Into<Cause>) -> Decision {
+    Decision::Fail(FailureCode::TemporaryChannelFailure.into(), cause.into())
 }
 
 fn fails_at(htlc: &IncomingHtlc) -> Height {
@@ -141,10 +179,15 @@ impl Admission {
     /// Takes the tool's ruling, if the forward still waits for one. Its wait for the next channel begins `now`.
     pub fn rule(&mut self, source: Source, ruling: Ruling, now: Duration) {
         let line = self.inward.get_mut(&source.channel);
-        if let Some(it) = line.and_then(|line| line.find_mut(source.htlc))
-            && matches!(it.hearing, Hearing::Asked(_))
-        {
-            (it.hearing, it.since) = (Hearing::Ruled(ruling), now);
+        let Some(it) = line.and_then(|line| line.find_mut(source.htlc)) else { return };
+        let is_awaited = match it.hearing {
+            Hearing::Asked(_) => true,
+            // Only a predecessor's question can have named it to the tool, so it was admitted then.
+            Hearing::Unasked => it.is_inherited && matches!(ruling, Ruling::Settle(_)),
+            Hearing::Ruled(_) => false,
+        };
+        if is_awaited {
+            (it.hearing, it.since, it.is_admitted) = (Hearing::Ruled(ruling), now, true);
             self.note_changed(source.channel);
         }
     }

@@ -11,10 +11,10 @@ use picket_channel::{
 use picket_history::Reason;
 
 use super::gauge::Gauge;
-use super::interceptor::{Hearing, Interception, Ruling};
+use super::interceptor::{Hearing, Interception};
 use super::peers::Quota;
 use super::verdict::Verdict;
-use super::{Admission, Cause, Context, Grounds, Limit};
+use super::{Admission, Cause, Context, Grounds, Limit, longest_wait};
 use crate::{Directory, State};
 
 /// One channel's unrouted HTLCs, in order of id.
@@ -25,7 +25,8 @@ pub(super) struct Unrouted {
     id: HtlcId,
     pub since: Duration,
     /// It was locked in before the takeover.
-    is_inherited: bool,
+    pub is_inherited: bool,
+    /// A doubt holds it, and no tool can be asked about it.
     pub is_in_doubt: bool,
     /// It has its room, and waits only for the interceptor.
     pub is_admitted: bool,
@@ -93,7 +94,7 @@ impl Admission {
     }
 
     /// Counts the channel's HTLCs afresh, and tries its line. Those `in_doubt`, which are in order of
-    /// id, neither go nor fail. The channel's peer has so many forwards `pending`.
+    /// id, neither go nor fail, but a tool may have them collected. The channel's peer has so many forwards `pending`.
     pub fn admit_incoming(
         &mut self,
         context: &Context,
@@ -101,8 +102,12 @@ impl Admission {
         pending: usize,
     ) -> Vec<(HtlcId, Decision)> {
         let (key, now, mut decided) = (context.key, context.now.online, Vec::new());
+        let is_held = |it: &Unrouted| in_doubt.binary_search(&it.id).is_ok();
+        // Collecting is safe whatever a lost state has offered, once the HTLC itself is sure.
+        let is_sure = context.link.is_some_and(|link| !link.is_in_doubt());
         for it in self.inward.get_mut(&key).into_iter().flat_map(|line| &mut line.0) {
-            it.is_in_doubt = in_doubt.binary_search(&it.id).is_ok();
+            let has_hearing = self.interception.has_tool() || it.is_admitted;
+            it.is_in_doubt = is_held(it) && !(is_sure && has_hearing);
         }
         self.gauge(context, Direction::Outgoing).publish();
         let mut gauge = self.gauge(context, Direction::Incoming);
@@ -120,8 +125,20 @@ impl Admission {
                 it.since = now;
                 return true;
             }
-            let decision = decide(context, htlc, it, (&mut gauge, &mut quota), &self.interception);
+            let unfunded = gauge.unfunded;
+            let decision = decide(context, htlc, it, (&mut gauge, &mut quota), &self.interception)
+                .filter(|decision| !is_held(it) || matches!(decision, Decision::Settle(_)));
+            if is_held(it) {
+                it.since = now;
+                // A lost state may have routed it, room or no room.
+                if !it.is_admitted {
+                    gauge.exposure.add(htlc.amount);
+                }
+            }
             let stays = decision.is_none();
+            if stays {
+                gauge.unfunded = unfunded;
+            }
             decided.extend(decision.map(|decision| (it.id, decision)));
             stays
         });
@@ -146,12 +163,15 @@ fn decide(
     let (now, is_forward) =
         (context.now.online, matches!(htlc.route(), Some(Route::Forward { .. })));
     if !it.is_admitted {
-        let may_have_been_asked = it.is_inherited && quota.limits.needs_interceptor;
+        let may_have_been_asked = is_forward && it.may_have_been_asked(context);
+        let is_spared =
+            may_have_been_asked && now < it.since + longest_wait(context.settings.reconnect_wait);
         if let Some(limit) = quota.refusal(now).filter(|_| is_forward && !may_have_been_asked) {
             return Some(Decision::Fail(FailureCode::TemporaryChannelFailure.into(), limit.into()));
         }
         match try_route(gauge, context, htlc, it.since) {
             Verdict::Wait(_) => return None,
+            Verdict::Fail(_) if is_spared => return None,
             Verdict::Fail(Grounds(code, cause)) => return Some(Decision::Fail(code.into(), cause)),
             Verdict::Go => it.is_admitted = true,
         }
@@ -159,11 +179,7 @@ fn decide(
             quota.take(now);
         }
     }
-    Some(match interception.hear(context, htlc, &mut it.hearing, it.since)? {
-        Ruling::Resume => Decision::Route(now - it.since),
-        Ruling::Settle(preimage) => Decision::Settle(preimage),
-        Ruling::Fail(failure) => Decision::Fail(failure, Limit::Interceptor.into()),
-    })
+    interception.hear(context, &gauge.directory, htlc, it)
 }
 
 fn is_for_awaited_peer(htlc: &IncomingHtlc, directory: &Directory) -> bool {

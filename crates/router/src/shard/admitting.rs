@@ -1,7 +1,7 @@
 //! Tells [`Admission`] what it needs to know, and has its lines tried when they may move.
 
 use bitcoin::{Amount, FeeRate};
-use picket_channel::{Channel, ChannelKey, Source};
+use picket_channel::{Channel, ChannelKey, Route, Source};
 use picket_onchain::exposure::Cover;
 use picket_onchain::reserve;
 
@@ -43,6 +43,7 @@ impl Shard {
     /// Takes the tool's ruling. One that is late, or has another's preimage, changes nothing.
     pub fn rule(&mut self, source: Source, ruling: Ruling) {
         let htlc = self.channel(source.channel).and_then(|it| it.incoming_htlc(source.htlc));
+        let htlc = htlc.filter(|it| matches!(it.route(), Some(Route::Forward { .. })));
         if !matches!(&ruling, Ruling::Settle(it) if Some(it.hash()) != htlc.map(|it| it.hash)) {
             self.admission.rule(source, ruling, self.now.online);
         }

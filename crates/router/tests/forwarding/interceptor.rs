@@ -19,7 +19,7 @@ pub fn seat_tool(node: &mut Fixture) -> Receiver<Intercepted> {
     questions
 }
 
-fn intercept(node: &mut Fixture, payment: Payment) -> Intercepted {
+pub fn intercept(node: &mut Fixture, payment: Payment) -> Intercepted {
     let questions = seat_tool(node);
     node.pay(payment);
     node.wait(5);
@@ -94,7 +94,7 @@ fn a_successor_waits_for_the_tool_only_if_the_operator_needs_one() {
 }
 
 /// Settles each question with its preimage, and says how many there were.
-fn settle_all(node: &mut Fixture, questions: &Receiver<Intercepted>) -> usize {
+pub fn settle_all(node: &mut Fixture, questions: &Receiver<Intercepted>) -> usize {
     let settle = |it: Intercepted| {
         let preimage = (0..=255).map(|byte| Preimage([byte; 32])).find(|p| p.hash() == it.hash);
         rule(node, &it, Ruling::Settle(preimage.unwrap()));
@@ -102,7 +102,7 @@ fn settle_all(node: &mut Fixture, questions: &Receiver<Intercepted>) -> usize {
     questions.try_iter().map(settle).count()
 }
 
-fn collected(node: &Fixture) -> usize {
+pub fn collected(node: &Fixture) -> usize {
     node.peers[PAYER].outcomes.iter().filter(|it| matches!(it, Outcome::Fulfilled(_))).count()
 }
 
@@ -193,7 +193,6 @@ fn a_stop_and_a_takeover_spare_what_the_tool_was_asked_about() {
 }
 
 #[test]
-#[should_panic(expected = "known bug interceptor-settlement-undone")]
 fn a_close_and_a_takeover_together_spare_what_the_tool_was_asked_about() {
     let mut node = limited(PeerLimits { needs_interceptor: true, ..PeerLimits::default() });
     let question = intercept(&mut node, Payment::new(2));
@@ -204,5 +203,5 @@ fn a_close_and_a_takeover_together_spare_what_the_tool_was_asked_about() {
     node.wait(5);
     rule(&mut node, &question, Ruling::Settle(Payment::new(2).preimage));
     let is_collected = node.channel(PAYER).incoming().any(|it| it.preimage().is_some());
-    assert!(is_collected, "known bug interceptor-settlement-undone");
+    assert!(is_collected);
 }

@@ -28,6 +28,7 @@ mod queries;
 mod relaying;
 mod reorganised;
 mod resuming;
+mod settlements;
 mod siblings;
 mod standing_by;
 mod unanswered;
