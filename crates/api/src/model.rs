@@ -1,6 +1,6 @@
 //! Committed state, copied out of the workers so that answering never holds up a payment.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::net::SocketAddr;
 
 use bitcoin::{BlockHash, OutPoint, Txid};
@@ -193,12 +193,17 @@ impl Channel {
 
 impl View {
     pub fn new(mut snapshot: Snapshot) -> Self {
+        // Anyone can name a real channel's output in an opening that will never confirm.
+        let is_real = |it: &Channel| it.id() != 0 || it.terms.funder == Side::Local;
+        let real = snapshot.channels.iter().filter(|it| is_real(it)).map(|it| it.terms.funding);
+        let real: HashSet<_> = real.collect();
+        snapshot.channels.retain(|it| is_real(it) || !real.contains(&it.terms.funding));
         snapshot.channels.sort_by_cached_key(|channel| (channel.id(), channel.terms.funding));
         let (mut by_scid, mut by_funding) = (HashMap::new(), HashMap::new());
         let mut by_peer = HashMap::<_, Vec<_>>::new();
         for (index, channel) in snapshot.channels.iter().enumerate() {
             by_scid.extend(channel.scid.into_iter().chain([channel.alias]).map(|id| (id, index)));
-            // Anyone can name a real channel's output in an opening that will never confirm.
+            // So can a peer that is trusted with a zero-conf channel.
             if channel.scid.is_some() || !by_funding.contains_key(&channel.terms.funding) {
                 by_funding.insert(channel.terms.funding, index);
             }

@@ -54,9 +54,10 @@ pub struct Parent {
 }
 
 impl Parent {
-    /// `tx`, which spends a funding output of `capacity`.
-    pub fn closing(tx: Transaction, capacity: Amount) -> Parent {
-        Parent { fee: capacity - tx.output.iter().map(|output| output.value).sum(), tx }
+    /// `tx`, if it can be a spend of a funding output of `capacity`.
+    pub fn closing(tx: Transaction, capacity: Amount) -> Option<Parent> {
+        let fee = tx.output.iter().try_fold(capacity, |left, paid| left.checked_sub(paid.value))?;
+        Some(Parent { tx, fee })
     }
 }
 

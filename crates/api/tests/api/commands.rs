@@ -149,6 +149,21 @@ fn the_wallet_takes_an_unconfirmed_sweep_off_what_is_closing() {
 }
 
 #[test]
+fn a_false_channel_is_not_listed_under_a_real_ones_point() {
+    let cluster = Cluster::start(&[Stage::Active, Stage::Opening, Stage::Opening, Stage::Opening]);
+    cluster.world.lock().edit = Some(|it| {
+        for (impostor, real) in [(1, 0), (2, 3)] {
+            it.channels[impostor].terms.funding = it.channels[real].terms.funding;
+            it.channels[impostor].terms.funder = picket_channel::Side::Remote;
+            it.channels[real].terms.funder = picket_channel::Side::Local;
+        }
+    });
+    let pending = cluster.json("channels --pending");
+    assert_eq!(pending[0]["peer"], node_id(4).to_string(), "{pending:?}");
+    assert!(pending.get(1).is_none(), "{pending:?}");
+}
+
+#[test]
 fn coins_go_to_no_address_of_another_network() {
     let cluster = Cluster::start(&[]);
     let mainnet = bitcoin::Address::p2wsh(bitcoin::Script::new(), bitcoin::Network::Bitcoin);

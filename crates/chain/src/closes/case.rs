@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use bitcoin::{Amount, FeeRate, Transaction};
 use picket_channel::{Closure, Height, HtlcId, Outcome, PaymentHash, Preimage};
 use picket_onchain::deadlines::{COOPERATIVE, REORG, is_buried};
-use picket_onchain::{Claim, CloseKind, Enforcer, Finding, Plan, Progress, Trail};
+use picket_onchain::{Claim, CloseKind, Enforcer, Finding, Plan, Trail};
 use tracing::{error, info};
 
 use super::Review;
@@ -110,6 +110,8 @@ impl Case {
                 spenders.find(|(txid, _)| !state.attempts.contains_key(txid)).map(|(_, tx)| tx)
             }),
             None if is_abandoned => self.enforcer.abandon(),
+            // A stranger may have named any output, so its spends mean nothing here.
+            None if !state.is_funded(key) => self.enforcer.wait(Vec::new()),
             None => {
                 let (displaced, is_slow) =
                     (state.displaced.get(&key), since.plus(COOPERATIVE) <= height);
@@ -119,8 +121,7 @@ impl Case {
                     || mempools.know(&channel.terms().funding);
                 review.awaits_mempools |= !has_looked
                     && channel.closure() == Some(&Closure::Forced)
-                    && channel.may_have_agreed_close()
-                    && state.fundings.contains_key(&key);
+                    && channel.may_have_agreed_close();
                 let (tx, children) = self.closing_transaction(
                     displaced,
                     wallet,
@@ -128,26 +129,15 @@ impl Case {
                     (is_slow, has_looked),
                     review.rates.normal,
                 );
-                let is_funded = state.fundings.contains_key(&key);
-                if is_funded {
-                    let funding = self.enforcer.channel().terms().funding;
-                    review.watched.insert(funding);
-                    review.has_new_close |= self.sent_at.is_none() && tx.is_some();
-                    let sent_at = tx.as_ref().map(|_| height);
-                    let is_new_tip = std::mem::replace(&mut self.sent_at, sent_at) != sent_at;
-                    if is_new_tip || review.resends || review.vacated.contains(&funding) {
-                        review.broadcasts.extend(tx.map(|tx| vec![tx]));
-                    }
+                let funding = self.enforcer.channel().terms().funding;
+                review.watched.insert(funding);
+                review.has_new_close |= self.sent_at.is_none() && tx.is_some();
+                let sent_at = tx.as_ref().map(|_| height);
+                let is_new_tip = std::mem::replace(&mut self.sent_at, sent_at) != sent_at;
+                if is_new_tip || review.resends || review.vacated.contains(&funding) {
+                    review.broadcasts.extend(tx.map(|tx| vec![tx]));
                 }
-                let limbo = self.enforcer.channel().balances().local.floor();
-                let (claims, outcomes) =
-                    (if is_funded { children } else { Vec::new() }, Vec::new());
-                Plan {
-                    claims,
-                    outcomes,
-                    progress: Progress { limbo, ..Progress::default() },
-                    is_resolved: false,
-                }
+                self.enforcer.wait(children)
             }
         };
         // The numbers of the two sides drift apart, so ours can pass for one that the peer revoked.
@@ -215,7 +205,9 @@ impl Case {
         let channel = self.enforcer.channel();
         let (may_be_agreed, terms) = (channel.may_have_agreed_close(), channel.terms());
         let mut spenders = mempools.spenders(&terms.funding).map(|(_, tx)| tx);
-        let agreed = spenders.find(|tx| terms.commitment_number(tx).is_none());
+        let agreed = spenders.find(|tx| {
+            may_be_agreed && terms.commitment_number(tx).is_none() && self.enforcer.has_signed(tx)
+        });
         let own = match channel.closure() {
             Some(Closure::Forced) if self.is_withheld => None,
             Some(Closure::Forced) if may_be_agreed && (agreed.is_some() || !has_looked) => {
@@ -237,7 +229,7 @@ impl Case {
         let is_kept_out = rivals.len() >= mempools.count.max(1) && !self.is_pinned;
         let child = own.as_ref().filter(|_| !is_kept_out).and_then(|tx| {
             let raised = self.enforcer.raise(tx, rate);
-            let child = || Some(self.enforcer.raise_agreed(tx, wallet.coin_in(tx)?.clone(), rate));
+            let child = || self.enforcer.raise_agreed(tx, wallet.coin_in(tx)?.clone(), rate);
             raised.or_else(|| child().filter(|child| is_slow || child.deadline.is_some()))
         });
         (own, child.into_iter().chain(BTreeMap::from_iter(rivals).into_values()).collect())

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use bitcoin::amount::CheckedSum;
 use bitcoin::base64::prelude::{BASE64_STANDARD, Engine};
 use bitcoin::consensus::encode::deserialize_hex;
 use bitcoin::{Block, BlockHash, FeeRate, Network, OutPoint, Transaction, TxOut, Txid};
@@ -213,7 +214,9 @@ impl Rpc {
         let texts: Vec<String> = self.first_of("getblock", params, BLOCK_TIMEOUT)?;
         let check = |(hash, text): (BlockHash, String)| {
             let block: Block = deserialize_hex(&text)?;
-            let intact = block.block_hash() == hash && block.check_merkle_root();
+            let intact = block.block_hash() == hash
+                && block.check_merkle_root()
+                && block.txdata.iter().all(is_possible);
             ensure!(intact, "{} sent a damaged block for {hash}", self.url());
             Ok(block)
         };
@@ -300,7 +303,11 @@ impl Rpc {
 
     /// A transaction in the mempool.
     pub fn unconfirmed(&self, txid: Txid) -> Result<Transaction> {
-        Ok(deserialize_hex(&self.call::<String>("getrawtransaction", json!([txid]))?)?)
+        let text: String = self.call("getrawtransaction", json!([txid]))?;
+        let tx: Transaction = deserialize_hex(&text)?;
+        let is_intact = tx.compute_txid() == txid && is_possible(&tx);
+        ensure!(is_intact, "{} sent a damaged transaction for {txid}", self.url());
+        Ok(tx)
     }
 }
 
@@ -313,6 +320,12 @@ impl Reply {
         let text = format!("error {code}: {message:.MAX_ERROR_CHARS$}");
         if VERDICTS.contains(&code) { bail!(Refused(text)) } else { bail!(Unable(code, text)) }
     }
+}
+
+/// Whether it has an input, and pays no more than there is.
+fn is_possible(tx: &Transaction) -> bool {
+    let paid = tx.output.iter().map(|output| output.value).checked_sum();
+    !tx.input.is_empty() && paid.is_some_and(|paid| paid <= bitcoin::Amount::MAX_MONEY)
 }
 
 /// The elements of a JSON array that may be cut short.

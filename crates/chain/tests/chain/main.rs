@@ -11,6 +11,7 @@ mod filing;
 mod flood;
 mod following;
 mod host;
+mod impostors;
 mod limits;
 mod open_losses;
 mod payments;

@@ -5,11 +5,11 @@ mod settlement;
 
 use std::collections::{HashMap, HashSet};
 
-use bitcoin::{Amount, FeeRate, OutPoint, Script, Sequence, Transaction};
-use picket_channel::commitment::{ANCHOR, anchor_script};
+use bitcoin::{Amount, FeeRate, OutPoint, Script, Sequence, Transaction, ecdsa};
+use picket_channel::commitment::{ANCHOR, anchor_script, funding_digest};
 use picket_channel::{
     Channel, CommitmentNumber, Direction, Failure, FailureCode, Height, HtlcId, Keys,
-    LocalCommitment, Outcome, OutgoingHtlc, RetiredHtlc,
+    LocalCommitment, Outcome, OutgoingHtlc, RetiredHtlc, curve,
 };
 
 pub use self::settlement::Settlement;
@@ -107,12 +107,23 @@ impl Enforcer {
         Input::delayed(terms, &self.keys.channel(channel.key()), tx, tx).first().map(|_| number)
     }
 
+    /// Whether `tx` has our signature for the funding output. A source can call anything its spend.
+    pub fn has_signed(&self, tx: &Transaction) -> bool {
+        let (terms, [input]) = (self.channel.terms(), &tx.input[..]) else { return false };
+        let (digest, key) = (funding_digest(terms, tx), terms.local.keys.funding.key());
+        let mut signatures = input.witness.iter().take(3).flat_map(ecdsa::Signature::from_slice);
+        signatures.any(|it| curve::verify(digest, &it.signature, &key))
+    }
+
     /// The child that can pay for the unconfirmed commitment `tx`, be it ours, the peer's or revoked.
     /// Any of them lets the HTLCs be decided, at the going `rate`.
     pub fn raise(&self, tx: &Transaction, rate: FeeRate) -> Option<Claim> {
         let (channel, terms) = (&self.channel, self.channel.terms());
         let (number, txid) = (terms.commitment_number(tx)?, tx.compute_txid());
         let is_ours = self.commitment.as_ref().is_some_and(|ours| ours.commitment.txid == txid);
+        if !is_ours && !self.has_signed(tx) {
+            return None;
+        }
         let may_be_revoked = !is_ours && channel.revocation_secret(number).is_some();
         let script = anchor_script(&terms.local.keys.funding);
         let input = match position(tx, &script) {
@@ -133,7 +144,7 @@ impl Enforcer {
             }
             None => return None,
         };
-        let parent = Parent::closing(tx.clone(), terms.capacity);
+        let parent = Parent::closing(tx.clone(), terms.capacity)?;
         // A delay can lose the HTLCs, but only locks up the balance. A cheat forfeits everything, so
         // it cannot make its commitment too heavy to be worth raising.
         let forfeit = if may_be_revoked { terms.capacity - parent.fee } else { Amount::ZERO };
@@ -143,10 +154,10 @@ impl Enforcer {
 
     /// The child that can pay for the cooperative close `tx` out of our `share` of it. An HTLC that
     /// the close left in a commitment of the peer's gives it the deadline that ours would have.
-    pub fn raise_agreed(&self, tx: &Transaction, share: Input, rate: FeeRate) -> Claim {
+    pub fn raise_agreed(&self, tx: &Transaction, share: Input, rate: FeeRate) -> Option<Claim> {
         let (parent, locked) =
-            (Parent::closing(tx.clone(), self.channel.terms().capacity), share.value);
-        self.for_htlcs(Claim::child_of(parent, share, locked), Amount::ZERO, rate)
+            (Parent::closing(tx.clone(), self.channel.terms().capacity)?, share.value);
+        Some(self.for_htlcs(Claim::child_of(parent, share, locked), Amount::ZERO, rate))
     }
 
     /// Gives `child` the deadline of the HTLCs that wait for its parent, and their stake or `forfeit`.
@@ -234,6 +245,13 @@ impl Enforcer {
         if self.layout.as_ref().is_none_or(|layout| layout.txid != trail.txid) {
             self.layout = Some(Layout::recognise(&self.channel, &self.keys, trail, &self.retired));
         }
+    }
+
+    /// The plan while no close has confirmed, with the `children` that can pay for one.
+    pub fn wait(&self, children: Vec<Claim>) -> Plan {
+        let progress =
+            Progress { limbo: self.channel.balances().local.floor(), ..Progress::default() };
+        Plan { claims: children, outcomes: Vec::new(), progress, is_resolved: false }
     }
 
     /// The plan for a channel whose funding output is given up as never to confirm.
