@@ -115,6 +115,7 @@ pub const METHODS: &[(&str, Call, &str)] = &[
     ("/picket.Operator/ChangeSettings", Set, WHOLE_NODE),
     ("/picket.Operator/CloseChannel", Set, "onchain:write offchain:write"),
     ("/picket.Operator/CloseChannelOnTerms", Set, "onchain:write offchain:write"),
+    ("/picket.Operator/EndPayment", Set, WHOLE_NODE),
     ("/picket.Operator/FinishUpgrade", Repeatable, WHOLE_NODE),
     ("/picket.Operator/FundChannels", Spend, "onchain:write offchain:write"),
     ("/picket.Operator/GetEpoch", Read, "info:read"),

@@ -170,6 +170,18 @@ impl Operator for Operations {
         Ok(Response::new(Empty {}))
     }
 
+    async fn end_payment(&self, request: Request<EndPaymentRequest>) -> Answer<Empty> {
+        let EndPaymentRequest { payment_hash, preimage, failed } = request.into_inner();
+        let hash = crate::lnd::parse_hash(&payment_hash)?;
+        let preimage = match (preimage[..].try_into(), failed) {
+            (Ok(bytes), false) => Some(picket_channel::Preimage(bytes)),
+            (_, true) if preimage.is_empty() => None,
+            _ => return Err(Status::invalid_argument("give a preimage of 32 bytes, or `failed`")),
+        };
+        self.0.active()?.node.payments().end_unknown(hash, preimage).await?;
+        Ok(Response::new(Empty {}))
+    }
+
     async fn set_fees(&self, request: Request<FeesRequest>) -> Answer<FeesChanged> {
         let request = request.into_inner();
         let defaults = self.0.member.choices().settings().fees;

@@ -50,6 +50,12 @@ pub trait Payments: Send + Sync {
     async fn rest_of_path(&self, path: BlindedPath) -> Option<BlindedPath>;
     /// Says that no more attempts follow in the payment with this index.
     async fn end(&self, hash: PaymentHash, index: u64, reason: Reason) -> Result<(), Failure>;
+    /// Ends the attempts whose outcome the node cannot know: as paid with `preimage`, or as failed.
+    async fn end_unknown(
+        &self,
+        hash: PaymentHash,
+        preimage: Option<Preimage>,
+    ) -> Result<(), PaymentError>;
     /// The payment for `hash` with this index, or else the last one.
     async fn payment(
         &self,
@@ -148,7 +154,7 @@ impl From<PaymentError> for Status {
         let status = match refused {
             Refused::Invalid(_) => Status::invalid_argument,
             Refused::Exists | Refused::Paid | Refused::InFlight => Status::already_exists,
-            Refused::Mismatch | Refused::GivenUp | Refused::BelowLevel(_) => {
+            Refused::Mismatch | Refused::GivenUp | Refused::Gone | Refused::BelowLevel(_) => {
                 Status::failed_precondition
             }
             Refused::Unsure(_) => Status::unavailable,

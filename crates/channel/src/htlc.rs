@@ -263,6 +263,11 @@ impl OutgoingHtlc {
         self.resolved
     }
 
+    /// Whether the peer has signed for its payment or its failure.
+    pub fn is_removed(&self) -> bool {
+        self.removal.is_some()
+    }
+
     /// Whether it may have to be sent again and its onion is not in memory. See
     /// [`Channel::restore_onion`](crate::Channel::restore_onion).
     pub fn needs_onion(&self) -> bool {

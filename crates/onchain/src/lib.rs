@@ -21,7 +21,7 @@ mod trail;
 
 pub use bid::Bid;
 pub use claim::{Claim, Input, Parent};
-pub use enforcer::{Enforcer, Plan, Settlement};
+pub use enforcer::{Enforcer, Evidence, Plan, Settlement};
 pub use holdings::Holdings;
 pub use link::{Batch, CloseKind, Feerates, Finding, Progress, ToChain, View, Watch};
 pub use market::{Market, Quote};

@@ -103,6 +103,9 @@ pub enum Finding {
     FundingLost,
     /// The funding output is spent. Close the channel and answer with [`ToChain::Enforce`].
     Spent,
+    /// What the confirmed close shows, or `None` if a reorganisation has taken it out. It replaces
+    /// the last, and comes ahead of the outcomes that rest on it.
+    Closed(Option<crate::Evidence>),
     /// The chain has decided an outgoing HTLC: it showed the preimage, or the failure is final.
     /// A preimage on an unknown commitment also comes under an id that the channel has not used,
     /// since a lost state may have offered its HTLC.

@@ -6,10 +6,9 @@ use std::sync::Arc;
 use bitcoin::Amount;
 use bitcoin::secp256k1::PublicKey;
 use parking_lot::{Mutex, RwLock};
-use picket_channel::{
-    Channel, ChannelKey, Closure, NodeId, PaymentHash, Preimage, ShortChannelId, Source,
-};
+use picket_channel::{Channel, ChannelKey, NodeId, PaymentHash, Preimage, ShortChannelId, Source};
 use picket_gossip::Catalog;
+use picket_onchain::Evidence;
 use smallvec::SmallVec;
 
 use crate::admission::{Allowance, Burdens};
@@ -48,6 +47,10 @@ pub struct Directory {
     pub(crate) trust: Trust,
     /// Each shard's channels whose peers are away, and waited for.
     awaited: RwLock<Vec<HashSet<ChannelKey>>>,
+    /// The names over which each shard's payments may have left in a lost state, once it has said.
+    suspected: RwLock<Vec<Option<HashSet<ShortChannelId>>>>,
+    /// Channels with an unknown close, whose incoming HTLCs the operator has given up.
+    written_off: RwLock<HashSet<ChannelKey>>,
 }
 
 #[derive(Debug)]
@@ -64,8 +67,8 @@ struct Entries {
     open: foldhash::HashSet<ChannelKey>,
     /// Channels whose funding output is gone, whether or not their shards may close them.
     unfunded: HashSet<ChannelKey>,
-    /// Channels that their peers closed on chain.
-    spent: HashSet<ChannelKey>,
+    /// What each confirmed close shows.
+    spent: HashMap<ChannelKey, Evidence>,
     /// Channels whose state may be old.
     /// Each has the preimages that its close has shown.
     doubted: HashMap<ChannelKey, HashMap<PaymentHash, Preimage>>,
@@ -95,6 +98,12 @@ impl Entries {
         self.bearers(scid).max_by_key(|key| self.is_open(*key))
     }
 
+    /// Whether money may have left by the channel for an HTLC that its state lacks.
+    fn may_hide_htlcs(&self, key: &ChannelKey) -> bool {
+        self.doubted.contains_key(key)
+            && !self.spent.get(key).is_some_and(|close| close.is_known && close.is_final)
+    }
+
     fn revealed(
         &self,
         among: impl Iterator<Item = ChannelKey>,
@@ -112,12 +121,12 @@ impl Entries {
         Some(peers.flat_map(all_of).map(|(_, key)| *key))
     }
 
-    /// Those of them whose state may be old. Once the named channel is forgotten, so is its peer,
+    /// Those of them that may hide an HTLC. Once the named channel is forgotten, so is its peer,
     /// and that may be any.
     fn doubted_exits(&self, scid: ShortChannelId) -> Vec<ChannelKey> {
         match self.exits(scid) {
-            Some(exits) => exits.filter(|key| self.doubted.contains_key(key)).collect(),
-            None => self.doubted.keys().copied().collect(),
+            Some(exits) => exits.filter(|key| self.may_hide_htlcs(key)).collect(),
+            None => self.doubted.keys().copied().filter(|key| self.may_hide_htlcs(key)).collect(),
         }
     }
 
@@ -148,6 +157,8 @@ impl Directory {
             changes: (0..shards).map(|_| Mutex::default()).collect(),
             bytes: Mutex::new(vec![0; shards]),
             awaited: RwLock::new(vec![HashSet::new(); shards]),
+            suspected: RwLock::new(vec![None; shards]),
+            written_off: RwLock::default(),
         }
     }
 
@@ -274,11 +285,11 @@ impl Directory {
         self.entries.read().unfunded.contains(&key)
     }
 
-    /// Whether the state of any channel that has been known by `scid` may be old. A close does not
-    /// end that: the commitment on the chain may hold HTLCs that the state lacks.
+    /// Whether a lost state may have paid over any channel that has been known by `scid`. A close
+    /// ends that only once it is final, and if the state accounts for it.
     pub(crate) fn is_doubted(&self, scid: ShortChannelId) -> bool {
         let entries = self.entries.read();
-        entries.bearers(scid).any(|key| entries.doubted.contains_key(&key))
+        entries.bearers(scid).any(|key| entries.may_hide_htlcs(&key))
     }
 
     /// The preimage with which the peer has claimed an HTLC on such a channel, and on which.
@@ -297,10 +308,56 @@ impl Directory {
         }
     }
 
-    /// Whether a doubt keeps the channel's HTLCs from the chain. It cannot once the peer has closed.
+    /// Whether a doubt keeps the channel's HTLCs from the chain. It cannot once a close has confirmed.
     pub(crate) fn is_stuck_in_doubt(&self, key: ChannelKey) -> bool {
         let entries = self.entries.read();
-        entries.doubted.contains_key(&key) && !entries.spent.contains(&key)
+        entries.doubted.contains_key(&key) && !entries.spent.contains_key(&key)
+    }
+
+    pub(crate) fn note_close(&self, key: ChannelKey, evidence: Option<Evidence>) {
+        let spent = &mut self.entries.write().spent;
+        spent.remove(&key);
+        spent.extend(evidence.map(|evidence| (key, evidence)));
+    }
+
+    /// Whether the confirmed close of an incoming HTLC's channel, if it has one, lets us claim it.
+    pub(crate) fn is_claimable(&self, source: Source) -> Option<bool> {
+        Some(self.entries.read().spent.get(&source.channel)?.claimable.contains(&source.htlc))
+    }
+
+    /// Whether the rest of its payment may be settled although that close does not.
+    pub(crate) fn is_dispensable(&self, Source { channel, htlc }: Source) -> bool {
+        let is_dust = self.entries.read().spent.get(&channel).map(|it| it.dust.contains(&htlc));
+        is_dust == Some(true) || self.written_off.read().contains(&channel)
+    }
+
+    pub(crate) fn write_off(&self, key: ChannelKey) {
+        self.written_off.write().insert(key);
+    }
+
+    /// Whether the channel's close has shown its state to be old.
+    pub(crate) fn has_unknown_close(&self, key: ChannelKey) -> bool {
+        self.entries.read().spent.get(&key).is_some_and(|close| !close.is_known)
+    }
+
+    /// Such a channel that has been known by `scid`, with its close.
+    pub(crate) fn unknown_close(&self, scid: ShortChannelId) -> Option<(ChannelKey, Evidence)> {
+        let entries = self.entries.read();
+        let close = |key| Some((key, entries.spent.get(&key).filter(|it| !it.is_known)?.clone()));
+        entries.bearers(scid).find_map(close)
+    }
+
+    pub(crate) fn report_suspected(&self, shard: ShardId, own: HashSet<ShortChannelId>) {
+        self.suspected.write()[shard] = Some(own);
+    }
+
+    /// Whether a payment that is still pending may have left by this channel in a lost state.
+    pub(crate) fn is_suspected(&self, key: ChannelKey) -> bool {
+        let entries = self.entries.read();
+        let is_exit = |scid: &ShortChannelId| entries.doubted_exits(*scid).contains(&key);
+        entries.may_hide_htlcs(&key)
+            && (self.suspected.read().iter())
+                .any(|names| names.as_ref().is_none_or(|names| names.iter().any(is_exit)))
     }
 
     pub(crate) fn lift_doubt(&self, key: ChannelKey) {
@@ -326,7 +383,6 @@ impl Directory {
         entries
             .alias_only
             .extend(channel.terms().alias_only.then_some((channel.key(), channel.alias())));
-        entries.spent.extend((channel.closure() == Some(&Closure::OnChain)).then(|| channel.key()));
         if channel.is_closed() {
             entries.open.remove(&channel.key());
         } else {

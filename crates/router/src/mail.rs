@@ -34,6 +34,8 @@ pub(crate) enum Letter {
     Refuse(Settle, Cause),
     /// To the outgoing side: the outcome that it kept is now logged on the incoming side.
     Acknowledge(ChannelKey, Source),
+    /// To the outgoing side: how a payment of our own ended, which its close does not show.
+    Conclude(ChannelKey, Source, Outcome),
     /// To the shard with the invoices, which from now on is the only one that may fail the HTLC.
     Receive(PaymentHash, Part),
     /// The same for a keysend.

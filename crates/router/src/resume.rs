@@ -85,6 +85,7 @@ impl Share {
         shard.resume_payments(&busy, &self.forwarded);
         shard.resume_attempts(&self.forwarded);
         shard.resume_receipts();
+        shard.review_suspected();
         dial_order.into_iter().for_each(|peer| shard.keep_connected(peer));
         shard
     }

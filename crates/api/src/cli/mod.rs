@@ -91,6 +91,8 @@ pub enum Command {
     Invoices(With<payments::List>),
     /// List the node's own payments, and how they ended
     Payments(With<payments::List>),
+    /// End a payment whose outcome the node cannot know, once its payee has told you
+    EndPayment(With<payments::End>),
     /// List failed forwards, or add them up by channel and reason
     Failures(With<books::Failures>),
     /// Count what the node owns, and check the books against it
@@ -205,6 +207,7 @@ async fn execute(command: Command, out: &mut dyn Write) -> Result<()> {
         | Command::Rebalance(With { common, .. })
         | Command::SettleInvoice(With { common, .. })
         | Command::CancelInvoice(With { common, .. })
+        | Command::EndPayment(With { common, .. })
         | Command::Invoice(With { common, .. }) => (common, Access::Admin),
         Command::Invoices(With { common, .. }) | Command::Payments(With { common, .. }) => {
             (common, Access::Read)
@@ -249,6 +252,7 @@ async fn execute(command: Command, out: &mut dyn Write) -> Result<()> {
         Command::CancelInvoice(with) => with.own.run(session, printer).await,
         Command::Invoices(with) => with.own.invoices(session, printer).await,
         Command::Payments(with) => with.own.payments(session, printer).await,
+        Command::EndPayment(with) => with.own.run(session, printer).await,
         Command::Failures(with) => with.own.run(session, printer).await,
         Command::Balance(_) => books::balance(session, printer).await,
         Command::Export(with) => with.own.run(session, printer).await,

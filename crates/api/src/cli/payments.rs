@@ -1,4 +1,4 @@
-//! `invoice`, `settle-invoice`, `cancel-invoice`, `invoices` and `payments`.
+//! `invoice`, `settle-invoice`, `cancel-invoice`, `invoices`, `payments` and `end-payment`.
 
 use std::time::Duration;
 
@@ -43,6 +43,19 @@ pub struct Cancel {
     /// The invoice's payment hash
     #[arg(value_parser = bytes32)]
     hash: [u8; 32],
+}
+
+#[derive(clap::Args)]
+pub struct End {
+    /// The payment's hash
+    #[arg(value_parser = bytes32)]
+    hash: [u8; 32],
+    /// It was paid, and this is the payee's proof
+    #[arg(long, value_parser = bytes32, required_unless_present = "failed")]
+    preimage: Option<[u8; 32]>,
+    /// It was not paid. If it was after all, a repeat pays twice
+    #[arg(long, conflicts_with = "preimage")]
+    failed: bool,
 }
 
 /// Which invoices or payments to list.
@@ -114,6 +127,18 @@ impl Cancel {
             .cancel_invoice(CancelInvoiceMsg { payment_hash: self.hash.into() })
             .await?;
         List { hash: Some(self.hash), last: 1 }.invoices(session, printer).await
+    }
+}
+
+impl End {
+    pub async fn run(self, mut session: Session, printer: Printer<'_>) -> Result<()> {
+        let request = crate::proto::picket::EndPaymentRequest {
+            payment_hash: self.hash.into(),
+            preimage: self.preimage.map(Vec::from).unwrap_or_default(),
+            failed: self.failed,
+        };
+        session.operator.end_payment(request).await?;
+        List { hash: Some(self.hash), last: 1 }.payments(session, printer).await
     }
 }
 

@@ -39,6 +39,7 @@ pub use self::absent::absent;
 pub use self::acceptor::Open;
 pub use self::channels::{CLOSING, IN_DOUBT, balance as channel_balance};
 pub use self::ledger::earned_sat;
+pub use self::payments::parse_hash;
 pub use self::seat::Seat;
 use self::subscriptions::Events;
 pub use self::subscriptions::Feeds;

@@ -106,6 +106,14 @@ fn fees_change_only_what_is_named_and_nothing_on_an_error() {
 }
 
 #[test]
+fn ending_a_payment_passes_on_the_outcome_and_brings_back_a_refusal() {
+    let (cluster, hash) = (Cluster::start(&[Stage::Active]), "07".repeat(32));
+    let end = |how: &str| cluster.picket(&format!("end-payment {hash} {how}"));
+    assert_fails(end("--failed"), "with a preimage: false");
+    assert_fails(end(&format!("--preimage {hash}")), "with a preimage: true");
+}
+
+#[test]
 fn a_close_that_cannot_work_or_could_lose_the_channel_is_refused() {
     let cluster = Cluster::start(&[Stage::Inactive, Stage::InDoubt]);
     assert_fails(cluster.picket("close 100x1x0"), "not connected");

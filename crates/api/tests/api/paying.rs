@@ -58,6 +58,14 @@ impl Payments for Cashier {
         Ok(None)
     }
 
+    async fn end_unknown(
+        &self,
+        _: PaymentHash,
+        preimage: Option<picket_channel::Preimage>,
+    ) -> Result<(), PaymentError> {
+        Err(Refused::Invalid(format!("with a preimage: {}", preimage.is_some())).into())
+    }
+
     async fn settle_invoice(
         &self,
         _: picket_channel::Preimage,

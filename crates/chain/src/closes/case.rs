@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use bitcoin::{Amount, FeeRate, Transaction};
 use picket_channel::{Closure, Height, HtlcId, Outcome, PaymentHash, Preimage};
 use picket_onchain::deadlines::{COOPERATIVE, REORG, is_buried};
-use picket_onchain::{Claim, CloseKind, Enforcer, Finding, Plan, Trail};
+use picket_onchain::{Claim, CloseKind, Enforcer, Evidence, Finding, Plan, Trail};
 use tracing::{error, info};
 
 use super::Review;
@@ -20,6 +20,7 @@ pub(super) struct Case {
     pub enforcer: Enforcer,
     reported: HashSet<HtlcId>,
     claimed: Vec<HtlcId>,
+    evidence: Option<Evidence>,
     is_reported_resolved: bool,
     /// The tip at which its closing transaction was last broadcast.
     sent_at: Option<Height>,
@@ -38,6 +39,7 @@ impl Case {
             enforcer,
             reported: HashSet::new(),
             claimed: Vec::new(),
+            evidence: None,
             is_reported_resolved: false,
             sent_at: None,
             watched_since: None,
@@ -149,6 +151,7 @@ impl Case {
         }
         plan.progress.recovered += trail.map_or(Amount::ZERO, |trail| wallet.received(&trail.tx));
         let claimed = trail.map_or(Vec::new(), |_| self.claimed_beside(&plan.claims));
+        let evidence = trail.map(|trail| self.enforcer.evidence(trail, height));
         let close = self.summary(trail, &plan, since);
         let is_beyond_reorg = trail.is_none_or(|trail| {
             let last = trail.spends.values().map(|spend| spend.height).fold(trail.height, Ord::max);
@@ -161,6 +164,10 @@ impl Case {
                 announce(&close);
             }
             journal.record(Record::Progressed(key, close));
+        }
+        if evidence != self.evidence {
+            self.evidence.clone_from(&evidence);
+            journal.node.report(key, Finding::Closed(evidence));
         }
         if claimed != self.claimed {
             self.claimed.clone_from(&claimed);

@@ -55,5 +55,7 @@ fn the_peers_commitment_ends_a_withheld_close() {
     world.set_fees(1, 1, 1);
     world.hosts[PEER].force_close();
     world.confirm(world.funding);
+    let is_known = |world: &World| world.hosts[US].evidence.as_ref().is_some_and(|it| it.is_known);
+    world.until("the report of the close", is_known);
     world.audit(CloseKind::RemoteForce, 0, USUAL_FEES);
 }

@@ -125,6 +125,8 @@ pub struct Host {
     pub has_busy_shards: bool,
     /// Whether they tell a successor to withhold the channel's close.
     pub is_in_doubt: bool,
+    /// What it was last told of a confirmed close.
+    pub evidence: Option<picket_onchain::Evidence>,
     pub options: Options,
     gate: Gate,
     /// Where a successor starts to read the log.
@@ -172,6 +174,7 @@ impl Host {
             is_proven_old: false,
             has_busy_shards: false,
             is_in_doubt: false,
+            evidence: None,
             options: Options {
                 endpoints,
                 network: Network::Regtest,
@@ -367,6 +370,7 @@ impl Host {
                     assert_eq!(*self.outcomes.entry((key, id)).or_insert(outcome.clone()), outcome);
                     self.act(|channel, _, effects| channel.resolve_on_chain(id, outcome, effects));
                 }
+                Finding::Closed(evidence) => self.evidence = evidence,
                 Finding::Ahead(_) => self.is_proven_old = true,
                 Finding::Claimed(ids) => self.weigh(&ids),
                 Finding::Resolved => {

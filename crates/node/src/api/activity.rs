@@ -7,7 +7,7 @@ use bitcoin::Txid;
 use picket_api::model::Stage;
 use picket_api::proto::picket::{Activity, Refusals};
 use picket_channel::{ChannelKey, Msat};
-use picket_router::{Losses, NoRoom, Shard};
+use picket_router::{Losses, NoRoom, Shard, own};
 use picket_transport::floating::Floating;
 
 use super::snapshot::{awaited_funding, stage};
@@ -38,6 +38,7 @@ pub async fn measure(instance: &Instance, active: &Active) -> Activity {
     }
 
     activity.refusals = refusals(active).await;
+    let unknown = active.workers.ask(own::HOME, |shard| shard.unknown_outcomes().len()).await;
 
     let inherited = active.floating.as_ref().map(Floating::inherited).unwrap_or_default();
     (activity.sessions_resumed, activity.sessions_reset) = (inherited.resumed, inherited.reset);
@@ -58,6 +59,7 @@ pub async fn measure(instance: &Instance, active: &Active) -> Activity {
             1,
             "force closes are held back, since their channels are in doubt; the log names them",
         ),
+        (unknown, 1, "payments have an outcome that the node cannot know; the log names them"),
         (starved, 1, "on-chain claims need a coin for fees; pay one to `picket wallet address`"),
         (
             activity.wallet_shortfall_sat as usize,

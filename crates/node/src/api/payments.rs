@@ -348,6 +348,19 @@ impl Payments for Cashier {
         self.confirmed(()).await
     }
 
+    async fn end_unknown(
+        &self,
+        hash: PaymentHash,
+        preimage: Option<Preimage>,
+    ) -> Result<(), PaymentError> {
+        let mut changes = self.changes();
+        let ended = self.home(move |shard| shard.end_payment(hash, preimage)).await;
+        while ended.is_ok() && self.home(move |shard| shard.has_unknown_attempt(hash)).await {
+            changes.of(hash).await;
+        }
+        Ok(self.confirmed(ended).await??)
+    }
+
     async fn payment(
         &self,
         hash: PaymentHash,

@@ -1,5 +1,6 @@
 //! Decides, for one closed channel, what to claim and which of its HTLCs the chain has settled.
 
+mod evidence;
 mod rights;
 mod settlement;
 
@@ -12,6 +13,7 @@ use picket_channel::{
     LocalCommitment, Outcome, OutgoingHtlc, RetiredHtlc, curve,
 };
 
+pub use self::evidence::Evidence;
 pub use self::settlement::Settlement;
 use crate::deadlines::{self, FINAL, FORGET, is_buried};
 use crate::layout::Layout;

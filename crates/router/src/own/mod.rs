@@ -54,6 +54,12 @@ pub enum Refused {
     /// The node cannot tell whether a held payment is still there.
     #[error("the payment is still held, and cannot be settled until {0}; call again")]
     Unsure(&'static str),
+    /// A held payment is not there any more.
+    #[error(
+        "the payment cannot be collected: its channel closed from a state that the store has lost, \
+         in which it may have been settled or cancelled; ask its payer, and cancel the invoice"
+    )]
+    Gone,
 }
 
 /// The last number given to each thing. None is given twice.

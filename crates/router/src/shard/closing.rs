@@ -85,6 +85,11 @@ impl Shard {
                 self.decide(key, |channel, _, effects| channel.closed_on_chain(effects));
                 self.enforce(key);
             }
+            Finding::Closed(evidence) => {
+                self.directory.note_close(key, evidence.filter(|_| self.channel(key).is_some()));
+                self.admission.note_changed(key);
+            }
+            Finding::HtlcResolved(id, Outcome::Failed(_)) if self.may_have_been_paid(key, id) => {}
             Finding::HtlcResolved(id, outcome) => {
                 // The claim of an HTLC that the channel knows pays no other of its hash.
                 let is_lost = |channel: &Channel| id.0 >= channel.counters().outgoing_htlcs;
@@ -108,6 +113,10 @@ impl Shard {
             }
             Finding::Claimed(ids) => self.admission.note_claimed(key, ids),
             Finding::Resolved => {
+                // With no close it was never funded, so no state of it has paid anything.
+                if self.directory.is_stuck_in_doubt(key) {
+                    self.directory.lift_doubt(key);
+                }
                 self.change(Item::Swept(key));
                 self.remove_if_finished(key);
             }
@@ -130,6 +139,10 @@ impl Shard {
             || channel.incoming().any(|htlc| htlc.is_locked_in() && !htlc.is_settled())
             || channel.outgoing().any(|htlc| !htlc.is_resolved())
         {
+            return;
+        }
+        if self.directory.is_suspected(key) {
+            self.kept.insert(key);
             return;
         }
         let peer = channel.peer();

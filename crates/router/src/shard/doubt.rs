@@ -21,7 +21,12 @@ const NOTICE_BLOCKS: u32 = 36;
 impl Shard {
     /// Takes the operator's word that the channel's state is the latest, whatever its peer claims.
     /// If it is not, a force close loses every coin in the channel.
+    ///
+    /// Once its close has shown the state to be old, this only gives up its parts of held payments.
     pub fn vouch(&mut self, key: ChannelKey) {
+        if self.directory.has_unknown_close(key) {
+            return self.directory.write_off(key);
+        }
         self.decide(key, |channel, _, effects| channel.resume(effects));
         self.lift_doubt(key);
     }
@@ -62,10 +67,29 @@ impl Shard {
         Some(())
     }
 
+    /// Says over which channels this shard's pending payments may have left in a lost state, and
+    /// forgets the swept ones that no shard names any more. Until then the chain is watched for a claim.
+    pub(crate) fn review_suspected(&mut self) {
+        let links = self.deadlines.busy.iter().filter_map(|key| self.state.link(*key));
+        let old = links.flat_map(|link| {
+            link.channel.incoming().take_while(|htlc| htlc.id.0 < link.doubted_below)
+        });
+        let forwards = old.filter_map(|htlc| match htlc.route()? {
+            Route::Forward { scid, .. } => Some(*scid),
+            _ => None,
+        });
+        let attempts = self.inherited_attempts.iter().filter_map(|id| {
+            let (hash, _) = self.state.own.onions.get(id)?;
+            Some(self.attempt(*hash, *id).path.hops[0].scid)
+        });
+        self.directory.report_suspected(self.id, forwards.chain(attempts).collect());
+        std::mem::take(&mut self.kept).into_iter().for_each(|key| self.remove_if_finished(key));
+    }
+
     /// The peer's `channel_reestablish` was taken.
     pub(super) fn peer_agreed(&mut self, key: ChannelKey) {
         let has_agreed = |link: &Link| link.channel.is_reestablished() || link.is_close_withheld();
-        if self.state.link(key).is_some_and(has_agreed) {
+        if self.state.link(key).is_some_and(has_agreed) && !self.directory.has_unknown_close(key) {
             self.lift_doubt(key);
         }
     }

@@ -6,7 +6,7 @@
 use picket_channel::{Channel, Height, Preimage, Route, Source};
 
 use super::Shard;
-use crate::own::{Invoice, InvoiceState, Refused};
+use crate::own::{Invoice, InvoiceState, Part, Receipt, Refused};
 
 impl Shard {
     /// Settles the payment that is held for `preimage`, if there is one and its time is not up.
@@ -21,8 +21,21 @@ impl Shard {
         if held.parts.iter().any(|part| self.directory.is_stuck_in_doubt(part.source.channel)) {
             return Err(Refused::Unsure("its channels are out of doubt"));
         }
-        self.log_receipt(Invoice { preimage, ..invoice.clone() }, held);
+        // A payer must not be able to block the rest by adding a part of dust.
+        let (gone, parts): (Vec<Part>, _) = held.parts.iter().partition(|it| self.is_gone(it));
+        if parts.is_empty() || !gone.iter().all(|it| self.directory.is_dispensable(it.source)) {
+            return Err(Refused::Gone);
+        }
+        self.log_receipt(Invoice { preimage, ..invoice.clone() }, Receipt { parts, ..held });
+        gone.iter().for_each(|part| self.refuse_part(part));
         Ok(())
+    }
+
+    /// Whether a part's channel has closed from a lost state, and left us nothing to claim for it.
+    /// Every commitment that the log knows has the part, if only as dust.
+    fn is_gone(&self, Part { source, .. }: &Part) -> bool {
+        self.directory.has_unknown_close(source.channel)
+            && self.directory.is_claimable(*source) == Some(false)
     }
 
     /// Whether an open channel has a part of a payment that will have been cancelled by `height`.

@@ -37,13 +37,14 @@ mod strays;
 mod trial;
 mod turn;
 mod unanswered;
+mod unknown;
 mod unread;
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use picket_channel::{Channel, ChannelKey, Effects, Env, Event, Notice, Source};
+use picket_channel::{Channel, ChannelKey, Effects, Env, Event, Notice, PaymentHash, Source};
 use picket_history::{Change, Entry};
 use picket_onchain::{ToChain, View};
 use rand_chacha::ChaCha20Rng;
@@ -107,6 +108,10 @@ pub struct Shard {
     callers: Callers,
     /// Attempts of our own that a predecessor logged, and that no channel has been given yet.
     inherited_attempts: Vec<u64>,
+    /// See [`Shard::unknown_outcomes`].
+    unknown: BTreeSet<PaymentHash>,
+    /// Swept channels that are kept for a payment which a lost state may have sent over them.
+    kept: BTreeSet<ChannelKey>,
     receiving: Receiving,
     keysends: keysend::Waiting,
     announcing: Announcing,
@@ -174,6 +179,8 @@ impl Shard {
             delayed: Default::default(),
             callers: Callers::new(),
             inherited_attempts: Vec::new(),
+            unknown: BTreeSet::new(),
+            kept: BTreeSet::new(),
             receiving: Receiving::default(),
             keysends: Default::default(),
             announcing: Announcing::default(),
@@ -293,6 +300,8 @@ impl Shard {
             self.advance_proposals();
             self.give_up_on_verdicts();
             self.hand_over_inherited_attempts();
+            self.review_unknown_outcomes();
+            self.review_suspected();
             self.give_up_on_callers();
             self.review_invoices();
             self.cancel_untenable_holds();
@@ -307,6 +316,7 @@ impl Shard {
             Letter::Settle(settle) if settle.source.is_own() => self.settle_attempt(settle),
             Letter::Settle(settle) => self.settle_discreetly(settle, None),
             Letter::OnionMessage(peer, message) => self.send_onion_message(peer, message),
+            Letter::Conclude(key, source, outcome) => self.conclude(key, source, outcome),
             Letter::Retry(key) => self.retry(key),
             Letter::Receive(hash, part) => self.gather_part(hash, part),
             Letter::Keysend(preimage, part) => self.queue_keysend(preimage, part),

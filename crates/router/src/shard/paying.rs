@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, HashSet};
 use std::time::Duration;
 
-use picket_channel::{FailureCode, Height, Msat, NewHtlc, Outcome, PaymentHash, Preimage, Source};
+use picket_channel::{
+    ChannelKey, FailureCode, Height, Msat, NewHtlc, Outcome, PaymentHash, Preimage, Source,
+};
 use picket_history::Entry;
 
 use super::Shard;
@@ -111,7 +113,7 @@ impl Shard {
         Ok(())
     }
 
-    fn attempt(&self, hash: PaymentHash, id: u64) -> &Attempt {
+    pub(super) fn attempt(&self, hash: PaymentHash, id: u64) -> &Attempt {
         let mut attempts = self.state.own.payments[&hash].attempts.iter();
         attempts.find(|attempt| attempt.id == id).expect("an onion has its attempt")
     }
@@ -170,18 +172,25 @@ impl Shard {
     pub(super) fn hand_over_inherited_attempts(&mut self) {
         for id in std::mem::take(&mut self.inherited_attempts) {
             let Some(&(hash, _)) = self.state.own.onions.get(&id) else { continue };
-            let path = &self.attempt(hash, id).path;
-            let (own::Hop { scid, amount, .. }, delivered) = (path.hops[0], path.amount());
+            let scid = self.attempt(hash, id).path.hops[0].scid;
             if let Some((key, preimage)) = self.directory.revealed(scid, hash) {
-                self.book_payment(key, Some(hash), (amount, delivered));
-                self.book_lost_forward(key, amount, hash);
-                self.close_attempt(hash, id, Ok(preimage));
+                self.pay_lost_attempt(key, id, preimage);
             } else if self.directory.is_doubted(scid) {
                 self.inherited_attempts.push(id);
             } else {
                 self.hand_over_attempt(id);
             }
         }
+    }
+
+    /// Ends an attempt that only a lost state of the channel offered.
+    pub(super) fn pay_lost_attempt(&mut self, key: ChannelKey, id: u64, preimage: Preimage) {
+        let hash = preimage.hash();
+        let path = &self.attempt(hash, id).path;
+        let (amount, delivered) = (path.hops[0].amount, path.amount());
+        self.book_payment(key, Some(hash), (amount, delivered));
+        self.book_lost_forward(key, amount, hash);
+        self.close_attempt(hash, id, Ok(preimage));
     }
 
     /// Takes an outcome as an incoming channel does: it is logged ahead of the acknowledgement.

@@ -1,6 +1,7 @@
 //! A node of two shards between a payer and a receiver, moved one step at a time.
 
 mod blinded;
+mod chain;
 mod limits;
 mod mishaps;
 mod opening;

@@ -265,11 +265,13 @@ fn held_in_doubt() -> Fixture {
 fn a_peer_that_closes_a_channel_in_doubt_does_not_prevent_settling() {
     for is_taken_over in [false, true] {
         let mut node = held_in_doubt();
-        let key = node.key(RECEIVER);
-        node.turn(RECEIVER, |shard| shard.handle_finding(key, Finding::Spent));
+        let close = node.close_by_peer(RECEIVER);
+        node.mine(&close, TIP);
         if is_taken_over {
             node.take_over();
             node.connect(PAYER);
+            assert!(matches!(settle(&mut node), Err(Refused::Unsure(_))));
+            node.mine(&close, TIP);
         }
         settle(&mut node).unwrap();
         node.settle();

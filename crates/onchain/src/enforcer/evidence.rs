@@ -1,0 +1,68 @@
+//! What a confirmed close proves about a state that may be old.
+
+use bitcoin::Amount;
+use picket_channel::commitment::ANCHOR;
+use picket_channel::{Direction, Height, HtlcId};
+
+use super::{Enforcer, rights};
+use crate::deadlines::{FINAL, is_buried};
+use crate::{CloseKind, Trail};
+
+/// What a confirmed close shows of its channel's HTLCs.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Evidence {
+    /// Whether the channel's state accounts for the close. It then holds no HTLC that the state
+    /// lacks, and has paid none. Otherwise the state is old, and an HTLC with no output may have
+    /// been paid just as well as failed.
+    pub is_known: bool,
+    /// Whether no reorganisation is expected to replace the close.
+    pub is_final: bool,
+    /// The incoming HTLCs that have an output which we can claim. On a revoked commitment that is
+    /// all of them, since the penalty takes the whole channel.
+    pub claimable: Vec<HtlcId>,
+    /// The incoming HTLCs that are too small to have an output on every commitment.
+    pub dust: Vec<HtlcId>,
+    /// The values of an unknown close's unspent outputs, any of which may be an HTLC's.
+    pub unexplained: Vec<Amount>,
+}
+
+impl Enforcer {
+    /// The evidence of `trail` at `height`.
+    pub fn evidence(&mut self, trail: &Trail, height: Height) -> Evidence {
+        self.recognise(trail);
+        let layout = self.layout.as_ref().expect("it has just been recognised");
+        let (channel, terms) = (&self.channel, self.channel.terms());
+        let is_known = match layout.kind {
+            CloseKind::Unknown => false,
+            CloseKind::Breach => self.later_commitment(&trail.tx).is_none(),
+            CloseKind::Cooperative => {
+                channel.is_shutting_down()
+                    && channel.incoming().all(|htlc| htlc.is_settled())
+                    && channel.outgoing().all(|htlc| htlc.is_removed())
+            }
+            CloseKind::LocalForce | CloseKind::RemoteForce | CloseKind::NeverFunded => true,
+        };
+        let claimable = if is_known && layout.kind == CloseKind::Breach {
+            channel.incoming().map(|htlc| htlc.id).collect()
+        } else {
+            let incoming = layout.htlcs.iter().filter(|it| it.direction == Direction::Incoming);
+            incoming.filter_map(|output| output.id).collect()
+        };
+        let dust_limit = terms.local.dust_limit.max(terms.remote.dust_limit);
+        let dust = channel.incoming().filter(|htlc| htlc.amount.floor() < dust_limit);
+        let mut unexplained = Vec::new();
+        if layout.kind == CloseKind::Unknown {
+            let ours = rights::on_balance(channel, &self.keys, trail).map(|it| it.input.outpoint);
+            let others = trail.outputs().filter(|(at, it)| Some(*at) != ours && it.value > ANCHOR);
+            let unspent = others.filter(|(at, _)| !trail.spends.contains_key(at));
+            unexplained.extend(unspent.map(|(_, output)| output.value));
+        }
+        Evidence {
+            is_known,
+            is_final: is_buried(trail.height, FINAL, height),
+            claimable,
+            dust: dust.map(|htlc| htlc.id).collect(),
+            unexplained,
+        }
+    }
+}

@@ -1,0 +1,22 @@
+# stale 2: a payment that succeeded was reported as failed
+
+Rank 1. Fixed.
+
+**Found** by an independent tester, a model.
+
+**Showed.** The hosts were put back from copies in which an own payment was pending. It had since been paid, and its payee closed. Within 140 blocks it was `failed`.
+
+**Cause.** On a commitment that the log lacks, an HTLC was failed if no preimage had shown by its timeout. One that was paid by message shows none. A close by an agreement
+that the log lacks failed it in the same way, after six blocks.
+
+**Fix.** After such a close an own attempt stays in flight, with an alert. A preimage on chain or from another part ends it, and so does `picket end-payment`. The channel
+is then forgotten. `picket vouch` no longer lifts a doubt that the chain has borne out.
+
+**Rejected.** A stored status for it, which level 2 cannot take. Ending it by `vouch`, which could only say "failed", and so would let a paid hash be paid again.
+
+**What stays.** An attempt that began after the copy was made is in no log. So a payment that the copy has between two attempts is still reported as failed, as one that
+the copy lacks is reported as unknown. See [core 19](core-19.md).
+
+**Test.** `no_payment_is_both_paid_and_failed_wherever_the_store_is_put_back`, and the two tests after it.
+
+**Cost.** Such a payment needs the operator. There is one new call, `EndPayment`, and nothing new is stored.
