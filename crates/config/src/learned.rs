@@ -3,6 +3,9 @@
 //! `<data_dir>/members.json` keeps it between runs. The file may be lost or old at any start, since the
 //! others say it all again. But old disks pass for the whole cluster if nobody else is in reach. So the roster is also
 //! kept beside `picket.toml`, where it outlives a data folder that is erased or restored.
+//!
+//! A roster that never committed would stop every machine that heard of it. So a file that fails its checksum is
+//! ignored. One with no checksum binds its own machine, and goes no further until something else bears it out.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -13,6 +16,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use picket_kv::{Address, MemberId, Roster};
+use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
@@ -27,6 +31,9 @@ pub(crate) struct Facts {
     pub roster: Option<Roster>,
     /// Where the machine with each DNS name last showed its certificate.
     pub found: BTreeMap<String, IpAddr>,
+    /// Whether the roster rests on one file that has no checksum.
+    #[serde(skip)]
+    pub is_unchecked: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -34,6 +41,8 @@ struct Saved {
     cluster: String,
     #[serde(flatten)]
     facts: Facts,
+    /// 0.7.0 wrote none.
+    checksum: Option<String>,
 }
 
 /// Shared by every clone of one loaded configuration.
@@ -43,6 +52,31 @@ pub(crate) struct Learned(pub Arc<watch::Sender<Facts>>);
 impl Facts {
     pub fn version(&self) -> u32 {
         self.roster.as_ref().map_or(0, |roster| roster.voters.version)
+    }
+
+    /// The roster, if it may be passed on.
+    pub fn checked_roster(&self) -> Option<&Roster> {
+        self.roster.as_ref().filter(|_| !self.is_unchecked)
+    }
+
+    /// Whether `committed` is to take the place of its roster.
+    pub fn yields_to(&self, committed: &Roster) -> bool {
+        match &self.roster {
+            Some(own) if own.is_same_step(committed) => self.is_unchecked,
+            _ => committed.voters.version > self.version(),
+        }
+    }
+
+    fn outranks(&self, other: &Self) -> bool {
+        match (self.checked_roster(), other.checked_roster()) {
+            (Some(own), _) => other.yields_to(own),
+            (None, Some(theirs)) => !self.yields_to(theirs),
+            (None, None) => self.version() > other.version(),
+        }
+    }
+
+    fn checksum(&self) -> Result<String> {
+        Ok(hex::encode(digest(&SHA256, &serde_json::to_vec(self)?)))
     }
 
     /// `listed` is the address in `picket.toml`.
@@ -79,7 +113,9 @@ impl Learned {
                 Facts::default()
             })
         });
-        Self::new(if copy.version() > facts.version() { copy } else { facts })
+        let do_agree = facts.roster == copy.roster;
+        let best = if copy.outranks(&facts) { copy } else { facts };
+        Self::new(Facts { is_unchecked: best.is_unchecked && !do_agree, ..best })
     }
 }
 
@@ -89,19 +125,25 @@ fn folder_of_copy(settings: &Path) -> PathBuf {
 }
 
 fn read(path: &Path, cluster_id: &str) -> Result<Facts> {
-    let Saved { cluster, facts } = match fs::read(path) {
+    let Saved { cluster, facts, checksum } = match fs::read(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Facts::default()),
         bytes => serde_json::from_slice(&bytes?)?,
     };
     anyhow::ensure!(cluster == cluster_id, "it is another cluster's");
+    if let Some(checksum) = &checksum {
+        anyhow::ensure!(*checksum == facts.checksum()?, "it is damaged");
+    }
     facts.roster.iter().try_for_each(check_roster)?;
-    Ok(facts)
+    Ok(Facts { is_unchecked: checksum.is_none() && facts.roster.is_some(), ..facts })
 }
 
 impl MemberConfig {
     /// Writes down what has been learned, in each file that has neither that nor a later roster.
     pub fn save_learned(&self) -> Result<()> {
         let facts = self.machines.learned.0.borrow().clone();
+        if facts.is_unchecked {
+            return Ok(());
+        }
         let copy = Facts { roster: facts.roster.clone(), ..Facts::default() };
         self.save(&folder_of_copy(&self.path), copy).and(self.save(&self.data_dir, facts))
     }
@@ -109,10 +151,11 @@ impl MemberConfig {
     fn save(&self, folder: &Path, facts: Facts) -> Result<()> {
         let path = folder.join(FILE);
         let kept = read(&path, &self.cluster_id).unwrap_or_default();
-        if kept == facts || kept.version() > facts.version() {
+        if kept == facts || kept.outranks(&facts) {
             return Ok(());
         }
-        let text = serde_json::to_vec_pretty(&Saved { cluster: self.cluster_id.clone(), facts })?;
+        let (cluster, checksum) = (self.cluster_id.clone(), Some(facts.checksum()?));
+        let text = serde_json::to_vec_pretty(&Saved { cluster, facts, checksum })?;
         let write = || {
             fs::create_dir_all(folder)?;
             let mut draft = tempfile::NamedTempFile::new_in(folder)?;

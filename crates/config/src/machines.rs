@@ -72,6 +72,11 @@ impl Machines {
         self.learned.0.borrow().roster.as_ref().unwrap_or(&self.listed).clone()
     }
 
+    /// The same for telling others, if the members have ever changed and it cannot come from a damaged file.
+    pub fn checked_roster(&self) -> Option<Roster> {
+        self.learned.0.borrow().checked_roster().cloned()
+    }
+
     /// How many rosters are known to have committed.
     pub fn version(&self) -> u32 {
         self.learned.0.borrow().version()
@@ -118,15 +123,15 @@ impl Machines {
         self.learned.0.send_if_modified(|facts| facts.found.remove(&name.to_string()).is_some());
     }
 
-    /// Takes a roster that has committed, if it is later than the one known.
+    /// Takes a roster that has committed, if it is later than the one known, or bears that out or corrects it.
     pub fn learn(&self, roster: &Roster) {
         self.learned.0.send_if_modified(|facts| {
-            let is_news = roster.voters.version > facts.version() && check_roster(roster).is_ok();
+            let is_news = facts.yields_to(roster) && check_roster(roster).is_ok();
             if is_news {
                 facts.found.retain(|_, ip| {
                     roster.seats.iter().all(|it| it.machine.address != (*ip).into())
                 });
-                facts.roster = Some(roster.clone());
+                (facts.roster, facts.is_unchecked) = (Some(roster.clone()), false);
             }
             is_news
         });
@@ -140,7 +145,8 @@ impl Machines {
         // A newcomer's file lists itself, and so is no roster that the cluster has had.
         let is_listed = known.voters.version == 0
             && known.seats.iter().any(|it| names::is_of(certificate, &it.machine) == Ok(true));
-        if is_member && (is_listed || roster.follows(&known)) {
+        let is_copy = roster.is_same_step(&known) && self.holder_of(certificate).is_some();
+        if is_member && (is_listed || is_copy || roster.follows(&known)) {
             self.learn(&roster);
         }
     }
@@ -158,7 +164,7 @@ impl Machines {
         check_roster(&roster)?;
         Ok(Self {
             listed: listed.into(),
-            learned: Learned::new(Facts { roster: Some(roster), found }),
+            learned: Learned::new(Facts { roster: Some(roster), found, is_unchecked: false }),
         })
     }
 

@@ -167,6 +167,15 @@ impl MemberConfig {
             None if roster.voters.has_retired(self.id, generation) => "it was removed".into(),
             _ => return Ok(()),
         };
+        ensure!(
+            self.machines.checked_roster().is_some(),
+            "this machine is no longer {}: {fate}, unless its members.json is damaged, whose two \
+             copies differ. Only if `picket members` on a running host lists this machine, delete \
+             that file in {} and in `learned` beside its settings. Otherwise disable its services, \
+             and erase its data and its folder of settings",
+            self.id,
+            self.data_dir.display()
+        );
         bail!(
             "this machine is no longer {}: {fate}. Disable its services, and erase its data and its \
              folder of settings",

@@ -1,8 +1,10 @@
 //! Arbiters' files, and what is said of zones.
 
 use std::fs;
+use std::path::{Path, PathBuf};
 
 use picket_config::{Config, MemberConfig, MemberId, Members, Service, init};
+use picket_kv::Voters;
 use tempfile::TempDir;
 
 const ARBITERS: &str = "192.0.2.4,Far.Example.com";
@@ -116,4 +118,90 @@ fn a_removed_arbiter_is_told_so_and_cannot_talk_its_way_back_in() {
     assert!(load().ensure_member().is_err(), "the loss of its data makes it a member again");
     fs::write(arbiter.path.with_file_name("learned/members.json"), "{").unwrap();
     assert_eq!(load().members(), Members::FIVE);
+}
+
+/// A host that has saved the roster after a replacement, and its two files.
+fn after_a_change() -> (TempDir, MemberConfig, [PathBuf; 2]) {
+    let (folder, host) = cluster(ARBITERS, "").unwrap();
+    let (host, mut roster) = (host.member(), host.cluster.machines().roster());
+    roster.place(&roster.successor(roster.seats[2].machine.clone()));
+    roster.voters = Voters { version: 2, ..roster.goal };
+    host.machines.learn(&roster);
+    host.save_learned().unwrap();
+    let folders = [host.data_dir.clone(), host.path.with_file_name("learned")];
+    (folder, host, folders.map(|it| it.join("members.json")))
+}
+
+/// Leaves the file as 0.7.0 wrote it, with this version.
+fn drop_checksum(file: &Path, version: u32) {
+    let mut saved: serde_json::Value = serde_json::from_slice(&fs::read(file).unwrap()).unwrap();
+    saved.as_object_mut().unwrap().remove("checksum");
+    saved["roster"]["voters"]["version"] = version.into();
+    fs::write(file, saved.to_string()).unwrap();
+}
+
+#[test]
+fn no_flipped_bit_changes_the_roster_and_the_file_is_written_again() {
+    let (_folder, host, files) = after_a_change();
+    for file in files {
+        let sound = fs::read(&file).unwrap();
+        for place in (0..sound.len()).filter(|it| sound[*it] != b' ') {
+            let mut damaged = sound.clone();
+            damaged[place] ^= 4;
+            fs::write(&file, damaged).unwrap();
+            let loaded = MemberConfig::load(&host.path).unwrap();
+            assert_eq!(loaded.machines.checked_roster(), Some(host.machines.roster()), "{place}");
+        }
+        host.save_learned().unwrap();
+        assert_eq!(fs::read(&file).unwrap(), sound);
+    }
+}
+
+#[test]
+fn files_with_no_checksum_that_agree_are_believed_and_get_one() {
+    let (_folder, host, files) = after_a_change();
+    let read = || files.each_ref().map(|it| fs::read(it).unwrap());
+    let sound = read();
+    files.iter().for_each(|file| drop_checksum(file, 2));
+    MemberConfig::load(&host.path).unwrap().save_learned().unwrap();
+    assert_eq!(read(), sound);
+}
+
+#[test]
+fn one_file_with_no_checksum_binds_only_its_machine_until_it_is_corrected() {
+    for versions in [[6, 2], [2, 6]] {
+        let (_folder, host, files) = after_a_change();
+        let read = || files.each_ref().map(|it| fs::read(it).unwrap());
+        let sound = read();
+        files.iter().zip(versions).for_each(|(file, version)| drop_checksum(file, version));
+        let (damaged, loaded) = (read(), MemberConfig::load(&host.path).unwrap());
+        assert_eq!((loaded.machines.version(), loaded.machines.checked_roster()), (6, None));
+        loaded.save_learned().unwrap();
+        assert_eq!(read(), damaged);
+
+        // A machine of 0.7.0 would pass it on.
+        host.machines.learn(&loaded.machines.roster());
+        loaded.machines.learn(&host.machines.roster());
+        loaded.save_learned().unwrap();
+        assert_eq!((loaded.machines.version(), read()), (2, sound));
+    }
+}
+
+#[test]
+fn an_older_roster_does_not_correct_a_file_with_no_checksum() {
+    let (_folder, host, [file, copy]) = after_a_change();
+    let (old, restored) = (host.machines.roster(), fs::read(&file).unwrap());
+    let mut roster = old.clone();
+    roster.place(&roster.successor(roster.seats[1].machine.clone()));
+    roster.voters = Voters { version: 4, ..roster.goal };
+    host.machines.learn(&roster);
+    host.save_learned().unwrap();
+    drop_checksum(&copy, 4);
+    fs::write(file, restored).unwrap();
+    for _ in 0..2 {
+        let loaded = MemberConfig::load(&host.path).unwrap();
+        loaded.machines.learn(&old);
+        loaded.save_learned().unwrap();
+        assert_eq!(loaded.machines.roster(), roster);
+    }
 }

@@ -215,9 +215,10 @@ impl Recovery {
         self.log = (last, voters);
     }
 
-    /// The roster of this version has committed, whether or not its own log has it.
+    /// The latest roster that is known to have committed has this version, whether or not its own log has it.
+    /// It falls only when a damaged file is corrected.
     pub fn handle_roster(&mut self, version: u32) {
-        self.known_roster = self.known_roster.max(version);
+        self.known_roster = version;
     }
 
     /// Whether a log that ends in these voters is known to lack a commit.

@@ -96,6 +96,14 @@ impl Roster {
         self.voters.version > earlier.voters.version && self.seats.iter().all(is_possible)
     }
 
+    /// Whether the two are copies of one roster, of which either may be damaged. No two steps have the same
+    /// version, and none returns to an earlier one, since each new goal raises a generation.
+    pub fn is_same_step(&self, other: &Self) -> bool {
+        let version = other.voters.version;
+        self.voters.version == version
+            || Self { voters: Voters { version, ..self.voters }, ..self.clone() } == *other
+    }
+
     /// Puts a machine in its seat, in place of any other.
     pub fn place(&mut self, seat: &Seat) {
         self.goal.generations[seat.machine.id.index()] = seat.generation;

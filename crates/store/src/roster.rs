@@ -131,8 +131,9 @@ pub(crate) async fn exchange(
     let other = reader.certificate().context("it has no certificate")?.clone();
     let (mut news, mut told) = (machines.news(), 0);
     loop {
-        let roster = machines.roster();
-        if roster.voters.version > std::mem::replace(&mut told, roster.voters.version) {
+        if let Some(roster) = machines.checked_roster()
+            && roster.voters.version > std::mem::replace(&mut told, roster.voters.version)
+        {
             writer.send(&roster).await?;
         }
         select! {

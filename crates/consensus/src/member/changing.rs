@@ -48,7 +48,7 @@ impl Member {
         } else if known.voters != self.voters() {
             return Err(Refusal::Outdated);
         }
-        Ok((change::aim(known.clone(), change, self.fit())?, lead))
+        Ok((change::aim(self.roster().unwrap_or(known).clone(), change, self.fit())?, lead))
     }
 
     pub(super) fn tend_roster(&mut self) {

@@ -188,9 +188,7 @@ impl<'a> Driver<'a> {
         (report.status, report.is_loading) = (Some(self.member.status()), self.member.is_loading());
         report.contradicted_by = self.member.contradicted_by();
         report.witnesses = self.member.witnesses();
-        let roster = self.machines.roster();
-        report.members = roster.members();
-        report.roster = Some(roster).filter(|it| it.voters.version > 0);
+        (report.members, report.roster) = (self.machines.members(), self.machines.checked_roster());
         let state = report.to_string();
         if state != self.state {
             tracing::info!("the member is {state}");
