@@ -13,6 +13,8 @@ const FIRST: Sequence = Sequence(1);
 pub struct Reader {
     /// The batch to read next.
     pub next: Sequence,
+    /// The last batch that ended a record.
+    pub recorded: Sequence,
     cipher: Cipher,
     /// `None` before the first batch of a checkpoint, which brings its own.
     link: Option<Link>,
@@ -55,6 +57,7 @@ impl Reader {
     pub fn new(key: &[u8; 32], start: Sequence) -> Self {
         Self {
             next: start,
+            recorded: Sequence(0),
             cipher: Cipher::new(key),
             link: (start == FIRST).then(Link::default),
             epoch: Epoch::default(),
@@ -104,7 +107,7 @@ impl Reader {
             if let Stage::Joining = self.stage {
                 self.stage = Stage::Following;
             }
-            rest = after;
+            (rest, self.recorded) = (after, sequence);
         }
         self.partial.drain(..self.partial.len() - rest.len());
         self.skip_gap_after(sequence)

@@ -134,6 +134,11 @@ impl Tail {
         Sequence(self.reader.as_ref().map_or(0, |reader| reader.next.0.saturating_sub(1)))
     }
 
+    /// Whether a whole record has been read after this batch.
+    pub fn has_record_after(&self, sequence: Sequence) -> bool {
+        self.reader.as_ref().is_some_and(|reader| reader.recorded > sequence)
+    }
+
     pub(super) fn found(&self) -> Found {
         self.reader.as_ref().unwrap_or(&Reader::new(&self.key, Sequence(1))).found()
     }

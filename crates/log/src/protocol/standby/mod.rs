@@ -332,6 +332,8 @@ impl Standby {
 
 #[cfg(test)]
 pub(super) mod tests {
+    use std::collections::BTreeMap;
+
     use super::*;
     use crate::protocol::TICK;
     use crate::{Gate, HolderId, Report, Timings, keys};
@@ -398,6 +400,53 @@ pub(super) mod tests {
         let swap = standby.poll_call().unwrap();
         standby.handle_answer(now, swap.id, Answer::Committed).unwrap();
         standby.into_holder(now, Gate::detached().1, std::sync::Arc::new(|| {}))
+    }
+
+    /// Whether the successor of a holder that began in doubt is in doubt, once so many batches have committed
+    /// of a first record that fills three.
+    fn inherits_doubt(batches: u64) -> bool {
+        let (mut store, mut now) =
+            (BTreeMap::from([(keys::REPORTS_DOUBT.into(), vec![])]), Time::default());
+        let mut serve = |request| match request {
+            Request::Write(txn) => {
+                store.extend(txn.puts.clone());
+                Answer::Committed
+            }
+            Request::Read(range) => {
+                let pairs = store.range(range).map(|(key, it)| (key.clone(), it.clone())).collect();
+                Answer::Read { revision: 1, pairs }
+            }
+            _ => Answer::Changed(Vec::new()),
+        };
+        let mut is_in_doubt = false;
+        for (found_doubt, batches) in [(false, 0), (true, batches), (false, 0)] {
+            let mut standby = standby();
+            while !standby.has_won() {
+                standby.tail.advance(now, &mut standby.outbox);
+                if standby.is_current() {
+                    standby.found_doubt = found_doubt;
+                    standby.send_swap(now);
+                }
+                while let Some(Call { id, request }) = standby.poll_call() {
+                    standby.handle_answer(now, id, serve(request)).unwrap();
+                }
+            }
+            let (mut holder, log) = standby.into_holder(now, Gate::detached().1, Arc::new(|| {}));
+            is_in_doubt = !log.memory_survived();
+            log.append(&[0; 7_000]);
+            for _ in 0..batches {
+                now = now + TICK;
+                holder.advance(now);
+                let Call { id, request } = holder.poll_call().unwrap();
+                holder.handle_answer(now, id, serve(request));
+            }
+        }
+        is_in_doubt
+    }
+
+    #[test]
+    fn a_doubt_passes_on_until_the_whole_of_its_record_has_committed() {
+        assert_eq!([0, 1, 2, 3].map(inherits_doubt), [true, true, true, false]);
     }
 
     /// Whether a holder that meets a notice after so many renewals hands over, with no other host against it.

@@ -77,9 +77,10 @@ impl Standby {
         let Some(head) = &self.newest else { return true };
         let log = &self.tail.description;
         let would_know = log.reports_doubt || self.has_witness();
-        // A holder that began in doubt has said so in its first batch, or else the doubt is ours.
+        // A holder that began in doubt has said so in its first record, or else the doubt is ours.
         let last = &log.takeovers[&head.epoch];
-        would_know && !self.found_doubt && (last.memory_survived || head.sequence > last.after)
+        let is_settled = last.memory_survived || self.tail.has_record_after(last.after);
+        would_know && !self.found_doubt && is_settled
     }
 
     /// The time since the last renewal. A process that did not see it has only wall clocks to go by.
