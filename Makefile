@@ -146,6 +146,7 @@ simulate: tools
 	cargo run --locked --release -p picket-sim -- together --count 1000000
 	cargo run --locked --release -p picket-sim -- store-of-five --count 200000
 	cargo run --locked --release -p picket-sim -- store-changing --count 40000
+	cargo run --locked --release -p picket-sim -- store-lasting --count 100000
 	cargo run --locked --release -p picket-sim -- together-of-five --count 50000
 	cargo run --locked --release -p picket-sim -- zones --count 200000
 	cargo run --locked --release -p picket-sim -- stops --count 20000

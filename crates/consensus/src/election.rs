@@ -3,6 +3,8 @@
 //! Raft has one timeout. A short one finds a dead leader quickly but lets no election finish on
 //! slow disks, where each vote needs a sync. So the library's own timer is never run.
 
+use picket_kv::{MemberId, PerMember};
+
 use crate::settings::{HEARTBEAT, Ticks};
 
 /// What the member has been waiting for.
@@ -29,15 +31,36 @@ pub(crate) struct Election {
     stagger: Ticks,
     awaited: Awaited,
     waited: Ticks,
+    /// For each member, the term in which this one has stood back for it since a leader was last heard.
+    backed: PerMember<u64>,
 }
 
 impl Election {
     pub fn new(failover: Ticks, stagger: Ticks) -> Self {
-        Self { failover, stagger, awaited: Awaited::PreVotes, waited: HEARTBEAT }
+        Self {
+            failover,
+            stagger,
+            awaited: Awaited::PreVotes,
+            waited: HEARTBEAT,
+            backed: Default::default(),
+        }
     }
 
     pub fn wait_for(&mut self, awaited: Awaited) {
         (self.awaited, self.waited) = (awaited, 0);
+        if awaited == Awaited::Heartbeat {
+            self.backed = Default::default();
+        }
+    }
+
+    /// Returns whether to stand back for a pre-vote. A candidate that cannot win asks for ever, so each gets
+    /// one turn in a term.
+    pub fn back(&mut self, candidate: MemberId, term: u64) -> bool {
+        std::mem::replace(&mut self.backed[candidate.index()], term) != term
+    }
+
+    pub fn has_backed(&self, candidate: MemberId) -> bool {
+        self.backed[candidate.index()] > 0
     }
 
     /// The leader's connection has closed, so its silence need not be waited out.

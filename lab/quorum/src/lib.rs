@@ -9,6 +9,7 @@ mod disk;
 mod faults;
 mod history;
 mod host;
+mod lasting;
 mod network;
 pub mod storm;
 

@@ -28,6 +28,11 @@ pub fn run_changing(seed: u64) -> Outcome {
     run_with(seed, [Members::THREE, Members::FIVE][seed as usize % 2], Quorum::storm_of_changes)
 }
 
+/// Faults that never heal, beside a sound quorum. Odd seeds have five members.
+pub fn run_lasting(seed: u64) -> Outcome {
+    run_with(seed, [Members::THREE, Members::FIVE][seed as usize % 2], Quorum::lasting_faults)
+}
+
 /// How often each rare thing happened, or when which promise was broken.
 pub type Outcome = Result<BTreeMap<&'static str, u64>, (Duration, String)>;
 

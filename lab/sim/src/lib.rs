@@ -64,6 +64,8 @@ pub enum Workload {
     StoreOfFive,
     /// The same while arbiters come and go, and machines are replaced and return.
     StoreChanging,
+    /// Three or five members under cuts and bad disks that never heal, beside a sound quorum.
+    StoreLasting,
 }
 
 /// A broken promise.
@@ -174,6 +176,7 @@ pub fn run(workload: Workload, seeds: Range<u64>) -> Result<Coverage, Failure> {
         Workload::Store => weigh(seed, storm::run(seed, Members::THREE)),
         Workload::StoreOfFive => weigh(seed, storm::run(seed, Members::FIVE)),
         Workload::StoreChanging => weigh(seed, storm::run_changing(seed)),
+        Workload::StoreLasting => weigh(seed, storm::run_lasting(seed)),
     };
     let run_one = |seed| {
         let violation = Violation::Panic;

@@ -69,6 +69,11 @@ fn members_that_keep_changing_keep_every_write() {
 }
 
 #[test]
+fn a_sound_quorum_commits_beside_faults_that_never_heal() {
+    pass(Workload::StoreLasting, 400);
+}
+
+#[test]
 fn five_members_keep_every_write_and_go_on_without_any_two() {
     let alone = pass(Workload::StoreOfFive, 1_500);
     let together = pass(Workload::TogetherOfFive, 300);

@@ -63,7 +63,9 @@ impl Member {
         let Some(next) = change::next(roster.voters, roster.goal, lead) else { return false };
         let staying = self.fit().filter(|id| change::counts(&next, id, self.generation_of(id)));
         if !change::counts(&next, self.id(), self.settings.generation) {
-            staying.iter().take(1).for_each(|successor| self.pass_lead(successor));
+            if let Some((_, successor)) = self.best_successor(staying) {
+                self.pass_lead(successor);
+            }
             return false;
         }
         roster.voters = next;

@@ -1,9 +1,10 @@
 //! Standing for election, leading, and passing the lead on.
 
-use picket_kv::{MemberId, PerMember, Phase};
+use picket_kv::{MemberId, Members, PerMember, Phase};
 use raft::{INVALID_ID, ProgressState, SnapshotStatus};
 
 use super::Member;
+use super::pace::STUCK_SYNC;
 use crate::disk::{member_id, raft_id};
 use crate::election::{Awaited, Syncs};
 use crate::frame::Body;
@@ -14,8 +15,10 @@ use crate::transfer::{Sending, WINDOW};
 const QUICK_SYNC: Ticks = 3;
 /// An arbiter may be far from every client, which would cost each write more than that.
 const QUICK_SYNC_FOR_ARBITER: Ticks = SECOND / 4;
-/// Commits do not wait for the leader's disk, so only one that has all but stopped loses the lead.
-const STUCK_SYNC: Ticks = 2 * SECOND;
+/// A quorum that is no slower than this is not worth getting round.
+const SLOW_SYNC: Ticks = SECOND / 10;
+/// A successor may prove no quicker, and pass the lead back. It then stays for this long, so that writes go on.
+const RESPITE: Ticks = 4 * SECOND;
 /// An image that has not been installed this long after its last part is sent again.
 const IMAGE_PATIENCE: Ticks = 20 * SECOND;
 /// Heartbeats wait behind the parts of an image, of which a slow link passes one in this time.
@@ -26,6 +29,10 @@ const PART_PATIENCE: Ticks = 3 * SECOND;
 pub(super) struct Leading {
     followers_silence: PerMember<Ticks>,
     since_passing: Ticks,
+    /// For how long another would have been a much quicker leader.
+    outpaced: Ticks,
+    /// What is left of the [`RESPITE`].
+    respite: Ticks,
     /// Each with the time since its last part.
     images: PerMember<Option<(Sending, Ticks)>>,
 }
@@ -70,8 +77,7 @@ impl Member {
         self.election.wait_for(Awaited::Outcome);
         self.leading.followers_silence =
             self.leading.followers_silence.map(|it| it.saturating_add(1));
-        let silence = |peer: MemberId| self.leading.followers_silence[peer.index()];
-        let following = self.others().filter(|peer| silence(peer) <= self.settings.missing_ticks());
+        let following = self.others().filter(|peer| self.is_answered_by(peer));
         if !self.voters().is_quorum(following.with(self.id())) {
             let term = self.node.raft.term;
             return self.node.raft.become_follower(term, INVALID_ID);
@@ -79,17 +85,26 @@ impl Member {
         if self.now.is_multiple_of(HEARTBEAT) {
             self.node.ping();
         }
+        if let Some(successor) = self.node.raft.lead_transferee.and_then(member_id) {
+            self.tick_passing(successor, Syncs { own: 0, ..syncs });
+        }
+        self.yield_if_outpaced();
+    }
+
+    /// No write is taken while the lead is on offer, so the offer lasts only while `successor` may take it up.
+    fn tick_passing(&mut self, successor: MemberId, syncs: Syncs) {
         // Over slow links, what was proposed before the lead was offered is still on its way.
-        let (raft, last) = (&self.node.raft, self.standing().last.index);
-        if raft.lead_transferee.is_some() && raft.raft_log.committed < last {
+        if self.node.raft.raft_log.committed < self.standing().last.index {
             self.leading.since_passing = 0;
         }
-        let syncs_of_successor = Syncs { own: 0, ..syncs };
-        if self.leading.since_passing > self.election.patience(syncs_of_successor) {
+        let sync = self.sync_of(successor);
+        let has_stalled = sync > STUCK_SYNC && self.successor_that_outpaces(Some(sync)).is_some();
+        if has_stalled
+            || self.sessions.missing(successor).is_some()
+            || self.leading.since_passing > self.election.patience(syncs)
+        {
+            self.leading.respite = 0;
             self.node.raft.abort_leader_transfer();
-        }
-        if syncs.own > STUCK_SYNC {
-            self.others().iter().for_each(|peer| self.consider_passing_lead(peer));
         }
     }
 
@@ -100,34 +115,83 @@ impl Member {
         times.get(self.members().minority() - 1).copied()
     }
 
-    /// Passes the lead to `peer` if that will be quick, or will get round a disk that is stuck.
+    /// How long a sync would take once `peer` led, or in its election.
+    fn pace_after_passing(&self, peer: MemberId, among: Members) -> Option<Ticks> {
+        Some(self.pace_of(peer, self.voters(), among)?.max(self.sync_of(peer)))
+    }
+
+    /// The quickest of `peers` as a leader, and its pace. Only that one need hear the rest.
+    pub(super) fn best_successor(&self, peers: Members) -> Option<(Ticks, MemberId)> {
+        peers.iter().filter_map(|id| Some((self.pace_after_passing(id, Members::FIVE)?, id))).min()
+    }
+
+    fn successor_that_outpaces(&self, pace: Option<Ticks>) -> Option<MemberId> {
+        let (theirs, peer) =
+            self.best_successor(self.others().filter(|it| self.could_succeed(it)))?;
+        pace.is_none_or(|pace| outpaces(theirs, pace)).then_some(peer)
+    }
+
+    /// Passes the lead if that gets round a disk or a link that holds it up. If every successor needs
+    /// that disk too, a slow leader is better than none.
+    fn yield_if_outpaced(&mut self) {
+        let pace = self.pace_of(self.id(), self.voters(), self.heard());
+        let stuck = Some(self.sync_of(self.id())).filter(|own| *own > STUCK_SYNC);
+        let pace = pace.map(|it| it.max(stuck.unwrap_or(0)));
+        let better = self.successor_that_outpaces(pace);
+        let Leading { outpaced, respite, since_passing, .. } = &mut self.leading;
+        *respite = respite.saturating_sub(1);
+        *outpaced = if better.is_some() { outpaced.saturating_add(1) } else { 0 };
+        if let Some(peer) = better
+            && (*outpaced > SECOND || pace > Some(STUCK_SYNC))
+            && *since_passing > SECOND
+            && *respite == 0
+        {
+            (*outpaced, *respite) = (0, RESPITE);
+            self.pass_lead(peer);
+        }
+    }
+
+    /// Passes the lead to `peer`, which has asked for it, if that is known to be quick.
     pub(super) fn consider_passing_lead(&mut self, peer: MemberId) {
-        let Some(report) = self.sessions.report(peer) else { return };
-        let is_fit = report.phase == Phase::Whole && !report.is_leaving;
-        let own = self.syncing.sync_ticks();
-        let rest = self.others().without(peer).iter();
-        let sync = |id| self.sessions.report(id).map(|it| it.sync_ticks);
-        let with_peer = |others: Ticks| others.max(report.sync_ticks);
-        let with_ours = self.for_quorum(rest.clone().filter_map(sync).chain([own])).map(with_peer);
         let is_arbiter = MemberId::ARBITERS.contains(&self.id());
         let quick = if is_arbiter { QUICK_SYNC_FOR_ARBITER } else { QUICK_SYNC };
-        let is_quick = with_ours.is_some_and(|sync| sync <= quick);
-        // Only `peer` need hear the rest. If it needs this disk anyway, a slow leader is better than none.
-        let heard = rest.filter(|id| report.missing.of(*id).is_none());
-        let without_ours = self.for_quorum(heard.map(|id| sync(id).unwrap_or(0))).map(with_peer);
-        let gets_round = own > STUCK_SYNC && without_ours.is_some_and(|sync| sync < own / 2);
-        let progress = self.node.raft.prs().get(raft_id(peer)).expect("Raft tracks all five seats");
-        // Both followers of a distant leader are far from the end of its log.
-        let is_close = progress.state == ProgressState::Replicate
-            && progress.matched + 16 >= self.node.raft.raft_log.committed;
-        let is_convenient = is_quick && !self.is_clearing();
-        if is_fit
-            && (is_convenient || gets_round)
-            && is_close
+        let own = self.pace_of(self.id(), self.voters(), self.heard());
+        let is_quick = |theirs| theirs <= quick && !own.is_some_and(|own| outpaces(own, theirs));
+        if self.could_succeed(peer)
+            && self.pace_after_passing(peer, self.heard()).is_some_and(is_quick)
+            && !self.is_clearing()
             && self.leading.since_passing > SECOND
         {
             self.pass_lead(peer);
         }
+    }
+
+    fn could_succeed(&self, peer: MemberId) -> bool {
+        let report = self.sessions.report(peer);
+        self.keeps_up(peer) && report.is_some_and(|it| it.phase == Phase::Whole && !it.is_leaving)
+    }
+
+    /// Whether an acknowledgement of `peer`'s would void one of the quorum that is about to commit. The two
+    /// could go on voiding each other's.
+    pub(super) fn spoils_quorum(&self, peer: MemberId) -> bool {
+        let rivals = self.rivals_of(peer, false).filter(|id| self.sessions.missing(id).is_none());
+        rivals.count() > 0 && self.node.raft.lead_transferee != Some(raft_id(peer)) && {
+            let near = self.others().filter(|id| self.keeps_up(id)).with(self.id());
+            let quickest = self.quickest_quorum(self.id(), self.voters(), near);
+            quickest.is_some_and(|(_, it)| rivals.iter().any(|rival| it.contains(rival)))
+        }
+    }
+
+    fn is_answered_by(&self, peer: MemberId) -> bool {
+        self.leading.followers_silence[peer.index()] <= self.settings.missing_ticks()
+    }
+
+    fn keeps_up(&self, peer: MemberId) -> bool {
+        let progress = self.node.raft.prs().get(raft_id(peer)).expect("Raft tracks all five seats");
+        // Both followers of a distant leader are far from the end of its log.
+        let is_close = progress.state == ProgressState::Replicate
+            && progress.matched + 16 >= self.node.raft.raft_log.committed;
+        is_close && self.is_answered_by(peer)
     }
 
     pub(super) fn pass_lead(&mut self, peer: MemberId) {
@@ -180,4 +244,9 @@ impl Member {
             }
         }
     }
+}
+
+/// The margin keeps the lead from going round on uneven disks.
+fn outpaces(one: Ticks, other: Ticks) -> bool {
+    other > SLOW_SYNC && one < other / 2
 }

@@ -6,6 +6,7 @@ mod forks;
 mod leading;
 mod loading;
 mod orders;
+mod pace;
 mod peers;
 mod promising;
 mod replication;

@@ -109,12 +109,13 @@ impl Member {
 
     pub(super) fn tick_leaving(&mut self) {
         let witnesses = self.pacts.own().map(|pact| pact.witnesses);
-        let witness = witnesses.and_then(|all| all.iter().next());
         let is_witnessed =
             witnesses.is_some_and(|all| all.iter().all(|it| self.sessions.report(it).is_some()));
         let is_needed = self.reports().count() == self.members().minority();
         let is_done = self.has_said_goodbye() && !self.is_leader();
-        if let Some(witness) = witness.filter(|_| self.has_said_goodbye()) {
+        if self.has_said_goodbye()
+            && let Some((_, witness)) = self.best_successor(self.witnesses())
+        {
             self.pass_lead(witness);
         }
         let loading_ticks = self.leaving.as_ref().map_or(0, |leaving| leaving.loading_ticks);

@@ -170,11 +170,15 @@ impl Member {
         }
     }
 
+    /// Those whose support does not count together with `peer`'s.
+    pub(super) fn rivals_of(&self, peer: MemberId, is_vote: bool) -> Members {
+        let named = |id: MemberId| (id, &self.vectors[id.index()]);
+        self.peers().filter(|id| CrashVector::voids(named(peer), named(id), is_vote))
+    }
+
     /// Comes before a vote or an acknowledgement of `peer`'s is counted: see [`CrashVector`].
     pub(super) fn void_rival_support(&mut self, peer: MemberId, is_vote: bool) {
-        let named = |id: MemberId| (id, &self.vectors[id.index()]);
-        let is_rival = |id| CrashVector::voids(named(peer), named(id), is_vote);
-        for rival in self.peers().filter(is_rival).iter() {
+        for rival in self.rivals_of(peer, is_vote).iter() {
             if is_vote {
                 self.void_vote(rival);
             } else {

@@ -1,6 +1,6 @@
 //! Driving raft-rs. A vote or an acknowledgement leaves only when the disk has what it promises.
 
-use picket_kv::{MemberId, Phase};
+use picket_kv::{MemberId, Members, Phase};
 use picket_sabotage::sabotaged;
 use raft::StateRole;
 use raft::prelude::Message;
@@ -38,7 +38,7 @@ impl Member {
         }
     }
 
-    pub(super) fn step(&mut self, peer: MemberId, message: Message) {
+    pub(super) fn step(&mut self, peer: MemberId, mut message: Message) {
         let theirs = LogId { term: message.log_term, index: message.index };
         let (kind, term) = (message.msg_type, message.term);
         let is_current = term >= self.node.raft.term;
@@ -70,7 +70,12 @@ impl Member {
         if !is_allowed {
             return;
         }
-        if [MsgAppendResponse, MsgRequestVoteResponse].contains(&kind)
+        if kind == MsgAppendResponse && self.is_leader() && self.spoils_quorum(peer) {
+            // It then supports nothing, and nor does a rejection.
+            if !message.reject {
+                message.index = message.index.min(self.node.raft.raft_log.committed);
+            }
+        } else if [MsgAppendResponse, MsgRequestVoteResponse].contains(&kind)
             && self.voters().members().contains(peer)
         {
             self.void_rival_support(peer, kind == MsgRequestVoteResponse);
@@ -238,7 +243,7 @@ impl Member {
     }
 
     /// A member that hears its leader helps nobody to depose it. Of two that stand at once with
-    /// equal logs, the lower number goes on.
+    /// equal logs, the lower number goes on. One that could commit nothing gets only one turn.
     fn considers_pre_vote(&mut self, peer: MemberId, term: u64, theirs: LogId) -> bool {
         let own = self.standing();
         if self.is_leader() || self.election.trusts_leader() {
@@ -247,13 +252,22 @@ impl Member {
         if term <= own.term || theirs < own.last {
             return true;
         }
-        if self.node.raft.state == StateRole::PreCandidate {
-            if (term, theirs) == (own.term + 1, own.last) && self.id() < peer {
-                return false;
-            }
-            self.node.raft.become_follower(own.term, raft::INVALID_ID);
+        let could_win = |id, voters| self.pace_of(id, voters, Members::FIVE).is_some();
+        let is_standing = self.node.raft.state == StateRole::PreCandidate;
+        let goes_first = is_standing
+            && (term, theirs) == (own.term + 1, own.last)
+            && self.id() < peer
+            && could_win(self.id(), self.voters());
+        let is_hopeless = self.rosters[peer.index()].is_some_and(|it| !could_win(peer, it));
+        if goes_first || is_hopeless && self.election.has_backed(peer) {
+            return false;
         }
-        self.election.wait_for(Awaited::Outcome);
+        if self.election.back(peer, term) {
+            if is_standing {
+                self.node.raft.become_follower(own.term, raft::INVALID_ID);
+            }
+            self.election.wait_for(Awaited::Outcome);
+        }
         true
     }
 }

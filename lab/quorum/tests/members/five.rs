@@ -272,3 +272,39 @@ fn two_members_whose_states_have_gone_astray_alike_are_outvoted() {
         assert_eq!(store.value(a, "key").unwrap(), "right");
     });
 }
+
+#[test]
+fn a_member_that_cannot_win_holds_up_no_election() {
+    with_leader_first(|store, [hopeless, lost, gateway, a, b]| {
+        [hopeless, lost].into_iter().for_each(|id| cut(store, id, &[a, b], 60_000));
+        store.commits_within(gateway, ms(100));
+        store.wait(A_WHILE);
+        switch_off(store, [lost]);
+        store.commits_within(a, ms(1_000));
+    });
+}
+
+#[test]
+fn a_leader_that_needs_a_hung_disk_passes_the_lead_and_does_not_get_it_back() {
+    with_leader_first(|store, [leader, hung, gateway, a, b]| {
+        cut(store, leader, &[a, b], 60_000);
+        store.quorum.hang_disk(hung, FOR_GOOD);
+        store.commits_within(gateway, ms(2_000));
+        for _ in 0..12 {
+            store.send(leader, Request::Lead);
+            store.wait(ms(250));
+            store.commits_within(leader, ms(50));
+        }
+    });
+}
+
+#[test]
+fn a_member_that_has_met_only_the_leader_slows_no_commit() {
+    with_leader_first(|store, [leader, stranger, lost, a, b]| {
+        switch_off(store, [lost]);
+        cut(store, stranger, &[a, b], 60_000);
+        store.quorum.stop(stranger, Stop::Crash, Disk::Sound, ms(10));
+        store.wait(ms(500));
+        (0..30).for_each(|_| store.commits_within(leader, ms(10)));
+    });
+}

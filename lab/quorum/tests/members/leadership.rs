@@ -71,6 +71,19 @@ fn a_leader_whose_disk_has_stopped_passes_the_lead_on_over_a_cut_link_or_to_a_sl
 }
 
 #[test]
+fn a_leader_that_needs_its_own_slow_disk_passes_the_lead_to_one_that_does_not() {
+    in_every_order(|store, _| {
+        let leader = store.leader();
+        let [near, far] = leader.others();
+        store.quorum.stall(far, leader, FOR_GOOD);
+        store.quorum.slow_disk(leader, ms(1_200), FOR_GOOD);
+        store.time_to_commit(near, ms(10));
+        store.wait(ms(2_000));
+        store.commits_within(near, ms(50));
+    });
+}
+
+#[test]
 fn a_leader_on_a_very_slow_disk_keeps_the_lead_while_a_host_is_gone() {
     in_every_order(|store, _| {
         let leader = store.leader();
