@@ -8,5 +8,6 @@
 | A payer that stayed away did the same, with no alert | An HTLC with no preimage had no deadline | `a_doubt_raises_the_alert_for_the_36_blocks_before_it_cancels_a_payment` |
 | Through a standby, a refused `SettleInvoice` got no answer | The standby took each 10 s wait for an HTLC's, and began its patience afresh | `a_standby_passes_back_a_slow_refusal_to_settle` |
 
-**Open.** A reorganisation that only moves a funding cancels the payments held on it, though their HTLCs could still be
-claimed. The shard is told the same for a funding that has moved as for one that is gone.
+**A moved funding.** In 0.7.0 a reorganisation that only moved a funding cancelled the payments held on it, though their HTLCs could still be
+claimed. The shard was told the same for a funding that had moved as for one that was gone. Now the payment stays held, and settling is refused only
+while a funding that had confirmed is in no block. The test is `a_payment_waits_while_the_funding_of_a_part_is_out_of_the_chain`.

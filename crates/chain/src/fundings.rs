@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use bitcoin::{Transaction, Txid};
 use picket_channel::{ChannelKey, Height, ShortChannelId, Side};
-use picket_onchain::deadlines::{FUNDING, is_buried};
-use picket_onchain::{Finding, Watch};
+use picket_onchain::deadlines::{LATE, is_buried};
+use picket_onchain::{Finding, Standing, Watch};
 
 use crate::State;
 use crate::node::Journal;
@@ -14,10 +14,12 @@ use crate::state::Record;
 struct Funding {
     /// Its `scid` is what the shard knows or has been told.
     watch: Watch,
-    /// The tip at which the node began to wait for it to confirm.
-    missing_since: Option<Height>,
+    /// It has long been missing, and is not ours to broadcast.
+    is_overdue: bool,
     /// Its transaction was ours, and was dropped before it went out.
     is_void: bool,
+    /// What its shard was last told.
+    standing: Standing,
 }
 
 #[derive(Default)]
@@ -73,7 +75,8 @@ impl Fundings {
         if !self.contains(key) {
             self.by_txid.entry(watch.outpoint.txid).or_default().push(key);
             let is_void = self.void.contains(&watch.outpoint.txid);
-            self.all.insert(key, Funding { watch, missing_since: None, is_void });
+            let standing = Standing::Sound;
+            self.all.insert(key, Funding { watch, is_overdue: false, is_void, standing });
             self.unsettled.insert(key);
         }
     }
@@ -124,16 +127,27 @@ impl Fundings {
         self.unsettled.extend(self.contains(key).then_some(key));
     }
 
-    /// Whether the output has failed to confirm for so long that the channel can be dropped.
-    pub fn is_abandoned(&self, key: ChannelKey, height: Height) -> bool {
-        self.all.get(&key).is_some_and(|funding| funding.is_overdue(height))
+    /// Whether the output has failed to confirm for so long that the channel is given up.
+    pub fn is_abandoned(&self, key: ChannelKey) -> bool {
+        self.all.get(&key).is_some_and(Funding::is_abandoned)
     }
 
-    /// The confirmed channels whose output is not in its place, each with the block that held it.
-    pub fn moved(&self, state: &State) -> Vec<(ChannelKey, Height)> {
+    /// The blocks that held the confirmed outputs that are not in their places.
+    pub fn moved(&self, state: &State) -> Vec<Height> {
         let known = self.unsettled.iter().filter_map(|key| Some((key, self.all[key].watch.scid?)));
         let moved = known.filter(|(key, scid)| state.fundings.get(key) != Some(scid));
-        moved.map(|(key, scid)| (*key, scid.block())).collect()
+        moved.map(|(_, scid)| scid.block()).collect()
+    }
+
+    /// How each output stands that is not sound, or was not at the last call.
+    pub fn standings(&mut self, state: &State, height: Height) -> Vec<(ChannelKey, Standing)> {
+        let judge = |key: &ChannelKey| {
+            let funding = self.all.get_mut(key).expect("only watched channels are unsettled");
+            let (before, now) = (funding.standing, funding.judge(state, height));
+            funding.standing = now;
+            ([before, now] != [Standing::Sound; 2]).then_some((*key, now))
+        };
+        self.unsettled.iter().filter_map(judge).collect()
     }
 
     /// What the shards have not been told yet.
@@ -152,11 +166,10 @@ impl Fundings {
             let found = state.fundings.get(key).copied();
             // Our own funding transaction stays valid, and may yet confirm however late.
             let is_missing = found.is_none() && !ours.contains(key);
-            let since = state.awaited.get(key).copied();
-            awaited.extend((is_missing && since.is_none()).then_some(*key));
-            funding.missing_since = since.filter(|_| is_missing);
+            awaited.extend((is_missing && !state.awaited.contains_key(key)).then_some(*key));
+            funding.is_overdue = is_missing && state.is_overdue(*key);
             findings.extend(funding.review(found, height).map(|finding| (*key, finding)));
-            found.is_none() || funding.watch.scid != found
+            found.is_none() || funding.watch.scid != found || funding.standing != Standing::Sound
         });
         drop(state);
         if !awaited.is_empty() {
@@ -167,14 +180,32 @@ impl Fundings {
 }
 
 impl Funding {
-    fn is_overdue(&self, height: Height) -> bool {
-        self.is_void || self.missing_since.is_some_and(|since| since.plus(FUNDING) <= height)
+    fn is_abandoned(&self) -> bool {
+        self.is_void || self.is_overdue
+    }
+
+    fn judge(&self, state: &State, height: Height) -> Standing {
+        let Watch { key, outpoint, scid: known, depth, .. } = self.watch;
+        match (known, state.fundings.get(&key).copied()) {
+            (None, Some(_)) => Standing::Sound,
+            (None, None) => {
+                let ours =
+                    state.attempts.get(&outpoint.txid).map(|it| state.waiting_since(it.tx()));
+                let since = ours.into_iter().chain(state.awaited.get(&key).copied()).min();
+                let is_late = since.is_some_and(|since| since.plus(LATE) <= height);
+                if is_late { Standing::Missing } else { Standing::Sound }
+            }
+            (Some(_), None) => Standing::Missing,
+            (known, found) if known == found && self.standing == Standing::Sound => Standing::Sound,
+            (_, Some(found)) if !is_buried(found.block(), depth, height) => Standing::Shallow,
+            (known, found) if known == found => Standing::Sound,
+            (Some(old), _) if state.fundings.values().any(|it| *it == old) => Standing::Supplanted,
+            _ => Standing::Moved,
+        }
     }
 
     fn review(&mut self, found: Option<ShortChannelId>, height: Height) -> Option<Finding> {
-        // Halfway through a reorganisation, a block that is not back yet may still hold it.
-        let has_moved = self.watch.scid.is_some_and(|it| it.block() <= height && found != Some(it));
-        if has_moved || self.is_overdue(height) {
+        if self.is_abandoned() {
             // Said at every block, because a shard that is in doubt does not close at once.
             return Some(Finding::FundingLost);
         }

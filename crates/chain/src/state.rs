@@ -9,7 +9,7 @@ use bitcoin::hashes::Hash;
 use bitcoin::{Amount, Block, BlockHash, OutPoint, ScriptBuf, Transaction, Txid};
 use picket_channel::{ChannelKey, Height, NodeId, ShortChannelId, Side};
 use picket_history::Line;
-use picket_onchain::deadlines::{REORG, is_buried};
+use picket_onchain::deadlines::{FUNDING, REORG, is_buried};
 use picket_onchain::{Bid, CloseKind, Feerates, Progress, Spend, Trail, View};
 use serde::{Deserialize, Serialize};
 
@@ -282,6 +282,12 @@ impl State {
         self.awaited.contains_key(&key)
             && self.attempts.get(&funding).is_none_or(|attempt| attempt.ended.is_some())
             && self.outside.handed(&funding).is_none_or(|handed| handed.ended.is_some())
+    }
+
+    /// Whether the channel's funding output has been missing for so long that it is given up.
+    pub(crate) fn is_overdue(&self, key: ChannelKey) -> bool {
+        let wait = self.awaited.get(&key).zip(self.tip());
+        wait.is_some_and(|(since, (tip, _))| since.plus(FUNDING) <= tip)
     }
 
     /// The tip since which the payment `tx` has waited: when it was made, or last lost its block.

@@ -29,6 +29,8 @@ pub const FORGET: u32 = 100;
 /// Blocks for which a cooperative close, a funding or a withdrawal waits on its own fee, before we
 /// add to it.
 pub const COOPERATIVE: u32 = 12;
+/// Blocks after which a zero-conf channel carries nothing more until its funding confirms.
+pub const LATE: u32 = 72;
 /// Blocks after which a channel whose funding has not confirmed is given up, as in BOLT 2.
 pub const FUNDING: u32 = 2016;
 

@@ -23,7 +23,7 @@ pub use bid::Bid;
 pub use claim::{Claim, Input, Parent};
 pub use enforcer::{Enforcer, Evidence, Plan, Settlement};
 pub use holdings::Holdings;
-pub use link::{Batch, CloseKind, Feerates, Finding, Progress, ToChain, View, Watch};
+pub use link::{Batch, CloseKind, Feerates, Finding, Progress, Standing, ToChain, View, Watch};
 pub use market::{Market, Quote};
 pub use pending::PendingHtlc;
 pub use trail::{Spend, Trail, preimage_in};

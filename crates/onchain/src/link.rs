@@ -98,8 +98,9 @@ impl ToChain {
 pub enum Finding {
     /// The funding output, with the right script and amount, is deep enough.
     Confirmed(ShortChannelId),
-    /// A reorganisation moved a confirmed funding output, or the peer never funded the channel.
-    /// Force-close it.
+    /// How the funding output stands now. It is said with each view until it is sound again.
+    Funding(Standing),
+    /// The funding output has been missing for two weeks, or can never confirm. Force-close the channel.
     FundingLost,
     /// The funding output is spent. Close the channel and answer with [`ToChain::Enforce`].
     Spent,
@@ -119,6 +120,30 @@ pub enum Finding {
     Resolved,
     /// Where the output of [`ToChain::Fund`] is, or why the wallet cannot pay for it.
     Funded(Result<OutPoint, String>),
+}
+
+/// How a funding output stands, against what its shard has logged.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Standing {
+    /// It is where the channel's short id says, or on its way to its first confirmations.
+    #[default]
+    Sound,
+    /// It is in no block: it is [late](crate::deadlines::LATE), or a reorganisation took it out.
+    Missing,
+    /// It is back in a block, and not deep enough yet.
+    Shallow,
+    /// It is deep enough at another place. The channel keeps its short id, by which its peer and
+    /// its pending HTLCs know it, but the network would no longer believe that.
+    Moved,
+    /// The same, and another of our channels has its old place. Force-close it.
+    Supplanted,
+}
+
+impl Standing {
+    /// Whether the channel may take new HTLCs.
+    pub fn is_usable(self) -> bool {
+        matches!(self, Standing::Sound | Standing::Moved)
+    }
 }
 
 /// What every shard needs to know about the chain.

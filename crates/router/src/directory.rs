@@ -8,7 +8,7 @@ use bitcoin::secp256k1::PublicKey;
 use parking_lot::{Mutex, RwLock};
 use picket_channel::{Channel, ChannelKey, NodeId, PaymentHash, Preimage, ShortChannelId, Source};
 use picket_gossip::Catalog;
-use picket_onchain::Evidence;
+use picket_onchain::{Evidence, Standing};
 use smallvec::SmallVec;
 
 use crate::admission::{Allowance, Burdens};
@@ -65,8 +65,8 @@ struct Entries {
     /// Each channel's [usable id](Channel::usable_id).
     scids: ByKey<ShortChannelId>,
     open: foldhash::HashSet<ChannelKey>,
-    /// Channels whose funding output is gone, whether or not their shards may close them.
-    unfunded: HashSet<ChannelKey>,
+    /// Channels whose funding output is not sound.
+    unfunded: ByKey<Standing>,
     /// What each confirmed close shows.
     spent: HashMap<ChannelKey, Evidence>,
     /// Channels whose state may be old.
@@ -87,7 +87,7 @@ impl Default for Entries {
 
 impl Entries {
     fn is_open(&self, key: ChannelKey) -> bool {
-        self.open.contains(&key) && !self.unfunded.contains(&key)
+        self.open.contains(&key) && self.unfunded.get(&key).is_none_or(|it| it.is_usable())
     }
 
     fn bearers(&self, scid: ShortChannelId) -> impl Iterator<Item = ChannelKey> {
@@ -277,12 +277,25 @@ impl Directory {
         self.entries.read().is_open(key)
     }
 
-    pub(crate) fn note_unfunded(&self, key: ChannelKey) {
-        self.entries.write().unfunded.insert(key);
+    /// Takes how the channel's funding stands, and returns how it stood.
+    pub(crate) fn note_funding(&self, key: ChannelKey, standing: Standing) -> Standing {
+        let unfunded = &mut self.entries.write().unfunded;
+        match standing {
+            Standing::Sound => unfunded.remove(&key),
+            _ => unfunded.insert(key, standing),
+        }
+        .unwrap_or_default()
     }
 
-    pub(crate) fn is_unfunded(&self, key: ChannelKey) -> bool {
-        self.entries.read().unfunded.contains(&key)
+    pub(crate) fn funding(&self, key: ChannelKey) -> Standing {
+        self.entries.read().unfunded.get(&key).copied().unwrap_or_default()
+    }
+
+    /// How many open channels that have been in use have a funding that stands so.
+    pub fn count_fundings(&self, standing: Standing) -> usize {
+        let entries = self.entries.read();
+        let is_in_use = |key| entries.open.contains(key) && entries.scids.contains_key(key);
+        entries.unfunded.iter().filter(|(key, it)| **it == standing && is_in_use(*key)).count()
     }
 
     /// Whether a lost state may have paid over any channel that has been known by `scid`. A close

@@ -108,7 +108,12 @@ impl Session<'_> {
                 let coin = ledger.coin(&OutPoint::new(param(params, 0)?, param(params, 1)?));
                 Ok(coin.map_or(Value::Null, |coin| {
                     let TxOut { value, script_pubkey } = coin.output;
-                    json!({ "value": value.to_btc(), "scriptPubKey": { "hex": script_pubkey } })
+                    json!({
+                        "bestblock": ledger.tip().hash,
+                        "confirmations": ledger.tip().height + 1 - coin.height,
+                        "value": value.to_btc(),
+                        "scriptPubKey": { "hex": script_pubkey },
+                    })
                 }))
             }
             "getmempoolinfo" => Ok(json!({

@@ -119,7 +119,7 @@ impl Closes {
         self.note_pins(mempools, height);
         for (&key, case) in &mut self.cases {
             case.set_withheld(self.withheld.contains(&key), &self.journal, mempools, review);
-            let is_abandoned = fundings.is_abandoned(key, height);
+            let is_abandoned = fundings.is_abandoned(key);
             let claims = case.review(&self.journal, is_abandoned, wallet, mempools, height, review);
             let since = self.journal.state().closes[&key].since;
             for claim in claims {

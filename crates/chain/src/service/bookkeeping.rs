@@ -92,21 +92,36 @@ impl Running {
     /// known, what is unswept and what the channel was worth.
     pub(super) fn book_closes(&mut self) -> HashMap<ChannelKey, (Amount, i64)> {
         let state = self.journal.state();
-        let keys: BTreeSet<_> =
-            state.trails.keys().chain(state.books.settled.keys()).copied().collect();
+        let abandoned = state.closes.keys().filter(|key| state.is_overdue(**key));
+        let keys: BTreeSet<_> = state
+            .trails
+            .keys()
+            .chain(state.books.settled.keys())
+            .chain(abandoned)
+            .copied()
+            .collect();
         drop(state);
-        keys.into_iter().filter_map(|key| Some((key, self.book_close(key)?))).collect()
+        keys.into_iter().filter_map(|key| Some((key, self.book_close(key, false)?))).collect()
     }
 
-    fn book_close(&mut self, key: ChannelKey) -> Option<(Amount, i64)> {
+    /// What a channel gained is lost while its funding is given up, or if it `is_last` seen without one.
+    fn book_close(&mut self, key: ChannelKey, is_last: bool) -> Option<(Amount, i64)> {
         let state = self.journal.state();
+        let is_lost = state.is_overdue(key) || is_last && !state.is_funded(key);
         let enforcer = self.closes.enforcer(key).filter(|_| state.books.is_open)?;
         let (items, unswept) = match state.trails.get(&key) {
             Some(trail) => {
                 let settlement = enforcer.settlement(trail, |output| self.wallet.owns(output))?;
                 (settlement.items, Some(settlement.unswept))
             }
-            None => (BTreeMap::new(), None),
+            None => {
+                let channel = enforcer.channel();
+                let earned = msat(channel.worth()) - msat(channel.first_worth());
+                (
+                    BTreeMap::from_iter((is_lost && earned != 0).then_some((Kind::Lost, -earned))),
+                    None,
+                )
+            }
         };
         let worth_msat = msat(enforcer.channel().worth());
         let before = state.books.settled.get(&key).cloned().unwrap_or_default();
@@ -141,14 +156,8 @@ impl Running {
 
     /// The last lines of a channel that is about to be forgotten: what was given up.
     pub(super) fn write_off(&mut self, key: ChannelKey) -> Vec<Booking> {
-        let unswept = self.book_close(key).map_or(0, |(unswept, _)| msat(unswept));
-        let state = self.journal.state();
-        let is_unfunded = state.books.is_open && !state.fundings.contains_key(&key);
-        drop(state);
-        let channel = self.closes.enforcer(key).filter(|_| is_unfunded).map(|it| it.channel());
-        let earned =
-            channel.map_or(0, |channel| msat(channel.worth()) - msat(channel.first_worth()));
-        self.close_lines(key, [(Kind::Dust, -unswept), (Kind::Lost, -earned)].into_iter())
+        let unswept = self.book_close(key, true).map_or(0, |(unswept, _)| msat(unswept));
+        self.close_lines(key, [(Kind::Dust, -unswept)].into_iter())
     }
 
     /// Counts the wallet's coins, the channels' balances and the outputs of closed channels.
@@ -158,18 +167,17 @@ impl Running {
         let mut total = Worth { wallet_msat, ..Worth::default() };
         for &(key, worth, first_worth) in &holdings.channels {
             let worth_msat = msat(worth);
+            let booked: i64 = state.books.settled.get(&key).iter().flat_map(|it| it.values()).sum();
             if let Some((unswept, reviewed_msat)) = closes.get(&key) {
                 // A preimage may be on its way here from the shard.
                 total.unswept_msat += msat(*unswept) + worth_msat - reviewed_msat;
             } else if let Some(trail) = state.trails.get(&key) {
                 // Which outputs are ours is not known yet, so it stays at its value in the books.
-                let booked: i64 =
-                    state.books.settled.get(&key).iter().flat_map(|it| it.values()).sum();
                 total.unswept_msat += worth_msat + booked - msat(swept(trail, &self.wallet));
             } else if state.fundings.contains_key(&key) {
-                total.channels_msat += worth_msat;
+                total.channels_msat += worth_msat + booked;
             } else {
-                total.channels_msat += worth_msat - msat(first_worth);
+                total.channels_msat += worth_msat + booked - msat(first_worth);
             }
         }
         total

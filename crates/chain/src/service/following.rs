@@ -24,13 +24,16 @@ impl Running {
         while let Some((height, _)) = self.tip().or_else(|| self.begin()) {
             self.landmark.set(&self.journal.state());
             let recent = self.journal.state().recent.clone();
-            if height.0 >= best.info.blocks && !self.follower.is_abandoned(&recent) {
-                self.may_be_rewound = false;
-                break;
-            } else if Instant::now() > until {
-                return Ok(false);
-            }
-            let Branch { fork, blocks } = self.follower.next_branch(&recent)?;
+            let Branch { fork, blocks } =
+                if height.0 >= best.info.blocks && !self.follower.is_abandoned(&recent) {
+                    self.may_be_rewound = false;
+                    let Some(missed) = self.missed_blocks()? else { break };
+                    missed
+                } else if Instant::now() > until {
+                    return Ok(false);
+                } else {
+                    self.follower.next_branch(&recent)?
+                };
             // A channel funded in one of these was announced to us before the block was made.
             self.take_commands();
             if fork < height {
@@ -111,8 +114,7 @@ impl Running {
         let moved = self.fundings.moved(&self.journal.state());
         // Halfway through a reorganisation, a block that is not back yet may still hold a funding.
         let has_ended = self.follower.ends_with(hash);
-        let is_lost = |(_, block): &(_, Height)| has_ended || *block <= height;
-        let is_whole = moved.iter().all(is_lost);
+        let is_whole = has_ended || moved.into_iter().all(|block| block <= height);
         let view = self.journal.state().view(self.follower.is_fresh(height) && is_whole);
         let (is_corroborated, has_estimates) =
             (self.market.is_corroborated, self.follower.has_estimates());
@@ -122,8 +124,9 @@ impl Running {
                 warn!(%height, "the chain source is unreachable or behind, so new forwards stop");
             }
             // A shard must know of these before it forwards on this view.
-            for (key, _) in moved.into_iter().filter(is_lost) {
-                self.journal.node.report(key, Finding::FundingLost);
+            let standings = self.fundings.standings(&self.journal.state(), height);
+            for (key, standing) in standings {
+                self.journal.node.report(key, Finding::Funding(standing));
             }
             self.journal.node.show(self.shown.insert(view).clone());
         }

@@ -12,7 +12,7 @@ use super::{Running, check_rate};
 use crate::bidder::is_oversize;
 use crate::outside::{Change, Handed, Offer, Ticket};
 use crate::state::{Record, spent_by};
-use crate::{Handle, State, fixed_id};
+use crate::{Handle, Rpc, State, fixed_id};
 
 /// Each is in every checkpoint for two weeks, at about 120 bytes.
 const MAX_OFFERS: usize = 10_000;
@@ -23,9 +23,13 @@ impl Handle {
         self.on_service(move |service| service.offer(ticket, offer))
     }
 
-    /// Checks that `tx` is fit to fund channels, and logs nothing. Unless its coins are the wallet's
-    /// own, returns what it deposits in the wallet.
+    /// Checks that `tx` is fit to fund channels, and logs nothing. Unless it has confirmed, or its
+    /// coins are the wallet's own, returns what it deposits in the wallet.
     pub fn examine(&self, tx: &Transaction, is_signed: bool) -> Result<Option<Amount>> {
+        // A refusal could only lose its coins.
+        if self.block_of(tx)?.is_some() {
+            return Ok(None);
+        }
         ensure!(!is_oversize(tx), "a transaction of {} vB is too large to relay", tx.vsize());
         let spent = self.coins_of(tx)?;
         fixed_id::check_coins(tx, &spent)?;
@@ -41,7 +45,23 @@ impl Handle {
 
     /// Logs a transaction that has been examined, before any peer is asked to sign for it.
     pub fn hand(&self, tx: Transaction, publishes: bool) -> Result<()> {
-        self.on_service(move |service| service.hand(tx, publishes))
+        let (copy, is_mined) = (tx.clone(), self.block_of(&tx)?.is_some());
+        self.on_service(move |service| service.hand(copy, publishes, is_mined))?;
+        // From here on the scan notices its block.
+        let Some(block) = self.block_of(&tx)? else { return Ok(()) };
+        self.on_service(move |service| {
+            service.note_mined(&tx, block);
+            Ok(())
+        })
+    }
+
+    pub(super) fn ask_a_source<T>(&self, ask: impl Fn(&Rpc) -> Result<T>) -> Result<T> {
+        self.await_first_reading();
+        let sources = self.on_service(|service| Ok(service.follower.answering()))?;
+        sources
+            .iter()
+            .find_map(|source| ask(source).ok())
+            .context("no chain source answers; try again")
     }
 
     /// Asks a source, since what a PSBT says of its inputs may be wrong.
@@ -50,10 +70,7 @@ impl Handle {
         let distinct = std::collections::HashSet::<_>::from_iter(&inputs).len();
         ensure!(distinct > 0, "the transaction has no inputs; have the wallet fund it first");
         ensure!(distinct == tx.input.len(), "the transaction spends a coin twice");
-        self.await_first_reading();
-        let sources = self.on_service(|service| Ok(service.follower.answering()))?;
-        let coins = sources.iter().find_map(|source| source.unspent(&inputs).ok());
-        let coins = coins.context("no chain source answers; try again")?.into_iter().zip(inputs);
+        let coins = self.ask_a_source(|source| source.unspent(&inputs))?.into_iter().zip(inputs);
         let missing = |at| anyhow!("the input {at} is spent, unknown or not confirmed yet");
         coins.map(|(coin, at)| coin.ok_or_else(|| missing(at))).collect()
     }
@@ -124,14 +141,16 @@ impl Running {
         Ok(())
     }
 
-    fn hand(&mut self, tx: Transaction, publishes: bool) -> Result<()> {
+    fn hand(&mut self, tx: Transaction, publishes: bool, is_mined: bool) -> Result<()> {
         let (since, _) = self.tip().context("the node has not reached the chain yet")?;
         let txid = tx.compute_txid();
         let is_enough = |known: &Handed| known.publishes || !publishes || known.ended.is_some();
         if self.journal.state().outside.handed(&txid).is_some_and(is_enough) {
             return Ok(());
         }
-        self.check_reserve_for(&tx)?;
+        if !is_mined {
+            self.check_reserve_for(&tx)?;
+        }
         let channels = self.journal.state().outside.paid_by(&tx)?;
         let handed = Handed { tx, channels, publishes, since, ended: None };
         self.journal.record(Record::Outside(Change::Handed(handed)));

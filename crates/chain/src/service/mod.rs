@@ -4,6 +4,7 @@ mod arrivals;
 mod batches;
 mod bookkeeping;
 mod drafts;
+mod early;
 mod evidence;
 mod following;
 mod handed;
@@ -76,6 +77,8 @@ pub(crate) struct Running {
     fundings: Fundings,
     batches: batches::Batches,
     drafts: Vec<drafts::Draft>,
+    /// The channels whose fundings this instance has looked for in a past block.
+    sought: HashSet<ChannelKey>,
     closes: Closes,
     wallet: Wallet,
     market: Market,
@@ -169,6 +172,7 @@ impl Service {
             fundings,
             batches: Default::default(),
             drafts: Vec::new(),
+            sought: HashSet::new(),
             closes: Closes::new(journal.clone(), keys),
             journal,
             wallet,
@@ -248,6 +252,7 @@ impl Running {
         self.leave_batch(key);
         self.fundings.forget(key);
         self.closes.forget(key);
+        self.sought.remove(&key);
         if let Some(trail) = self.journal.state().trails.get(&key) {
             self.scanner.forget(trail);
         }

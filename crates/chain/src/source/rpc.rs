@@ -239,14 +239,28 @@ impl Rpc {
 
     /// Each of `outputs` that is in a block and that no block spends. There must be at least one.
     pub fn unspent(&self, outputs: &[OutPoint]) -> Result<Vec<Option<TxOut>>> {
-        let params = outputs.iter().map(|output| json!([output.txid, output.vout, false]));
         let read = |mut reply: Value| {
             let value = reply["value"].as_f64().context("gettxout gave no value")?;
             let script_pubkey = serde_json::from_value(reply["scriptPubKey"]["hex"].take())?;
             Ok(TxOut { value: bitcoin::Amount::from_btc(value)?, script_pubkey })
         };
-        let replies: Vec<Option<Value>> = self.batch("gettxout", params.collect())?;
-        replies.into_iter().map(|reply| reply.map(read).transpose()).collect()
+        self.coins(outputs)?.into_iter().map(|reply| reply.map(read).transpose()).collect()
+    }
+
+    /// Its tip, and the confirmations there of the first of `outputs` that is in a block and unspent.
+    pub(crate) fn depth(&self, outputs: &[OutPoint]) -> Result<Option<(BlockHash, u32)>> {
+        #[derive(Deserialize)]
+        struct Coin {
+            bestblock: BlockHash,
+            confirmations: u32,
+        }
+        let coins = self.coins::<Coin>(outputs)?.into_iter();
+        Ok(coins.flatten().next().map(|coin| (coin.bestblock, coin.confirmations)))
+    }
+
+    fn coins<T: DeserializeOwned>(&self, outputs: &[OutPoint]) -> Result<Vec<Option<T>>> {
+        let params = outputs.iter().map(|output| json!([output.txid, output.vout, false]));
+        self.batch("gettxout", params.collect())
     }
 
     /// The least that the mempool accepts.

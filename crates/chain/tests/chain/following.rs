@@ -9,10 +9,9 @@ use std::time::{Duration, Instant};
 use bitcoin::{Amount, Network, OutPoint, ScriptBuf, TxOut};
 use parking_lot::Mutex;
 use picket_chain::Landmark;
-use picket_channel::Closure;
 use picket_config::ChainEndpoint;
 use picket_onchain::deadlines::REORG;
-use picket_onchain::{ToChain, Watch};
+use picket_onchain::{Standing, ToChain, Watch};
 use picket_simchain::{Args, Sender, Server, Service};
 
 use crate::host::{Host, KEY};
@@ -85,11 +84,18 @@ fn a_channel_that_is_never_funded_is_dropped_without_a_broadcast() {
 }
 
 #[test]
-fn a_reorganisation_that_moves_a_confirmed_funding_closes_the_channel() {
-    let mut world = World::open(false);
-    world.chain.reorg(3, Vec::new()).unwrap();
-    world.mine(1);
-    assert_eq!(world.channel(US).closure(), Some(&Closure::Forced));
+fn a_reorganisation_that_moves_a_confirmed_funding_stops_its_channel_until_it_is_deep_again() {
+    crate::world::with_and_without_takeovers(|mut world| {
+        let scid = world.channel(US).scid();
+        world.chain.reorg(3, Vec::new()).unwrap();
+        for (blocks, standing) in
+            [(0, Standing::Missing), (2, Standing::Shallow), (1, Standing::Moved)]
+        {
+            world.mine(blocks);
+            assert_eq!(world.hosts[US].standing, standing);
+        }
+        assert_eq!((world.channel(US).closure(), world.channel(US).scid()), (None, scid));
+    });
 }
 
 #[test]
@@ -108,7 +114,7 @@ fn a_funding_that_a_shorter_branch_lacks_stops_only_its_own_channel() {
         world.mine(0);
         world.until("a fresh view", is_fresh);
         world.hosts[US].pump();
-        assert_eq!(world.channel(US).closure(), Some(&Closure::Forced));
+        assert_eq!(world.hosts[US].standing, Standing::Missing);
     }
 }
 
@@ -482,7 +488,7 @@ fn a_successor_reports_a_lost_funding_before_it_shows_a_view() {
     world.hosts[US].take_over();
     eventually("a view", || world.hosts[US].view());
     world.hosts[US].pump();
-    assert_eq!(world.channel(US).closure(), Some(&Closure::Forced));
+    assert_eq!(world.hosts[US].standing, Standing::Missing);
 }
 
 #[test]

@@ -17,7 +17,7 @@ use picket_channel::{
 use picket_config::ChainEndpoint;
 use picket_history::{Booking, Books, Entry, Kind, Line};
 use picket_log::{Gate, Gatekeeper, Position};
-use picket_onchain::{Finding, Holdings, ToChain, View, reserve};
+use picket_onchain::{Finding, Holdings, Standing, ToChain, View, reserve};
 use tempfile::NamedTempFile;
 
 pub const KEY: ChannelKey = ChannelKey(7);
@@ -119,6 +119,7 @@ pub struct Host {
     /// What the chain decided about our HTLCs.
     pub outcomes: HashMap<(ChannelKey, HtlcId), Outcome>,
     pub funded: Option<Result<OutPoint, String>>,
+    pub standing: Standing,
     pub is_resolved: bool,
     pub is_proven_old: bool,
     /// Whether they answer nothing more once the service runs.
@@ -170,6 +171,7 @@ impl Host {
             outbox: Vec::new(),
             outcomes: HashMap::new(),
             funded: None,
+            standing: Standing::Sound,
             is_resolved: false,
             is_proven_old: false,
             has_busy_shards: false,
@@ -214,6 +216,7 @@ impl Host {
         }
         self.ties.findings.lock().clear();
         self.ties.view.lock().take();
+        self.standing = Standing::Sound;
     }
 
     fn replay(&self) -> State {
@@ -362,6 +365,7 @@ impl Host {
                 Finding::Confirmed(scid) => {
                     self.act(|channel, env, effects| channel.funding_confirmed(env, scid, effects))
                 }
+                Finding::Funding(standing) => self.standing = standing,
                 // Each review repeats it until `Forget` has arrived, and a shard ignores that too.
                 Finding::FundingLost if self.is_resolved && self.channel.is_none() => {}
                 Finding::FundingLost => self.force_close(),

@@ -6,6 +6,7 @@ mod books;
 mod closes;
 mod cost;
 mod doubt;
+mod early;
 mod fees;
 mod filing;
 mod flood;

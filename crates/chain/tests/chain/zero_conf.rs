@@ -1,11 +1,14 @@
 //! The funding of a channel that is in use before it confirms.
 
-use picket_channel::Outcome;
+use bitcoin::{Amount, OutPoint, Transaction};
 use picket_history::Kind;
-use picket_onchain::CloseKind;
-use picket_onchain::deadlines::FUNDING;
+use picket_onchain::deadlines::{FUNDING, LATE};
+use picket_onchain::{CloseKind, Standing};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
-use crate::world::{PEER, US, World};
+use crate::random::for_each_seed;
+use crate::world::{CAPACITY, DEPOSIT, PEER, US, World};
 
 /// We have paid the peer over it.
 fn in_use(mut world: World) -> World {
@@ -45,27 +48,99 @@ fn a_channel_that_is_closed_before_its_funding_confirms_is_claimed_afterwards() 
     world.audit(CloseKind::LocalForce, -30_000, 10_000);
 }
 
+/// The peer has been paid 300,000 sat over a channel whose funding, which is returned, no mempool has.
+fn on_trust() -> (World, Transaction) {
+    let (mut world, mut funding) = (World::new(false), None);
+    (world.zero_conf, world.push) = (true, Amount::ZERO);
+    world.funding = world.fund_with(Amount::from_sat(CAPACITY), |_, output| {
+        let tx = funding.insert(picket_simchain::faucet::transaction(vec![output]));
+        OutPoint::new(tx.compute_txid(), 0)
+    });
+    world.exchange();
+    world.pay(US, 300_000);
+    world.mine(0);
+    (world, funding.unwrap())
+}
+
+fn lost_msat(world: &World) -> i64 {
+    let lines = world.hosts[PEER].books().lines.into_iter();
+    lines.filter(|it| it.kind == Kind::Lost).map(|it| it.change_msat).sum()
+}
+
+/// Has the peer close, and requires that its balance reaches its wallet.
+fn assert_swept(world: &mut World) {
+    world.hosts[PEER].force_close();
+    world.until("the close", |world| world.spender(world.funding).is_some());
+    world.mine(1);
+    world.mine(world.channel(PEER).terms().local.delay.into());
+    world.block();
+    assert!(world.hosts[PEER].wallet().to_sat() > DEPOSIT + 290_000);
+    assert_eq!(lost_msat(world), 0);
+}
+
 #[test]
-fn a_funding_that_never_confirms_fails_its_htlcs_and_is_booked_as_a_loss() {
-    let world = World::new(false);
-    *world.hosts[US].ties.is_store_stalled.lock() = true;
-    let mut world = in_use(world);
+fn a_funding_that_is_late_stops_its_channel_until_it_confirms() {
+    let (mut world, funding) = on_trust();
+    world.mine(LATE - 1);
+    assert_eq!(world.hosts[PEER].standing, Standing::Sound);
+    world.hosts[PEER].take_over();
+    world.mine(1);
+    assert_eq!(world.hosts[PEER].standing, Standing::Missing);
+    world.chain.mine_with(vec![funding]).unwrap();
+    world.mine(0);
+    assert_eq!(
+        (world.hosts[PEER].standing, world.channel(PEER).closure()),
+        (Standing::Sound, None)
+    );
+}
+
+#[test]
+fn a_funding_that_was_given_up_is_booked_as_a_loss_until_it_confirms() {
+    let (mut world, funding) = on_trust();
     let pending = world.lock_in(PEER, 5_000, 100);
     let alias = world.channel(PEER).alias();
     world.hosts[US].crash();
-    world.mine(1);
     world.mine(FUNDING);
-    world.until("the peer to give up", |world| world.hosts[PEER].is_resolved);
-    assert!(matches!(world.outcome(&pending), Some(Outcome::Failed(_))));
+    world.mine(1);
+    world.hosts[PEER].take_over_from_a_checkpoint();
+    world.mine(1);
+    assert!(!world.hosts[PEER].is_resolved && world.channel(PEER).is_closed());
+    assert_eq!(world.outcome(&pending), None, "it could still be claimed");
     let lost = world.hosts[PEER].books().lines.into_iter().filter(|it| it.kind == Kind::Lost);
     assert_eq!(
         Vec::from_iter(lost.map(|it| (it.change_msat, it.scid))),
-        [(-30_000_000, Some(alias.0))]
+        [(-300_000_000, Some(alias.0))]
     );
-    world.hosts[PEER].take_over();
-    world.mine(1);
-    let kinds = Vec::from_iter(world.hosts[PEER].closes().values().map(|it| it.progress.kind));
-    assert_eq!(kinds, [Some(CloseKind::NeverFunded)], "it is listed among the closed");
+    world.chain.mine_with(vec![funding]).unwrap();
+    assert_swept(&mut world);
+}
+
+#[test]
+fn whenever_a_funding_confirms_the_balance_reaches_the_wallet() {
+    for_each_seed(4, |seed| {
+        let (mut rng, (mut world, funding)) = (ChaCha8Rng::seed_from_u64(seed), on_trust());
+        world.hosts[US].crash();
+        for is_last in [false, false, true] {
+            world.mine([0, 1, LATE, LATE, FUNDING][rng.random_range(0..5)]);
+            match rng.random_range(0..4) {
+                0 => world.hosts[PEER].force_close(),
+                1 => world.hosts[PEER].take_over(),
+                2 => world.hosts[PEER].take_over_from_a_checkpoint(),
+                _ => {}
+            }
+            world.mine(1);
+            assert!(!world.hosts[PEER].is_resolved, "seed {seed}");
+            world.chain.mine_with(vec![funding.clone()]).unwrap();
+            let depth = rng.random_range(1..9);
+            world.mine(depth - 1);
+            if !is_last {
+                world.chain.reorg(depth, Vec::new()).unwrap();
+                world.chain.clear_mempool().unwrap();
+                world.mine(0);
+            }
+        }
+        assert_swept(&mut world);
+    });
 }
 
 #[test]

@@ -7,6 +7,7 @@ use bitcoin::Txid;
 use picket_api::model::Stage;
 use picket_api::proto::picket::{Activity, Refusals};
 use picket_channel::{ChannelKey, Msat};
+use picket_onchain::Standing;
 use picket_router::{Losses, NoRoom, Shard, own};
 use picket_transport::floating::Floating;
 
@@ -60,6 +61,18 @@ pub async fn measure(instance: &Instance, active: &Active) -> Activity {
             "force closes are held back, since their channels are in doubt; the log names them",
         ),
         (unknown, 1, "payments have an outcome that the node cannot know; the log names them"),
+        (
+            active.workers.directory.count_fundings(Standing::Missing),
+            1,
+            "channels carry nothing, since their funding is late or has left the chain; the log \
+             names them",
+        ),
+        (
+            active.workers.directory.count_fundings(Standing::Moved),
+            1,
+            "channels cannot be announced, since a reorganisation moved their funding; the log \
+             names them",
+        ),
         (starved, 1, "on-chain claims need a coin for fees; pay one to `picket wallet address`"),
         (
             activity.wallet_shortfall_sat as usize,

@@ -10,7 +10,7 @@ use bitcoin::{Amount, FeeRate, OutPoint, Script, Sequence, Transaction, ecdsa};
 use picket_channel::commitment::{ANCHOR, anchor_script, funding_digest};
 use picket_channel::{
     Channel, CommitmentNumber, Direction, Failure, FailureCode, Height, HtlcId, Keys,
-    LocalCommitment, Outcome, OutgoingHtlc, RetiredHtlc, curve,
+    LocalCommitment, Msat, Outcome, OutgoingHtlc, RetiredHtlc, Side, curve,
 };
 
 pub use self::evidence::Evidence;
@@ -256,8 +256,17 @@ impl Enforcer {
         Plan { claims: children, outcomes: Vec::new(), progress, is_resolved: false }
     }
 
-    /// The plan for a channel whose funding output is given up as never to confirm.
+    /// The plan for a channel whose funding output is given up. One that was in use and holds
+    /// anything of ours waits for good: a funding can confirm however late, and its HTLCs be claimed.
     pub fn abandon(&self) -> Plan {
+        let (channel, terms) = (&self.channel, self.channel.terms());
+        // Our own transaction is given up only once it cannot confirm.
+        let is_trusted = terms.funder == Side::Remote && terms.is_zero_conf();
+        let has_ours = channel.worth() > Msat::ZERO
+            || channel.incoming().any(|it| it.is_locked_in() && !it.is_settled());
+        if has_ours && (is_trusted || channel.scid().is_some()) {
+            return self.wait(Vec::new());
+        }
         Plan {
             claims: Vec::new(),
             outcomes: self.channel.outgoing().map(|htlc| (htlc.id, failed())).collect(),

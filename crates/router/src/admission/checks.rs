@@ -19,7 +19,11 @@ pub(super) fn usable<'a>(context: &Context<'a>) -> Result<&'a Link, Grounds> {
         Err(FailureCode::PermanentChannelFailure.into())
     } else if channel.usable_id().is_none() {
         Err(FailureCode::UnknownNextPeer.into())
-    } else if channel.is_shutting_down() || channel.is_stopped() || channel.is_failed_by_peer() {
+    } else if channel.is_shutting_down()
+        || channel.is_stopped()
+        || channel.is_failed_by_peer()
+        || context.is_unfunded
+    {
         Err(FailureCode::ChannelDisabled.into())
     } else if channel.is_parked() || context.is_stalled {
         Err(Grounds::temporarily(Reason::PeerOffline))

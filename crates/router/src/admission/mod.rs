@@ -70,6 +70,8 @@ pub(crate) struct Context<'a> {
     pub outage_at: Option<Duration>,
     /// Whether the peer has long left the channel without an answer.
     pub is_stalled: bool,
+    /// Whether its funding is late or out of the chain, so that no HTLC could be enforced.
+    pub is_unfunded: bool,
     /// The peer's, while it is connected.
     pub features: Option<&'a InitFeatures>,
 }

@@ -107,6 +107,9 @@ impl Admission {
 
     /// Takes out the channel's line, if it has one. [`end_round`](Self::end_round) must follow.
     pub fn begin_round(&mut self, context: &Context) -> Option<Round> {
+        if context.is_unfunded {
+            return None;
+        }
         let (key, max_expiry) = (context.key, context.settings.max_expiry);
         let (channel, line) = (context.channel()?, self.outward.remove(&key)?);
         let mut gauge = self.gauge(context, Direction::Outgoing);

@@ -11,6 +11,7 @@ use picket_channel::{Channel, ChannelKey, Closure, Env, NodeId, ShortChannelId};
 use picket_format::Level;
 use picket_gossip::{Announcement, Listing, PeerUpdate, Update, is_announceable, is_out_of_reach};
 use picket_history::clock::EARLIEST_MS;
+use picket_onchain::Standing;
 
 use super::Shard;
 use crate::{Item, Link, features};
@@ -165,7 +166,7 @@ impl Shard {
             || ours.disabled && self.gossip_time() < ours.timestamp.saturating_add(PARTING_S);
         ours.public
             && (!channel.is_closed() || is_parting())
-            && !self.directory.is_unfunded(channel.key())
+            && self.directory.funding(channel.key()) == Standing::Sound
             && self.directory.bearer(ours.scid) == Some(channel.key())
     }
 

@@ -41,12 +41,6 @@ impl Shard {
         }
     }
 
-    pub(super) fn close_if_unfunded(&mut self, key: ChannelKey) {
-        if self.directory.is_unfunded(key) {
-            self.force_close(key, "the funding output is gone");
-        }
-    }
-
     /// Starts a cooperative close.
     pub fn close(&mut self, key: ChannelKey) {
         self.decide(key, |channel, env, effects| channel.shutdown(env, effects));
@@ -72,15 +66,8 @@ impl Shard {
     pub fn handle_finding(&mut self, key: ChannelKey, finding: Finding) {
         match finding {
             Finding::Confirmed(scid) => self.funding_confirmed(key, scid),
-            Finding::FundingLost => {
-                let Some(channel) = self.channel(key) else { return };
-                self.directory.note_unfunded(key);
-                // No commitment of a channel that was never used can have been revoked.
-                if channel.usable_id().is_none() {
-                    self.vouch(key);
-                }
-                self.close_if_unfunded(key);
-            }
+            Finding::Funding(standing) => self.funding_stands(key, standing),
+            Finding::FundingLost => self.funding_lost(key),
             Finding::Spent => {
                 self.decide(key, |channel, _, effects| channel.closed_on_chain(effects));
                 self.enforce(key);
@@ -150,6 +137,7 @@ impl Shard {
         self.directory.remove(channel);
         self.announcing.forget(channel);
         self.openings.unconfirmed.remove(&(peer, key));
+        self.openings.given_up.remove(&key);
         let contact = self.peers.contacts.get_mut(&peer).expect("a channel's peer has a contact");
         contact.channels.remove(&channel.id());
         contact.presence.forget(key);

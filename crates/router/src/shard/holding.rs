@@ -4,6 +4,7 @@
 //! channel closes stays held, and is claimed on chain: the maker may have paid out for it already.
 
 use picket_channel::{Channel, Height, Preimage, Route, Source};
+use picket_onchain::Standing;
 
 use super::Shard;
 use crate::own::{Invoice, InvoiceState, Part, Receipt, Refused};
@@ -20,6 +21,13 @@ impl Shard {
         }
         if held.parts.iter().any(|part| self.directory.is_stuck_in_doubt(part.source.channel)) {
             return Err(Refused::Unsure("its channels are out of doubt"));
+        }
+        // A zero-conf channel's part was taken on trust, and must not block the rest once it is late.
+        let has_left = |key| {
+            self.directory.funding(key) == Standing::Missing && !self.directory.trust.counts(key)
+        };
+        if held.parts.iter().any(|part| has_left(part.source.channel)) {
+            return Err(Refused::Unsure("the fundings of its channels are back in the chain"));
         }
         // A payer must not be able to block the rest by adding a part of dust.
         let (gone, parts): (Vec<Part>, _) = held.parts.iter().partition(|it| self.is_gone(it));
@@ -49,17 +57,10 @@ impl Shard {
             })
     }
 
-    /// Cancels those that are too near their expiry, or have a part in a channel whose funding is gone.
+    /// Cancels those that are too near their expiry.
     pub(super) fn cancel_untenable_holds(&mut self) {
-        let is_untenable = |invoice: &&Invoice| {
-            invoice.held_until().is_some_and(|end| {
-                end <= self.chain.height
-                    || invoice
-                        .parts()
-                        .iter()
-                        .any(|it| self.directory.is_unfunded(it.source.channel))
-            })
-        };
+        let is_untenable =
+            |invoice: &&Invoice| invoice.held_until().is_some_and(|end| end <= self.chain.height);
         let untenable = self.state.own.invoices.values().filter(is_untenable);
         for hash in Vec::from_iter(untenable.map(|invoice| invoice.hash)) {
             tracing::warn!(?hash, "cancelling a held payment that could not safely be collected");

@@ -11,6 +11,7 @@ mod doubt;
 mod expiries;
 mod failures;
 mod feerates;
+mod funding;
 mod gossip;
 mod holding;
 mod incoming;

@@ -26,6 +26,8 @@ pub(super) struct Openings {
     negotiating_count: usize,
     pub(super) screening: Screening,
     pub(super) unconfirmed: BTreeSet<(NodeId, ChannelKey)>,
+    /// Channels that close for want of their funding, once they are out of doubt.
+    pub(super) given_up: BTreeSet<ChannelKey>,
 }
 
 impl Openings {

@@ -222,15 +222,24 @@ fn a_part_whose_channel_closes_stays_held_and_ends_with_the_other() {
 }
 
 #[test]
-fn a_payment_is_cancelled_if_the_funding_of_a_part_is_gone() {
-    let mut node = held();
-    let key = node.key(RECEIVER);
-    node.hang_up(RECEIVER);
-    node.turn(RECEIVER, |shard| shard.handle_finding(key, Finding::FundingLost));
-    settle(&mut node).unwrap();
-    node.settle();
-    assert_recorded(&node, false);
-    assert_told(&node, PAYER, false);
+fn a_payment_waits_while_the_funding_of_a_part_is_out_of_the_chain() {
+    use picket_onchain::Standing::{Missing, Shallow};
+    for (gone, returns) in [(Finding::FundingLost, false), (Finding::Funding(Missing), true)] {
+        let mut node = held();
+        let key = node.key(RECEIVER);
+        node.hang_up(RECEIVER);
+        node.turn(RECEIVER, |shard| shard.handle_finding(key, gone));
+        assert!(matches!(settle(&mut node), Err(Refused::Unsure(_))));
+        if returns {
+            node.turn(RECEIVER, |shard| shard.handle_finding(key, Finding::Funding(Shallow)));
+        } else {
+            set_tip(&mut node, LAST_TIP.plus(1), true);
+        }
+        settle(&mut node).unwrap();
+        node.settle();
+        assert_recorded(&node, returns);
+        assert_told(&node, PAYER, returns);
+    }
 }
 
 #[test]

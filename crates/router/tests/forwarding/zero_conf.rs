@@ -4,7 +4,7 @@ use lightning::ln::msgs::{AcceptChannel, ChannelUpdate, ErrorMessage};
 use picket_channel::*;
 use picket_format::Level;
 use picket_gossip::Announcement;
-use picket_onchain::Finding;
+use picket_onchain::{Finding, Standing};
 use picket_router::{OpenRequest, Settings};
 
 use crate::doubt::restart_in_doubt;
@@ -187,6 +187,30 @@ fn a_takeover_or_the_confirmation_at_any_step_finishes_each_payment_once() {
                 assert!(id == node.channel(peer).alias().0 || confirms && id == scid(peer).0);
             }
         }
+    }
+}
+
+#[test]
+fn nothing_is_forwarded_from_or_over_a_channel_while_its_funding_is_missing() {
+    for peer in [PAYER, RECEIVER] {
+        let mut node = unconfirmed();
+        let key = node.key(peer);
+        let steps = [
+            (Standing::Missing, 0),
+            (Standing::Shallow, 0),
+            (Standing::Moved, 1),
+            (Standing::Sound, 2),
+        ];
+        for ((standing, forwarded), number) in steps.into_iter().zip(2..) {
+            node.turn(peer, |shard| shard.handle_finding(key, Finding::Funding(standing)));
+            pay_by_alias(&mut node, number);
+            node.settle();
+            assert_eq!(node.peers[RECEIVER].received.len(), forwarded, "{standing:?}");
+            assert_eq!(node.channel(PAYER).incoming().len(), 0);
+        }
+        node.hang_up(peer);
+        node.turn(peer, |shard| shard.handle_finding(key, Finding::Funding(Standing::Supplanted)));
+        assert!(node.channel(peer).is_closed());
     }
 }
 

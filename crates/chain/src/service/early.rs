@@ -1,0 +1,79 @@
+//! Fundings that an outside wallet has broadcast, and that confirmed before their channels were watched.
+//!
+//! Once such a channel has its commitment, the chain is read again from the funding's block. That
+//! logs and books it like any other, and finds a close that has come since.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use bitcoin::{OutPoint, Transaction};
+use picket_channel::Height;
+use picket_onchain::deadlines::REORG;
+use tracing::info;
+
+use super::{Running, TICK};
+use crate::Handle;
+use crate::follower::Branch;
+use crate::outside::{Change, Handed};
+use crate::state::Record;
+
+const CAUGHT_UP_WITHIN: Duration = Duration::from_secs(10);
+
+impl Handle {
+    /// The examined block that holds `tx`, which pays channels, if one does.
+    pub(super) fn block_of(&self, tx: &Transaction) -> Result<Option<Height>> {
+        let channels = self.with_state(|state| state.outside.paid_by(tx))?;
+        let outputs: Vec<OutPoint> = channels.into_iter().map(|(_, at)| at).collect();
+        let until = Instant::now() + CAUGHT_UP_WITHIN;
+        while let Some((tip, depth)) = self.ask_a_source(|source| source.depth(&outputs))? {
+            let recent = self.with_state(|state| state.recent_blocks());
+            if let Some(at) = recent.iter().position(|(_, hash)| *hash == tip) {
+                let before = at.checked_sub(depth as usize);
+                let why = || format!("the transaction confirmed over {REORG} blocks ago");
+                return Ok(Some(recent[before.with_context(why)?].0.plus(1)));
+            }
+            ensure!(Instant::now() < until, "the node is behind its chain source; try again");
+            std::thread::sleep(TICK);
+        }
+        Ok(None)
+    }
+}
+
+impl Running {
+    /// Notes the block of a transaction that was handed too late for the scan to do so.
+    pub(super) fn note_mined(&mut self, tx: &Transaction, block: Height) {
+        let known = self.journal.state().outside.handed(&tx.compute_txid()).cloned();
+        let is_examined = self.tip().is_some_and(|(tip, _)| block <= tip);
+        if let Some(handed) = known.filter(|it| it.ended.is_none() && is_examined) {
+            let handed = Handed { ended: Some(block), ..handed };
+            self.journal.record(Record::Outside(Change::Handed(handed)));
+        }
+    }
+
+    /// The start of the blocks to read again, if one holds a funding that the scan has passed over.
+    pub(super) fn missed_blocks(&mut self) -> Result<Option<Branch>> {
+        let state = self.journal.state();
+        let mut ended = state.outside.handed.values().filter_map(|it| Some((it.ended?, it)));
+        let missed = ended.find_map(|(block, handed)| {
+            let channel = handed.channels.iter().find(|(key, at)| {
+                !state.is_funded(*key)
+                    && !self.sought.contains(key)
+                    && self.fundings.get(*key).is_some_and(|watch| watch.outpoint == *at)
+            });
+            Some((block, *channel?))
+        });
+        let Some((block, (key, at))) = missed else { return Ok(None) };
+        let mut before = state.recent.clone();
+        drop(state);
+        before.retain(|(height, _)| *height < block);
+        let branch =
+            (!before.is_empty()).then(|| self.follower.next_branch(&before)).transpose()?;
+        self.sought.insert(key);
+        // It may have been a rival that ended the transaction.
+        let has_it =
+            |it: &Branch| it.blocks[0].txdata.iter().any(|tx| tx.compute_txid() == at.txid);
+        let note =
+            |_: &_| info!(funding = %at, %block, "reading again from an early funding's block");
+        Ok(branch.filter(has_it).inspect(note))
+    }
+}

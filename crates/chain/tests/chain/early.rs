@@ -1,0 +1,45 @@
+//! An outside wallet broadcasts a funding, which confirms before its channel has a commitment.
+
+use bitcoin::{Amount, OutPoint};
+use picket_chain::Offer;
+use picket_simchain::faucet;
+
+use crate::host::KEY;
+use crate::world::{CAPACITY, DEPOSIT, PEER, US, World};
+
+#[test]
+fn a_funding_that_confirms_before_it_is_handed_or_signed_for_opens_its_channel() {
+    for is_handed_first in [true, false] {
+        let (mut world, mut mined) = (World::new(false), None);
+        world.funding = world.fund_with(Amount::from_sat(CAPACITY), |world, output| {
+            let (service, tx) =
+                (world.hosts[US].service().clone(), faucet::transaction(vec![output.clone()]));
+            service
+                .offer([0; 32], Offer { key: KEY, output, publishes: true, verified: None })
+                .unwrap();
+            if is_handed_first {
+                service.hand(tx.clone(), true).unwrap();
+            }
+            world.chain.mine_with(vec![tx.clone()]).unwrap();
+            mined = Some(world.height());
+            world.mine(1);
+            if !is_handed_first {
+                service.examine(&tx, true).unwrap();
+                service.hand(tx.clone(), true).unwrap();
+            }
+            OutPoint::new(tx.compute_txid(), 0)
+        });
+        world.hosts[US].take_over();
+        world.mine(1);
+        assert_eq!(world.channel(US).scid().map(|scid| scid.block()), mined);
+
+        // The books, which each block checks, follow a reorganisation of it too.
+        world.chain.reorg(3, Vec::new()).unwrap();
+        world.mine(0);
+        world.mine(1);
+        world.chain.mine_with(vec![world.commitment_of(PEER)]).unwrap();
+        world.mine(1);
+        world.block();
+        assert!(world.hosts[US].wallet().to_sat() > DEPOSIT + CAPACITY / 2 - 5_000);
+    }
+}
