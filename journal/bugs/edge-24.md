@@ -25,4 +25,5 @@ the frames of the HTTP library, which has no call for it. TCP's own probes would
 `a_withdrawal_that_arrives_after_an_lnd_client_has_given_up_spends_nothing` tests it, and the same relay now shows no late call. It costs `SendCoins`, `BatchOpenChannel` and `ConnectPeer` one
 round trip, and a client that takes 5 s to answer a `PING` gets `UNAVAILABLE`.
 
-**Left.** A proxy that speaks HTTP/2 answers for its client, and is the caller. A host of 0.5.0 has neither check.
+**Left.** A proxy that speaks HTTP/2 answers for its client, and is the caller. Since [api 16](api-16.md), a cancellation that it passes on counts until the
+effect is logged. A call that was delayed before it reached the proxy can still start late. A host of 0.5.0 has neither check.

@@ -11,7 +11,7 @@ use tokio::sync::{Mutex, Semaphore, watch};
 use crate::lnd::{Feeds, Seat};
 use crate::model::{PolicyChange, View};
 use crate::proto::picket::Activity;
-use crate::{Failure, Node, QueryLane};
+use crate::{Consent, Failure, Node, QueryLane};
 
 /// Each peer must answer before any channel of the transaction can be funded.
 const MAX_OPENINGS: usize = 100;
@@ -21,6 +21,7 @@ const KEEP_ACTIVITY: Duration = Duration::from_millis(250);
 const READS: usize = 16;
 /// Each may keep a core busy. With one, a long export would hold up every report.
 const QUERIES: usize = 2;
+const LISTS: usize = 2;
 const CHANGES: usize = 16;
 const WAITS_FOR_PEERS: usize = 128;
 const SPENDS: usize = 64;
@@ -29,7 +30,10 @@ pub struct Active {
     pub node: Arc<dyn Node>,
     pub since: Instant,
     reading: Arc<Semaphore>,
+    /// For the reads of calls that move money, which no reader may hold up.
+    preparing: Arc<Semaphore>,
     querying: QueryLane,
+    listing: Arc<Semaphore>,
     changing: Arc<Semaphore>,
     waiting: Arc<Semaphore>,
     spending: Arc<Semaphore>,
@@ -49,13 +53,16 @@ type Kept<T> = Arc<Mutex<Option<(Arc<T>, Instant, u64)>>>;
 impl Active {
     pub fn new(node: Arc<dyn Node>) -> Self {
         let (changes, view, measuring, activity, acceptor, interceptor) = Default::default();
-        let [reading, changing, waiting, spending] = [READS, CHANGES, WAITS_FOR_PEERS, SPENDS]
-            .map(|threads| Arc::new(Semaphore::new(threads)));
+        let [reading, preparing, listing, changing, waiting, spending] =
+            [READS, READS, LISTS, CHANGES, WAITS_FOR_PEERS, SPENDS]
+                .map(|threads| Arc::new(Semaphore::new(threads)));
         Self {
             node,
             since: Instant::now(),
             reading,
+            preparing,
             querying: QueryLane::new(QUERIES),
+            listing,
             changing,
             waiting,
             spending,
@@ -116,7 +123,20 @@ impl Active {
         &self,
         call: impl FnOnce(&dyn Node) -> Result<T, Failure> + Send + 'static,
     ) -> Result<T, Failure> {
-        self.run_in(&self.reading, call).await
+        let lane = if Consent::of_call().is_ok() { &self.preparing } else { &self.reading };
+        self.run_in(lane, call).await
+    }
+
+    /// Reads a page of invoices or payments, and makes an `answer` of it. Until its turn has come
+    /// it holds neither memory nor a thread.
+    pub async fn list<P: Send + 'static, T: Send + 'static>(
+        &self,
+        page: impl Future<Output = Result<P, Failure>>,
+        answer: impl FnOnce(P) -> T + Send + 'static,
+    ) -> Result<T, Failure> {
+        let place = self.listing.clone().acquire_owned().await.expect("a lane is never closed");
+        let page = page.await?;
+        self.run(move |_| (Ok(answer(page)), place).0).await
     }
 
     /// A read of the history. It stops if the caller hangs up.
@@ -220,8 +240,12 @@ impl Active {
         }
         // This future is then dropped, and `waiting` with it.
         let waiting = Arc::new(());
-        let caller = Arc::downgrade(&waiting);
-        self.spend(move |node| call(node, &|| caller.strong_count() > 0)).await
+        let (caller, consent) = (Arc::downgrade(&waiting), Consent::of_call()?);
+        self.spend(move |node| {
+            consent.take()?;
+            call(node, &|| caller.strong_count() > 0)
+        })
+        .await
     }
 
     /// The lock travels with the blocking call, so callers that give up cannot pile up reads.

@@ -4,11 +4,11 @@ use bitcoin::FeeRate;
 use picket_channel::{ChannelKey, CloseOrder, Feerate};
 use tonic::Status;
 
-use crate::Failure;
 use crate::active::Active;
 use crate::input::{find, parse_address};
 use crate::instance::Instance;
 use crate::model::{Channel, Closing, Stage, View};
+use crate::{Consent, Failure};
 
 /// Finds a channel to act on, also while the store is too full to confirm a read.
 pub async fn locate(active: &Active, name: &str) -> Result<(ChannelKey, Stage), Status> {
@@ -49,7 +49,8 @@ pub async fn close(
         Stage::Inactive if !force => "its peer is not connected; wait, or force the close",
         _ => {
             let how = if force { Closing::ByForce } else { Closing::ByAgreement(order) };
-            active.change(move |node| node.close(key, how)).await?;
+            let consent = Consent::of_call()?;
+            active.change(move |node| node.close(key, how, consent)).await?;
             return Ok(key);
         }
     };

@@ -27,9 +27,10 @@ use tower::ServiceExt;
 use crate::access::{Access, Holder, Tokens, presented};
 use crate::books::actions::{self, Begun};
 use crate::budget::Budget;
+use crate::consent::Consent;
 use crate::instance::Instance;
 use crate::links::Links;
-use crate::methods::{Call, OPEN_CHANNEL, URGENT};
+use crate::methods::{Call, OPEN_CHANNEL, URGENT, moves_money};
 use crate::resend::{
     CALL_NUMBER, HAS_WAITED, fenced, is_unstarted, never_arrived, rebuild, unstarted,
 };
@@ -38,6 +39,8 @@ use crate::streams::until;
 
 /// Holds the [`Stamp`] of a call that a standby passed on. That is never passed on again.
 const PASSED_ON: &str = "picket-passed-on";
+/// Beside that stamp, for how many more milliseconds a call that moves money could then start.
+const WANTED_MS: &str = "picket-wanted-ms";
 /// How long a call waits for there to be an active instance.
 const PATIENCE: Duration = Duration::from_secs(10);
 const SECOND_PATIENCE: Duration = Duration::from_secs(1);
@@ -46,9 +49,9 @@ const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 const NEW_TOKEN_WITHIN: Duration = Duration::from_millis(500);
 /// The news of a handover may overtake an answer that was sent before it.
 const LAST_ANSWER_WITHIN: Duration = Duration::from_millis(250);
-/// A call that spends and has no stamp starts only while its caller has answered within this time.
+/// A call that moves money and has no stamp starts only within this time of a sign from its caller.
 const CALLER_WITHIN: Duration = Duration::from_secs(5);
-const CALLER_SILENT: &str = "nothing was done, as the caller may have left: it did not answer an HTTP/2 PING within 5 s, \
+const CALLER_SILENT: &str = "the caller may have left: it did not answer an HTTP/2 PING within 5 s, \
     or connected by HTTP/1 longer ago than that";
 const LOOK_FIRST: &str = "it may have taken effect, so look before you repeat it";
 const OPENS_ANYWAY: &str = "if its PSBT was not finalized yet, broadcast nothing. Otherwise the \
@@ -169,7 +172,7 @@ impl Dispatcher {
     }
 
     async fn deliver(
-        &self,
+        self: &Arc<Self>,
         call: Call,
         request: Request,
         budget: &Budget,
@@ -182,13 +185,14 @@ impl Dispatcher {
         if call == Call::Repeatable && passed_on.is_none() {
             parts.headers.insert(CALL_NUMBER, rand::random::<u64>().into());
         }
-        let stamps = passed_on.iter().chain(parts.headers.get(CALLERS_STAMP));
-        let stamps =
-            Vec::from_iter(stamps.filter_map(Stamp::from_header).filter(|_| !call.is_read()));
-        let is_undated =
-            (call == Call::Spend || parts.uri.path() == OPEN_CHANNEL) && stamps.is_empty();
-        let caller = parts.extensions.get::<Caller>().filter(|_| is_undated);
-        let mut wanted_until = Instant::now();
+        let wanted_ms =
+            parts.headers.remove(WANTED_MS).and_then(|it| it.to_str().ok()?.parse().ok());
+        let stamps = [(passed_on.as_ref(), wanted_ms), (parts.headers.get(CALLERS_STAMP), None)]
+            .map(|(stamp, wanted_ms)| Some((Stamp::from_header(stamp?)?, wanted_ms.unwrap_or(0))));
+        let stamps = Vec::from_iter(stamps.into_iter().flatten().filter(|_| !call.is_read()));
+        let moves_money = moves_money(call, parts.uri.path());
+        let caller = parts.extensions.get::<Caller>().filter(|_| moves_money && stamps.is_empty());
+        let mut wanted_until = None;
         let mut copy = || match stream.take() {
             Some(stream) => rebuild(&parts, &body).map(|_| tonic::body::Body::new(stream)),
             None => rebuild(&parts, &body),
@@ -210,16 +214,21 @@ impl Dispatcher {
             };
             let status = self.instance.member.status();
             let head = status.head.as_ref();
-            if head.is_some_and(|head| stamps.iter().any(|stamp| stamp.has_expired(head))) {
-                return Err(unstarted(TOO_LATE));
+            if head.is_some_and(|head| stamps.iter().any(|(stamp, _)| stamp.has_expired(head))) {
+                return Err(turned_away(TOO_LATE, may_have_acted));
             }
-            if let Some(caller) = caller.filter(|_| Instant::now() >= wanted_until) {
-                wanted_until = Instant::now() + CALLER_WITHIN;
-                if !caller.answers_within(CALLER_WITHIN).await {
-                    return Err(unstarted(CALLER_SILENT));
-                }
+            if let Some(caller) = caller.filter(|_| Some(Instant::now()) >= wanted_until) {
+                let Some(seen) = caller.seen_within(CALLER_WITHIN).await else {
+                    let outcome = if may_have_acted { LOOK_FIRST } else { "nothing was done" };
+                    return Err(turned_away(format!("{CALLER_SILENT}; {outcome}"), may_have_acted));
+                };
+                wanted_until = Some(Instant::from(seen) + CALLER_WITHIN);
                 continue;
             }
+            // The log's time stands still in an outage, so a stamp's end never moves later.
+            let end = |(stamp, ms): &(Stamp, _)| Some(Instant::now() + stamp.time_left(head?, *ms));
+            wanted_until = stamps.iter().filter_map(end).chain(wanted_until).min();
+            let deadline = moves_money.then(|| wanted_until.unwrap_or_else(Instant::now));
             let is_serving = self.instance.is_serving(&status);
             if is_serving && self.lacks_room_for(call, parts.uri.path()) {
                 obstacle = "the store has no room for changes; raise `store.quota_mb`".into();
@@ -235,9 +244,17 @@ impl Dispatcher {
                     self.record(holder.name.clone(), parts.uri.path(), &body)
                 };
                 let mut copy = copy();
-                copy.extensions_mut().insert(holder);
-                let response = self.answer_here(call, copy, action, turn).await?;
-                return check_repeat(response, may_have_acted, parts.uri.path());
+                copy.extensions_mut().insert(holder.clone());
+                // It goes with this future, if the caller hangs up.
+                let waiting = Arc::new((self.clone(), holder));
+                let consent = deadline.map(|deadline| consent(&waiting, deadline));
+                let response = self.answer_here(call, copy, consent.clone(), action, turn).await?;
+                if consent.is_none_or(|consent| consent.refusal().is_none()) {
+                    return check_repeat(response, may_have_acted, parts.uri.path());
+                } else if caller.is_none() || Instant::now() >= give_up {
+                    return Err(turned_away(Consent::LAPSED, may_have_acted));
+                }
+                continue;
             }
             drop(turn);
             if let Some(head) = head.filter(|_| passed_on.is_none())
@@ -247,6 +264,10 @@ impl Dispatcher {
                 let mut copy = copy();
                 copy.headers_mut().insert(PASSED_ON, Stamp::of(head).to_header());
                 let began = Instant::now();
+                if let Some(deadline) = deadline {
+                    copy.headers_mut()
+                        .insert(WANTED_MS, ((deadline - began).as_millis() as u64).into());
+                }
                 let answer = self.pass_on(call, head.epoch, host, copy).await;
                 // The active waits before it refuses this one, and would do so each time.
                 let is_refusal = parts.uri.path() == "/invoicesrpc.Invoices/SettleInvoice"
@@ -281,11 +302,7 @@ impl Dispatcher {
             }
             if passed_on.is_some() || Instant::now() >= give_up {
                 let reason = status.offline.map_or(obstacle, |o| o.to_string());
-                return Err(if may_have_acted {
-                    Status::unavailable(reason)
-                } else {
-                    unstarted(reason)
-                });
+                return Err(turned_away(reason, may_have_acted));
             }
             sleep(LOOK_AGAIN_AFTER).await;
         }
@@ -341,12 +358,13 @@ impl Dispatcher {
         &self,
         call: Call,
         request: Request<tonic::body::Body>,
+        consent: Option<Consent>,
         action: Option<Begun>,
         turn: Option<OwnedMutexGuard<()>>,
     ) -> Result<Response, Status> {
         let routed = self.local.clone().oneshot(request);
         let answer = async move {
-            let Ok(response) = routed.await;
+            let Ok(response) = Consent::cover(consent, routed).await;
             if let Some(action) = action {
                 action.end(Status::from_header_map(response.headers())).await;
             }
@@ -422,6 +440,19 @@ impl Dispatcher {
             () = superseded => anyhow::bail!("it was superseded before it answered"),
         }
     }
+}
+
+/// It holds until the deadline, while the caller is `waiting` and its credential is valid.
+fn consent(waiting: &Arc<(Arc<Dispatcher>, Holder)>, deadline: Instant) -> Consent {
+    let waiting = Arc::downgrade(waiting);
+    Consent::new(move || {
+        waiting.upgrade().is_some_and(|it| it.0.tokens.lapse(&it.1).is_none())
+            && Instant::now() < deadline
+    })
+}
+
+fn turned_away(reason: impl Into<String>, may_have_acted: bool) -> Status {
+    if may_have_acted { Status::unavailable(reason) } else { unstarted(reason) }
 }
 
 /// The invoice that a repeat finds in its way may be the one that its first copy made.

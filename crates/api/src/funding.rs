@@ -9,7 +9,7 @@ use picket_chain::{Lease, Ticket};
 use picket_router::OpenRequest;
 use tonic::Status;
 
-use crate::Failure;
+use crate::{Consent, Failure};
 
 /// The active instance's side of them. Methods block, and return only what has been committed.
 pub trait Funder {
@@ -34,6 +34,7 @@ pub trait Funder {
         ticket: Option<Ticket>,
         tx: Transaction,
         step: Step,
+        consent: Consent,
     ) -> Result<Vec<OutPoint>, Failure>;
     /// The channel's funding output, once every channel of that transaction has its commitment.
     fn funded(&self, ticket: Ticket) -> Result<Option<OutPoint>, Failure>;

@@ -11,6 +11,7 @@ mod budget;
 mod callers;
 pub mod cli;
 mod close;
+mod consent;
 mod dispatch;
 mod entry;
 pub mod funding;
@@ -42,6 +43,7 @@ mod verdict;
 mod watch;
 
 pub use crate::instance::HOST_PATH;
+pub use consent::Consent;
 pub use lane::QueryLane;
 pub use node::{Change, Failure, Health, Member, Node, Unwatched};
 pub use payments::{Changes, Only, Page, PaymentError, Payments};

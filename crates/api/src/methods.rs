@@ -182,6 +182,21 @@ pub const URGENT: [&str; 8] = [
     "/picket.Operator/Vouch",
 ];
 
+/// Whether the call may start only while its caller is known to wait. `SettleInvoice` is not among
+/// them, since its caller may have paid out already.
+pub fn moves_money(call: Call, path: &str) -> bool {
+    let others = [
+        "/invoicesrpc.Invoices/CancelInvoice",
+        "/routerrpc.Router/SendToRoute",
+        "/routerrpc.Router/SendToRouteV2",
+        "/walletrpc.WalletKit/BumpFee",
+        "/picket.Operator/Bump",
+        "/picket.Operator/CloseChannel",
+        "/picket.Operator/CloseChannelOnTerms",
+    ];
+    matches!(call, Spend | SpendStream) || others.contains(&path)
+}
+
 /// The one stream whose repeat would spend again.
 pub const OPEN_CHANNEL: &str = "/lnrpc.Lightning/OpenChannel";
 
@@ -233,5 +248,19 @@ mod tests {
             assert!(is_read || needs.split(' ').any(|it| !it.ends_with(":read")), "{name}");
         }
         assert_eq!(METHODS.len(), methods.len(), "a row is repeated, or has no method");
+    }
+
+    #[test]
+    fn every_change_needs_its_callers_consent_unless_it_is_named_here() {
+        let exempt = "AddInvoice AddHoldInvoice SettleInvoice NewAddress SignMessage \
+                      DeriveSharedKey BakeMacaroon DeleteMacaroonID AddToken RevokeToken \
+                      ChannelAcceptor HtlcInterceptor DisconnectPeer UpdateChannelPolicy \
+                      UpdateChanStatus SetFees SetPeerLimits ChangeSettings ResetMissionControl \
+                      ReleaseOutput BookDeposit WriteOffHistory FinishUpgrade Handover Import \
+                      MoveEntry Start Stop Vouch";
+        for &(path, call, _) in METHODS.iter().filter(|row| !row.1.is_read()) {
+            let is_exempt = exempt.split(' ').any(|name| path.rsplit('/').next() == Some(name));
+            assert_eq!(moves_money(call, path), !is_exempt, "{path}");
+        }
     }
 }

@@ -16,9 +16,9 @@ use picket_router::{Applicant, Interceptor, OpenRequest, Ruling};
 
 use crate::books::Accounts;
 use crate::model::{Closing, PolicyChange, PolicyInForce, Progress, Snapshot};
-use crate::moving;
 use crate::proto::picket::Activity;
 use crate::shared::{Choices, Outage};
+use crate::{Consent, moving};
 
 /// An instance's view of the cluster, in any role.
 pub trait Member: Send + Sync {
@@ -83,7 +83,8 @@ impl Health {
 pub type Change = Box<dyn FnOnce(&mut Choices) -> anyhow::Result<()> + Send>;
 
 /// The active instance. Methods may block, and **return only what has been committed**: a caller
-/// may act on an answer, and a successor must agree with it.
+/// may act on an answer, and a successor must agree with it. One that is given a [`Consent`] takes it
+/// just before its effect.
 pub trait Node: Send + Sync {
     /// Every channel and peer.
     fn snapshot(&self) -> Result<Snapshot, Failure>;
@@ -164,7 +165,7 @@ pub trait Node: Send + Sync {
     /// only serves to find the channel for a change.
     fn glance(&self) -> Snapshot;
     /// Starts closing a channel, unless it is in doubt.
-    fn close(&self, channel: ChannelKey, how: Closing) -> Result<(), Failure>;
+    fn close(&self, channel: ChannelKey, how: Closing, consent: Consent) -> Result<(), Failure>;
     /// How far a channel has come, unless it is gone. It waits for a commit only if that is news to
     /// a caller that has `known`, so it is cheap to ask often.
     fn progress(
@@ -179,7 +180,12 @@ pub trait Node: Send + Sync {
     /// The chain source's estimates.
     fn fee_market(&self) -> Result<Feerates, Failure>;
     /// Pays from the wallet, at the estimate unless a rate is given.
-    fn withdraw(&self, outputs: Vec<TxOut>, rate: Option<FeeRate>) -> Result<Txid, Failure>;
+    fn withdraw(
+        &self,
+        outputs: Vec<TxOut>,
+        rate: Option<FeeRate>,
+        consent: Consent,
+    ) -> Result<Txid, Failure>;
     /// What that would cost now.
     fn estimate(&self, outputs: Vec<TxOut>, rate: Option<FeeRate>) -> Result<Estimate, Failure>;
     /// The wallet's latest addresses, and any older one that holds a coin.
@@ -193,7 +199,7 @@ pub trait Node: Send + Sync {
     /// Signs a message with the node's key, under a prefix that no transaction or gossip can have.
     fn sign_message(&self, message: &[u8]) -> Result<String, Failure>;
     /// Raises an unconfirmed opening or withdrawal to `rate`, and returns the child that does so.
-    fn bump(&self, txid: Txid, rate: FeeRate) -> Result<Txid, Failure>;
+    fn bump(&self, txid: Txid, rate: FeeRate, consent: Consent) -> Result<Txid, Failure>;
     /// How far a move from LND has come.
     fn import_status(&self) -> Result<crate::proto::picket::ImportStatus, Failure>;
     /// Takes one step of it.

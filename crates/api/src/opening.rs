@@ -5,6 +5,7 @@ use picket_chain::Ticket;
 use picket_router::OpenRequest;
 use tonic::Status;
 
+use crate::Consent;
 use crate::funding::{Proposing, Step, parse_transaction, template};
 use crate::input::{parse_fee_rate, parse_node_id, parse_opening};
 use crate::instance::Instance;
@@ -29,10 +30,10 @@ pub async fn fund(
     bytes: Vec<u8>,
     step: Step,
 ) -> Result<Vec<OutPoint>, Status> {
-    let active = instance.active()?;
+    let (active, consent) = (instance.active()?, Consent::of_call()?);
     // Finishing a PSBT verifies its signatures, which is too slow for the server's own threads.
     let tx = active.read(move |_| Ok(parse_transaction(&bytes))).await??;
-    Ok(active.change_with_peer(move |node| node.funder().fund(ticket, tx, step)).await?)
+    Ok(active.change_with_peer(move |node| node.funder().fund(ticket, tx, step, consent)).await?)
 }
 
 pub fn parse_openings(channels: &[picket::OpenRequest]) -> Result<Vec<OpenRequest>, Status> {

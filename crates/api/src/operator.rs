@@ -17,7 +17,7 @@ use crate::model::{Bounds, Channel, PolicyChange};
 use crate::proto::picket::operator_server::Operator;
 use crate::proto::picket::*;
 use crate::shared::{Choices, Token};
-use crate::{Node, opening, planned_stop};
+use crate::{Consent, Node, opening, planned_stop};
 
 pub struct Operations(pub Arc<Instance>);
 
@@ -247,7 +247,9 @@ impl Operator for Operations {
         let WithdrawRequest { address, amount_sat, sat_per_vb } = request.into_inner();
         let output = parse_output(&address, amount_sat, &self.0.config)?;
         let rate = sat_per_vb.map(parse_fee_rate).transpose()?;
-        let txid = self.0.active()?.spend(move |node| node.withdraw(vec![output], rate)).await?;
+        let consent = Consent::of_call()?;
+        let txid =
+            self.0.active()?.spend(move |node| node.withdraw(vec![output], rate, consent)).await?;
         Ok(Response::new(Withdrawn { txid: txid.to_string() }))
     }
 
@@ -255,7 +257,8 @@ impl Operator for Operations {
         let BumpRequest { txid, sat_per_vb } = request.into_inner();
         let txid = parse_txid(txid.split(':').next().unwrap_or_default(), &[])?;
         let rate = parse_fee_rate(sat_per_vb)?;
-        let child = self.0.active()?.change(move |node| node.bump(txid, rate)).await?;
+        let consent = Consent::of_call()?;
+        let child = self.0.active()?.change(move |node| node.bump(txid, rate, consent)).await?;
         Ok(Response::new(Withdrawn { txid: child.to_string() }))
     }
 

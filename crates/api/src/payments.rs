@@ -10,7 +10,7 @@ use picket_router::own::{
 use tokio::sync::broadcast;
 use tonic::Status;
 
-use crate::Failure;
+use crate::{Consent, Failure};
 
 /// Like [`Node`](crate::Node), it **returns only what has been committed**. Its calls do not
 /// block, because an HTLC may be pending for days. A caller may hang up at any time.
@@ -19,7 +19,11 @@ pub trait Payments: Send + Sync {
     /// Signs an invoice and opens it. No hash gets two.
     async fn add_invoice(&self, invoice: NewInvoice) -> Result<Invoice, PaymentError>;
     /// Withdraws an invoice unless it is paid, and gives it as it then is.
-    async fn cancel_invoice(&self, hash: PaymentHash) -> Result<Option<Invoice>, Failure>;
+    async fn cancel_invoice(
+        &self,
+        hash: PaymentHash,
+        consent: Consent,
+    ) -> Result<Option<Invoice>, Failure>;
     /// Settles a payment if it is held, and gives its invoice as it then is.
     async fn settle_invoice(&self, preimage: Preimage) -> Result<Option<Invoice>, PaymentError>;
     /// One invoice.
@@ -32,7 +36,12 @@ pub trait Payments: Send + Sync {
     /// Claims a hash that is neither paid nor in flight. The payment then stays in flight between
     /// attempts, until [`end`](Self::end), a takeover, or the end of `patience`. Gives its index.
     /// After an error, no payment is left waiting for attempts.
-    async fn begin(&self, order: Order, patience: Duration) -> Result<u64, PaymentError>;
+    async fn begin(
+        &self,
+        order: Order,
+        patience: Duration,
+        consent: Consent,
+    ) -> Result<u64, PaymentError>;
     /// Sends one HTLC, and waits until it has ended. With the `index` from [`begin`](Self::begin) it
     /// goes in that payment or not at all; without, it opens a payment if none is in flight. The
     /// attempts that have not failed never carry more than the total, so a call may be repeated.
@@ -45,6 +54,7 @@ pub trait Payments: Send + Sync {
         call: u64,
         path: Path,
         blinded: Option<&BlindedPath>,
+        consent: Consent,
     ) -> Result<Attempt, PaymentError>;
     /// The rest of a blinded path that begins at this node, if it leads to a peer.
     async fn rest_of_path(&self, path: BlindedPath) -> Option<BlindedPath>;

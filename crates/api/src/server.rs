@@ -34,7 +34,7 @@ use crate::{Member, Node, watch};
 /// However busy the API is, it takes no more of the machine than this.
 const THREADS: usize = 2;
 /// More than the lanes of [`Active`] have, so that the calls outside them always find one.
-const BLOCKING_THREADS: usize = 256;
+const BLOCKING_THREADS: usize = 320;
 
 /// An instance's API and health listeners, on threads of their own. Dropping it stops them.
 pub struct Api {

@@ -6,6 +6,8 @@
 //!
 //! A command that spends coins stamps its own call too, so that the operator can learn its outcome.
 
+use std::time::Duration;
+
 use axum::http::HeaderValue;
 use picket_log::{Epoch, Head};
 
@@ -36,6 +38,14 @@ impl Stamp {
 
     pub fn has_expired(self, head: &Head) -> bool {
         (head.epoch, head.renewed_ms.saturating_sub(VALID_MS)) > (self.epoch, self.renewed_ms)
+    }
+
+    /// How much longer its call may start, if that was wanted for `wanted_ms` when it was stamped.
+    pub fn time_left(self, head: &Head, wanted_ms: u64) -> Duration {
+        let end_ms = self.renewed_ms.saturating_add(wanted_ms.max(VALID_MS));
+        Duration::from_millis(
+            end_ms.saturating_sub(head.renewed_ms).min(VALID_MS + FOR_COMMANDS_MS),
+        )
     }
 
     pub fn to_header(self) -> HeaderValue {

@@ -162,9 +162,16 @@ pub struct Handle {
     pub(crate) started: Instant,
     pub(crate) needs: Arc<Mutex<Needs>>,
     pub(crate) pulse: Arc<Mutex<Pulse>>,
+    pub(crate) condition: Option<Arc<dyn Fn() -> bool + Send + Sync>>,
 }
 
 impl Handle {
+    /// A handle whose calls fail, and do nothing, unless `condition` holds when the service comes to
+    /// them. That can be many seconds after they were made.
+    pub fn provided(&self, condition: impl Fn() -> bool + Send + Sync + 'static) -> Handle {
+        Handle { condition: Some(Arc::new(condition)), ..self.clone() }
+    }
+
     /// Passes on a shard's message.
     pub fn send(&self, message: ToChain) {
         self.command(Command::Shard(message));
@@ -328,7 +335,14 @@ impl Handle {
         self.command(Command::Stop);
     }
 
-    fn command(&self, command: Command) {
+    fn command(&self, mut command: Command) {
+        if let Some(holds) = self.condition.clone() {
+            command = Command::Job(Box::new(move |service| {
+                if holds() {
+                    service.obey(command);
+                }
+            }));
+        }
         // This fails only once the service has stopped, when the process is ending.
         self.commands.send(command).ok();
     }

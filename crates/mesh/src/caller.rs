@@ -45,6 +45,12 @@ impl Caller {
         Self(Arc::new(Shared { unaskable_since: Some(accepted), ..Shared::default() }))
     }
 
+    /// A moment at which it still wanted its request, if it [answers](Self::answers_within) in time.
+    pub async fn seen_within(&self, time: Duration) -> Option<Instant> {
+        let seen = self.0.unaskable_since.unwrap_or_else(Instant::now);
+        self.answers_within(time).await.then_some(seen)
+    }
+
     /// Whether it answers a question that is asked now. A request that it has cancelled before that
     /// is dropped within this call. With HTTP/1, whether it has connected within this time.
     pub async fn answers_within(&self, time: Duration) -> bool {

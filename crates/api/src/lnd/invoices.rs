@@ -22,7 +22,7 @@ use crate::proto::invoicesrpc::{
     SettleInvoiceMsg, SettleInvoiceResp, SubscribeSingleInvoiceRequest,
 };
 use crate::proto::lnrpc::*;
-use crate::{Only, Payments};
+use crate::{Consent, Only, Payments};
 use picket_graph::feature_bits;
 
 const DEFAULT_PAGE: u64 = 100;
@@ -139,22 +139,19 @@ pub async fn look_up(payments: &dyn Payments, request: &PaymentHash) -> Result<I
 }
 
 pub async fn list(
-    payments: &dyn Payments,
+    active: &Active,
     request: &ListInvoiceRequest,
 ) -> Result<ListInvoiceResponse, Status> {
     let only = if request.pending_only { Only::Open } else { Only::Any };
     let limit = if request.num_max_invoices == 0 { DEFAULT_PAGE } else { request.num_max_invoices };
     let unix_s = (request.creation_date_start, request.creation_date_end);
-    let found =
-        payments.invoices(page(request.index_offset, limit, request.reversed, unix_s, only));
-    let found = found.await?;
-    // Reading an invoice's text checks its signature, which takes a while.
-    let answer = tokio::task::spawn_blocking(move || ListInvoiceResponse {
+    let page = page(request.index_offset, limit, request.reversed, unix_s, only);
+    let answer = |found: Vec<own::Invoice>| ListInvoiceResponse {
         first_index_offset: found.first().map_or(0, |invoice| invoice.index),
         last_index_offset: found.last().map_or(0, |invoice| invoice.index),
         invoices: found.iter().map(invoice).collect(),
-    });
-    answer.await.map_err(|error| Status::internal(error.to_string()))
+    };
+    Ok(active.list(active.node.payments().invoices(page), answer).await?)
 }
 
 #[tonic::async_trait]
@@ -174,7 +171,8 @@ impl Invoices for Lnd {
         request: Request<CancelInvoiceMsg>,
     ) -> Answer<CancelInvoiceResp> {
         let hash = parse_hash(&request.get_ref().payment_hash)?;
-        match self.payments()?.cancel_invoice(hash).await?.ok_or_else(unknown)?.state {
+        let invoice = self.payments()?.cancel_invoice(hash, Consent::of_call()?).await?;
+        match invoice.ok_or_else(unknown)?.state {
             InvoiceState::Paid(_) => Err(Status::failed_precondition("invoice already settled")),
             _ => Ok(CancelInvoiceResp {}.into()),
         }
@@ -220,7 +218,7 @@ impl Invoices for Lnd {
 }
 
 pub fn invoice(own: &own::Invoice) -> Invoice {
-    let text = own.request.parse().ok().and_then(|signed| describe(&signed).ok());
+    let text = own.request.parse().ok().and_then(|signed| terms(&signed).ok());
     let is_keysend = own.request.is_empty();
     let text = text.or(is_keysend.then(PayReq::default)).expect("this node wrote the invoice");
     let (amount, received) = (own.amount.unwrap_or_default(), own.received());
@@ -296,6 +294,13 @@ pub fn describe(invoice: &SignedRawBolt11Invoice) -> Result<PayReq, Status> {
         Some(named) => invoice.check_signature().then_some(named.0),
         None => invoice.recover_payee_pub_key().ok().map(|payee| payee.0),
     };
+    let terms = terms(invoice)?;
+    let payee = payee.ok_or_else(|| malformed("its signature is wrong"))?;
+    Ok(PayReq { destination: payee.to_string(), ..terms })
+}
+
+/// All but the payee, which takes far longer to find.
+fn terms(invoice: &SignedRawBolt11Invoice) -> Result<PayReq, Status> {
     let amount = match (invoice.hrp.raw_amount, invoice.amount_pico_btc()) {
         (None, _) => Msat::ZERO,
         (_, Some(pico)) if pico % 10 == 0 => Msat(pico / 10),
@@ -322,7 +327,7 @@ pub fn describe(invoice: &SignedRawBolt11Invoice) -> Result<PayReq, Status> {
     let paths = own::request::blinded_paths(invoice).map_err(crate::PaymentError::from)?;
     Ok(PayReq {
         blinded_paths: paths.iter().map(super::blinded::describe).collect(),
-        destination: payee.ok_or_else(|| malformed("its signature is wrong"))?.to_string(),
+        destination: String::new(),
         payment_hash: invoice
             .payment_hash()
             .ok_or_else(|| malformed("it has no hash"))?

@@ -128,7 +128,7 @@ impl Lightning for Lnd {
         &self,
         request: Request<ListInvoiceRequest>,
     ) -> Answer<ListInvoiceResponse> {
-        Ok(invoices::list(&*self.payments()?, request.get_ref()).await?.into())
+        Ok(invoices::list(self.0.active()?, request.get_ref()).await?.into())
     }
 
     type SubscribeInvoicesStream = Events<Invoice>;
@@ -202,7 +202,7 @@ impl Lightning for Lnd {
         &self,
         request: Request<ListPaymentsRequest>,
     ) -> Answer<ListPaymentsResponse> {
-        Ok(payments::list(&*self.payments()?, request.get_ref()).await?.into())
+        Ok(payments::list(self.0.active()?, request.into_inner()).await?.into())
     }
 
     async fn get_info(&self, _: Request<GetInfoRequest>) -> Answer<GetInfoResponse> {

@@ -14,7 +14,7 @@ use crate::proto::lnrpc::payment::PaymentStatus;
 use crate::proto::lnrpc::*;
 use crate::proto::routerrpc::SendToRouteRequest;
 use crate::resend::CALL_NUMBER;
-use crate::{Only, Page, Payments};
+use crate::{Only, Page};
 
 const LARGEST_PAGE: u64 = 10_000;
 
@@ -89,24 +89,32 @@ pub fn page(offset: u64, limit: u64, reversed: bool, unix_s: (u64, u64), only: O
 }
 
 pub async fn list(
-    payments: &dyn Payments,
-    request: &ListPaymentsRequest,
+    active: &Active,
+    request: ListPaymentsRequest,
 ) -> Result<ListPaymentsResponse, Status> {
     let only = if request.include_incomplete { Only::Any } else { Only::Paid };
     let unix_s = (request.creation_date_start, request.creation_date_end);
     let page = page(request.index_offset, request.max_payments, request.reversed, unix_s, only);
-    let (found, total) = payments.payments(page).await?;
+    let answer = move |(found, total): (Vec<_>, _)| listed(&found, total, &request);
+    Ok(active.list(active.node.payments().payments(page), answer).await?)
+}
+
+fn listed(
+    found: &[own::Payment],
+    total: u64,
+    request: &ListPaymentsRequest,
+) -> ListPaymentsResponse {
     let mut payments = Vec::from_iter(found.iter().map(payment));
     if request.omit_hops {
         let attempts = payments.iter_mut().flat_map(|payment| &mut payment.htlcs);
         attempts.flat_map(|attempt| &mut attempt.route).for_each(|route| route.hops.clear());
     }
-    Ok(ListPaymentsResponse {
+    ListPaymentsResponse {
         first_index_offset: found.first().map_or(0, |payment| payment.index),
         last_index_offset: found.last().map_or(0, |payment| payment.index),
         total_num_payments: if request.count_total_payments { total } else { 0 },
         payments,
-    })
+    }
 }
 
 pub fn payment(payment: &own::Payment) -> Payment {

@@ -25,13 +25,13 @@ use super::invoices;
 use super::pathfinding::{self, Wish, is_active, now, optional};
 use super::payments::{self, Updates, parse_hash};
 use super::routes::{check_first_hop, either_unit, failure_code};
-use crate::PaymentError;
 use crate::active::Active;
 use crate::input::parse_node_id;
 use crate::instance::Instance;
 use crate::model::{Channel, Stage, View};
 use crate::proto::lnrpc::failure::FailureCode;
 use crate::proto::routerrpc::SendPaymentRequest;
+use crate::{Consent, PaymentError};
 
 // LND's defaults.
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -83,11 +83,13 @@ enum Obstacle {
 pub async fn send(instance: Arc<Instance>, request: SendPaymentRequest) -> Result<Updates, Status> {
     let only_the_end = request.no_inflight_updates;
     let plan = Plan::of(request, &instance).await?;
-    // The payment goes on if the caller hangs up.
+    let consent = Consent::of_call()?;
+    // Once it has begun, the payment goes on if the caller hangs up.
     let begun = tokio::spawn(async move {
         let (payments, hash) = (instance.active()?.node.payments(), plan.order.hash);
         let deadline = Instant::now() + plan.timeout;
-        let index = payments.begin(plan.order.clone(), plan.timeout + SPARE_TIME).await?;
+        let index =
+            payments.begin(plan.order.clone(), plan.timeout + SPARE_TIME, consent.clone()).await?;
         let (updates, payment) = tokio::join!(
             payments::track(instance.clone(), hash, Some(index), only_the_end),
             payments.payment(hash, Some(index)),
@@ -95,7 +97,9 @@ pub async fn send(instance: Arc<Instance>, request: SendPaymentRequest) -> Resul
         tokio::spawn(async move {
             let active = instance.active().expect("it was active before");
             let outcome = match payment {
-                Ok(Some(payment)) => plan.carry_out(active, payment, deadline).await,
+                Ok(Some(payment)) => {
+                    Consent::cover(Some(consent), plan.carry_out(active, payment, deadline)).await
+                }
                 _ => Err(Reason::Error),
             };
             if let Err(reason) = outcome {
@@ -116,7 +120,8 @@ pub async fn attempt(
     path: Path,
     blinded: Option<&BlindedPath>,
 ) -> Result<Attempt, PaymentError> {
-    let attempt = active.node.payments().send(hash, index, call, path, blinded).await?;
+    let consent = Consent::of_call()?;
+    let attempt = active.node.payments().send(hash, index, call, path, blinded, consent).await?;
     let (mut hops, end) = (attempt.path.hops.clone(), attempt.end.clone());
     hops.pop_if(|_| blinded.is_some());
     let learn = move |node: &dyn crate::Node| {

@@ -9,6 +9,7 @@ use tonic::{Request, Status};
 use super::following::pending;
 use super::transactions::outpoint;
 use super::{Answer, Lnd, sat, signed, wallet};
+use crate::Consent;
 use crate::funding::Step;
 use crate::input::*;
 use crate::proto::lnrpc::*;
@@ -77,7 +78,9 @@ impl Lnd {
         let outputs = self.outputs(&request.addr_to_amount)?;
         let rates = [signed(request.sat_per_vbyte), request.sat_per_byte];
         let rate = self.rate(request.target_conf.into(), rates).await?;
-        let txid = self.0.active()?.spend(move |node| node.withdraw(outputs, rate)).await?;
+        let consent = Consent::of_call()?;
+        let txid =
+            self.0.active()?.spend(move |node| node.withdraw(outputs, rate, consent)).await?;
         Ok(SendManyResponse { txid: txid.to_string() })
     }
 
@@ -310,7 +313,8 @@ impl WalletKit for Lnd {
         let rates = [signed(request.sat_per_vbyte), request.sat_per_byte.into()];
         let rate = self.rate(request.target_conf.into(), rates).await?;
         let rate = rate.ok_or_else(|| Status::invalid_argument("give a fee rate"))?;
-        let child = self.0.active()?.change(move |node| node.bump(txid, rate)).await?;
+        let consent = Consent::of_call()?;
+        let child = self.0.active()?.change(move |node| node.bump(txid, rate, consent)).await?;
         Ok(BumpFeeResponse { status: format!("raised by {child}") }.into())
     }
 }

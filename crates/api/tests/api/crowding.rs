@@ -155,3 +155,18 @@ fn an_opening_or_a_withdrawal_starts_at_once_or_is_refused() {
     cluster.await_calls(128 + 64);
     assert!(open().message().contains("nothing was done"), "{}", open());
 }
+
+#[test]
+fn lists_of_invoices_wait_for_their_turn_before_they_cost_the_node_anything() {
+    let cluster = Cluster::start(&[]);
+    cluster.world.lock().is_history_endless = true;
+    let mut lnd = cluster.lnd(0);
+    for mut lnd in vec![lnd.clone(); 50] {
+        cluster
+            .runtime
+            .spawn(async move { lnd.list_invoices(ListInvoiceRequest::default()).await });
+    }
+    cluster.await_calls(2);
+    cluster.wait(lnd.wallet_balance(WalletBalanceRequest::default())).unwrap();
+    assert_eq!(cluster.world.lock().count("invoices"), 2);
+}

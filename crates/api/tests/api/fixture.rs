@@ -17,7 +17,7 @@ use picket_api::model::{
 use picket_api::proto::lnrpc::lightning_client::LightningClient;
 use picket_api::proto::picket::Activity;
 use picket_api::shared::{Choices, Outage};
-use picket_api::{Api, Change, Failure, Health, Member, Node};
+use picket_api::{Api, Change, Consent, Failure, Health, Member, Node};
 use picket_chain::{Balance, Close, Estimate, OwnAddress, Sweep};
 use picket_channel::*;
 use picket_config::{Config, HostId, Service, init};
@@ -88,6 +88,10 @@ pub struct World {
     pub out_of_reach: Vec<HostId>,
     /// What befalls the cluster as soon as a handover has committed.
     pub offline_after_handover: Option<Offline>,
+    /// What happens between the next call that moves money and its effect.
+    pub before_effect: Option<Box<dyn FnOnce() + Send>>,
+    /// How many such calls have had their effect.
+    pub effects: usize,
     /// Each call that reached a node, and on which host.
     pub calls: Vec<(&'static str, HostId)>,
 }
@@ -105,7 +109,8 @@ pub struct Cluster {
 #[derive(Clone)]
 pub struct Scripted(HostId, pub Arc<Mutex<World>>);
 
-pub type Lnd = LightningClient<InterceptedService<transport::Channel, Macaroon>>;
+pub type Connection = InterceptedService<transport::Channel, Macaroon>;
+pub type Lnd = LightningClient<Connection>;
 
 #[derive(Clone)]
 pub struct Macaroon(Vec<u8>);
@@ -204,22 +209,13 @@ impl Cluster {
     }
 
     /// Connects to a host as LND's clients do, with these bytes as the macaroon file.
-    pub fn connect(
-        &self,
-        host: usize,
-        macaroon: Vec<u8>,
-    ) -> InterceptedService<transport::Channel, Macaroon> {
+    pub fn connect(&self, host: usize, macaroon: Vec<u8>) -> Connection {
         let config = &self.configs[host];
         self.connect_at(config.url(config.host, Service::Api), host, macaroon)
     }
 
     /// The same by way of another port.
-    pub fn connect_at(
-        &self,
-        url: String,
-        host: usize,
-        macaroon: Vec<u8>,
-    ) -> InterceptedService<transport::Channel, Macaroon> {
+    pub fn connect_at(&self, url: String, host: usize, macaroon: Vec<u8>) -> Connection {
         let config = &self.configs[host];
         let ca = Certificate::from_pem(config.tls().unwrap().ca_pem);
         let endpoint = Endpoint::from_shared(url).unwrap();
@@ -354,6 +350,19 @@ impl Scripted {
         }
         Ok(answer(&mut self.1.lock()))
     }
+
+    /// A call that moves money, once the node has come to it.
+    fn spend(&self, name: &'static str, consent: &Consent) -> Result<(), Failure> {
+        self.call(name, |_| ())?;
+        take(&self.1, consent)
+    }
+}
+
+/// Counts an effect, if its caller still consents.
+pub fn take(world: &Mutex<World>, consent: &Consent) -> Result<(), Failure> {
+    let meanwhile = world.lock().before_effect.take();
+    meanwhile.into_iter().for_each(|happen| happen());
+    consent.take().map(|()| world.lock().effects += 1)
 }
 
 /// 1,000,000 sat that we funded: 600,000.5 ours, 389,999.5 the peer's and 10,000 on its way to us.
@@ -602,16 +611,16 @@ impl Node for Scripted {
         self.call("fee_market", |_| Feerates { floor, normal, urgent })
     }
 
-    fn bump(&self, txid: Txid, _: FeeRate) -> Result<Txid, Failure> {
-        self.call("bump", |_| txid)
+    fn bump(&self, txid: Txid, _: FeeRate, consent: Consent) -> Result<Txid, Failure> {
+        self.spend("bump", &consent).map(|()| txid)
     }
 
     fn glance(&self) -> Snapshot {
         self.snapshot().unwrap()
     }
 
-    fn close(&self, _: ChannelKey, how: Closing) -> Result<(), Failure> {
-        self.call("close", |world| world.last_closing = Some(how))
+    fn close(&self, _: ChannelKey, how: Closing, consent: Consent) -> Result<(), Failure> {
+        self.spend("close", &consent).map(|()| self.1.lock().last_closing = Some(how))
     }
 
     fn progress(&self, _: ChannelKey, _: Option<Progress>) -> Result<Option<Progress>, Failure> {
@@ -641,8 +650,13 @@ impl Node for Scripted {
         Ok(Address::p2wsh(bitcoin::Script::new(), bitcoin::Network::Regtest))
     }
 
-    fn withdraw(&self, _: Vec<TxOut>, _: Option<FeeRate>) -> Result<Txid, Failure> {
-        self.call("withdraw", |_| Txid::all_zeros())
+    fn withdraw(
+        &self,
+        _: Vec<TxOut>,
+        _: Option<FeeRate>,
+        consent: Consent,
+    ) -> Result<Txid, Failure> {
+        self.spend("withdraw", &consent).map(|()| Txid::all_zeros())
     }
 
     fn estimate(&self, _: Vec<TxOut>, _: Option<FeeRate>) -> Result<Estimate, Failure> {

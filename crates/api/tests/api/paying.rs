@@ -12,7 +12,7 @@ use picket_api::proto::invoicesrpc::invoices_client::InvoicesClient;
 use picket_api::proto::lnrpc::ChannelBalanceRequest;
 use picket_api::proto::routerrpc::SendPaymentRequest;
 use picket_api::proto::routerrpc::router_client::RouterClient;
-use picket_api::{Changes, Failure, Page, PaymentError, Payments};
+use picket_api::{Changes, Consent, Failure, Page, PaymentError, Payments};
 use picket_channel::{BlindedPath, Height, Keys, Msat, PaymentHash, Preimage, ShortChannelId};
 use picket_history::clock;
 use picket_router::own::*;
@@ -54,8 +54,12 @@ impl Payments for Cashier {
         Err(Refused::Exists.into())
     }
 
-    async fn cancel_invoice(&self, _: PaymentHash) -> Result<Option<Invoice>, Failure> {
-        Ok(None)
+    async fn cancel_invoice(
+        &self,
+        _: PaymentHash,
+        consent: Consent,
+    ) -> Result<Option<Invoice>, Failure> {
+        take(&self.0, &consent).map(|()| None)
     }
 
     async fn end_unknown(
@@ -79,6 +83,10 @@ impl Payments for Cashier {
     }
 
     async fn invoices(&self, page: Page) -> Result<Vec<Invoice>, Failure> {
+        if self.0.lock().is_history_endless {
+            self.note("invoices");
+            return std::future::pending().await;
+        }
         let mut all = self.0.lock().till.invoices.clone();
         all.retain(|it| page.admits(it.index, 0, (it.state != InvoiceState::Open).then_some(true)));
         Ok(page.cut(all, |it| it.index))
@@ -91,7 +99,8 @@ impl Payments for Cashier {
         Ok(counters)
     }
 
-    async fn begin(&self, _: Order, _: Duration) -> Result<u64, PaymentError> {
+    async fn begin(&self, _: Order, _: Duration, consent: Consent) -> Result<u64, PaymentError> {
+        take(&self.0, &consent)?;
         let mut world = self.0.lock();
         match world.unanswered_payments.checked_sub(1) {
             Some(left) => {
@@ -114,8 +123,10 @@ impl Payments for Cashier {
         call: u64,
         path: Path,
         blinded: Option<&BlindedPath>,
+        consent: Consent,
     ) -> Result<Attempt, PaymentError> {
         assert!(blinded.is_none() || path.seal_to(blinded, PaymentHash([0; 32]), [1; 32]).is_ok());
+        take(&self.0, &consent)?;
         self.note("send");
         let mut world = self.0.lock();
         world.till.sent.push((call, path.clone()));

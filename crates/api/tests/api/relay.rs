@@ -16,6 +16,12 @@ pub struct Relay {
 
 impl Relay {
     pub fn to(cluster: &Cluster, host: usize) -> (Self, Lnd) {
+        let (relay, url) = Self::before(cluster, host);
+        (relay, LightningClient::new(cluster.connect_at(url, host, cluster.admin_token())))
+    }
+
+    /// One for any client, and its address.
+    pub fn before(cluster: &Cluster, host: usize) -> (Self, String) {
         let target = cluster.configs[host].listen(Service::Api);
         let listener = cluster.runtime.block_on(TcpListener::bind((target.ip(), 0))).unwrap();
         let url = format!("https://{}", listener.local_addr().unwrap());
@@ -37,8 +43,7 @@ impl Relay {
                 to_host.write_all(&bytes[std::mem::replace(&mut passed, end)..end]).await?;
             }
         });
-        let client = cluster.connect_at(url, host, cluster.admin_token());
-        (Self { allowed, received }, LightningClient::new(client))
+        (Self { allowed, received }, url)
     }
 
     pub fn received(&self) -> usize {

@@ -135,6 +135,7 @@ impl Service {
             started: Instant::now(),
             needs: Arc::default(),
             pulse: Arc::new(Pulse::before_first_turn().into()),
+            condition: None,
         };
         Service { options, handle, landmark, inbox }
     }
@@ -265,7 +266,7 @@ impl Running {
         }
     }
 
-    fn obey(&mut self, command: Command) {
+    pub(crate) fn obey(&mut self, command: Command) {
         match command {
             Command::Wake => {}
             Command::Job(job) => job(self),

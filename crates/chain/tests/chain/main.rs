@@ -4,6 +4,7 @@
 mod adversary;
 mod books;
 mod closes;
+mod conditions;
 mod cost;
 mod doubt;
 mod early;

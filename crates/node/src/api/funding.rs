@@ -4,8 +4,8 @@
 use std::thread::sleep;
 
 use bitcoin::{FeeRate, OutPoint, Psbt, Transaction, TxOut};
-use picket_api::Failure;
 use picket_api::funding::{Funder, Proposing, Step};
+use picket_api::{Consent, Failure};
 use picket_chain::{Lease, Offer, Ticket};
 use picket_channel::{ChannelKey, Msat};
 use picket_router::{OpenRequest, Paused};
@@ -55,6 +55,7 @@ impl Ties {
         channels: &[(ChannelKey, OutPoint)],
         step: Step,
         publishes: bool,
+        consent: Consent,
     ) -> Result<(), Failure> {
         let (chain, ceiling) = (&self.active().chain, &self.0.shared.ceiling);
         let stages = self.stages(channels)?;
@@ -77,7 +78,7 @@ impl Ties {
         if step == Step::Verify {
             return Ok(());
         }
-        chain.hand(tx, publishes).map_err(refused)?;
+        self.on_chain(consent, |chain| chain.hand(tx, publishes))?;
         for (&(key, at), gain) in channels.iter().zip(gains) {
             // One that has just failed is reported below.
             self.on_owner(key, move |shard| shard.resume_with(key, at, gain)).ok();
@@ -130,6 +131,7 @@ impl Funder for Ties {
         ticket: Option<Ticket>,
         tx: Transaction,
         step: Step,
+        consent: Consent,
     ) -> Result<Vec<OutPoint>, Failure> {
         let (chain, txid) = (&self.active().chain, tx.compute_txid());
         let offer = ticket.map(|ticket| self.offer(ticket)).transpose()?;
@@ -144,7 +146,7 @@ impl Funder for Ties {
             }
         }
         let publishes = step == Step::Finalize && offer.as_ref().is_none_or(|it| it.publishes);
-        self.take_step(tx, &channels, step, publishes)?;
+        self.take_step(tx, &channels, step, publishes, consent)?;
         if let Some((ticket, offer)) = ticket.zip(offer).filter(|_| step == Step::Verify) {
             chain.offer(ticket, Offer { verified: Some(txid), ..offer }).map_err(refused)?;
         }

@@ -17,7 +17,7 @@ use bitcoin::{Address, Amount, BlockHash, FeeRate, OutPoint, TxOut, Txid};
 use picket_api::model::{Closing, PolicyChange, PolicyInForce, Progress, Snapshot};
 use picket_api::proto::picket::{Activity, ImportStatus};
 use picket_api::shared::Choices;
-use picket_api::{Change, Failure, Node, moving};
+use picket_api::{Change, Consent, Failure, Node, moving};
 use picket_chain::{Balance, Close, Estimate, OwnAddress, Sweep};
 use picket_channel::{
     ChannelKey, CloseOrder, Height, HtlcId, NodeId, PeerAddress, ShortChannelId, Source,
@@ -68,6 +68,17 @@ impl Ties {
         let owner =
             workers.directory.shard_of_channel(key).ok_or(refused("the channel is gone"))?;
         Ok(self.0.runtime.block_on(workers.ask(owner, job)))
+    }
+
+    /// Has the chain service do `job`, if the caller still consents when its turn comes.
+    fn on_chain<T>(
+        &self,
+        consent: Consent,
+        job: impl FnOnce(picket_chain::Handle) -> anyhow::Result<T>,
+    ) -> Result<T, Failure> {
+        let asked = consent.clone();
+        job(self.active().chain.provided(move || asked.take().is_ok()))
+            .map_err(|error| consent.refusal().unwrap_or_else(|| refused(error)))
     }
 
     fn ensure_live(&self) -> Result<(), Failure> {
@@ -257,7 +268,7 @@ impl Node for Ties {
         self.0.runtime.block_on(snapshot::take(self.active()))
     }
 
-    fn close(&self, key: ChannelKey, how: Closing) -> Result<(), Failure> {
+    fn close(&self, key: ChannelKey, how: Closing, consent: Consent) -> Result<(), Failure> {
         if let Closing::ByAgreement(CloseOrder { script: Some(to), .. }) = &how {
             self.active().chain.with_state(|it| it.outside().check_payee(to)).map_err(refused)?;
         }
@@ -267,7 +278,7 @@ impl Node for Ties {
             Closing::ByAgreement(order) => shard.close_as_ordered(key, &order),
         };
         let has_confirmed = || self.active().chain.with_state(|chain| chain.trail(key).is_some());
-        match self.on_owner(key, close)? {
+        match self.on_owner(key, move |shard| consent.take().map(|()| close(shard)))?? {
             Err(InDoubt::StaysOpen) => Err(Failure::in_doubt()),
             Err(InDoubt::HeldBack) if !has_confirmed() => Err(Failure::held_back()),
             Ok(Err(reason)) => Err(refused(self.committed(async {
@@ -306,8 +317,13 @@ impl Node for Ties {
         self.active().chain.feerates().map_err(refused)
     }
 
-    fn withdraw(&self, outputs: Vec<TxOut>, rate: Option<FeeRate>) -> Result<Txid, Failure> {
-        let txid = self.active().chain.withdraw_to(outputs, rate).map_err(refused)?;
+    fn withdraw(
+        &self,
+        outputs: Vec<TxOut>,
+        rate: Option<FeeRate>,
+        consent: Consent,
+    ) -> Result<Txid, Failure> {
+        let txid = self.on_chain(consent, |chain| chain.withdraw_to(outputs, rate))?;
         self.committed(async { txid })
     }
 
@@ -342,8 +358,8 @@ impl Node for Ties {
         self.committed(async { signature })
     }
 
-    fn bump(&self, txid: Txid, rate: FeeRate) -> Result<Txid, Failure> {
-        let child = self.active().chain.bump(txid, rate).map_err(refused)?;
+    fn bump(&self, txid: Txid, rate: FeeRate, consent: Consent) -> Result<Txid, Failure> {
+        let child = self.on_chain(consent, |chain| chain.bump(txid, rate))?;
         self.committed(async { child })
     }
 

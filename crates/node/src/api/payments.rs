@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use picket_api::{Changes, Failure, Only, Page, PaymentError, Payments, QueryLane};
+use picket_api::{Changes, Consent, Failure, Only, Page, PaymentError, Payments, QueryLane};
 use picket_channel::{BlindedPath, Keys, PaymentHash, Preimage};
 use picket_history::{Archive, History, Own, OwnKind, OwnPage, clock};
 use picket_router::Shard;
@@ -84,6 +84,15 @@ impl Cashier {
         self.active.workers.ask(HOME, job).await
     }
 
+    /// Has the shard do `job`, if the caller still consents when its turn comes.
+    async fn act<T: Send + 'static>(
+        &self,
+        consent: Consent,
+        job: impl FnOnce(&mut Shard) -> T + Send + 'static,
+    ) -> Result<T, Failure> {
+        self.home(move |shard| consent.take().map(|()| job(shard))).await
+    }
+
     async fn past<T: Send + 'static>(
         &self,
         query: impl FnOnce(&Archive, &History) -> Result<T, picket_history::Error> + Send + 'static,
@@ -158,13 +167,15 @@ impl Cashier {
         &self,
         (hash, order): (PaymentHash, Option<&Order>),
         is_answer: impl Fn(&Payment) -> bool,
+        consent: Consent,
         job: impl FnOnce(&mut Shard) -> T + Clone + Send + 'static,
     ) -> Result<Result<T, Payment>, Failure> {
         let _turn = self.turn(hash).await;
         let is_open = move |shard: &Shard| shard.state().own().payments.contains_key(&hash);
+        let job = move |shard: &mut Shard| consent.take().map(|()| job(shard));
         let at_once = job.clone();
         if let Some(done) = self.home(move |shard| is_open(shard).then(|| at_once(shard))).await {
-            return Ok(Ok(done));
+            return Ok(Ok(done?));
         }
         // Nothing follows a payment that succeeded, so it is the last.
         match self.ended::<Payment>(OwnKind::Payment, hash, None).await? {
@@ -177,7 +188,7 @@ impl Cashier {
                     ));
                 }
                 self.ensure_newer_than_losses(hash, dated_unix_s).await?;
-                Ok(Ok(self.home(job).await))
+                Ok(Ok(self.home(job).await?))
             }
         }
     }
@@ -251,8 +262,12 @@ impl Payments for Cashier {
         Ok(self.confirmed(added).await??)
     }
 
-    async fn cancel_invoice(&self, hash: PaymentHash) -> Result<Option<Invoice>, Failure> {
-        self.home(move |shard| shard.cancel_invoice(hash)).await;
+    async fn cancel_invoice(
+        &self,
+        hash: PaymentHash,
+        consent: Consent,
+    ) -> Result<Option<Invoice>, Failure> {
+        self.act(consent, move |shard| shard.cancel_invoice(hash)).await?;
         self.invoice(hash).await
     }
 
@@ -289,11 +304,17 @@ impl Payments for Cashier {
         self.confirmed(self.home(|shard| shard.state().own().counters).await).await
     }
 
-    async fn begin(&self, order: Order, patience: Duration) -> Result<u64, PaymentError> {
+    async fn begin(
+        &self,
+        order: Order,
+        patience: Duration,
+        consent: Consent,
+    ) -> Result<u64, PaymentError> {
         let (hash, copy) = (order.hash, order.clone());
         let begun = self.unless_ended(
             (hash, Some(&order)),
             |_| false,
+            consent,
             move |shard| shard.begin_payment(copy, patience),
         );
         let begun = begun.await?.unwrap_or(Err(Refused::Paid));
@@ -311,19 +332,26 @@ impl Payments for Cashier {
         call: u64,
         path: Path,
         blinded: Option<&BlindedPath>,
+        consent: Consent,
     ) -> Result<Attempt, PaymentError> {
         let sealed = path
             .seal_to(blinded, hash, rand::random())
             .map_err(|why| Refused::Invalid(why.into()))?;
         let (mut changes, route) = (self.changes(), path.clone());
         let sent = if let Some(index) = index {
-            self.home(move |shard| shard.continue_payment(hash, index, call, route, sealed)).await
+            self.act(consent, move |shard| shard.continue_payment(hash, index, call, route, sealed))
+                .await?
         } else {
             let is_answer = |last: &Payment| last.made_by(call, &path).is_some();
             let send = move |shard: &mut Shard| shard.send_attempt(hash, call, route, sealed);
-            self.unless_ended((hash, None), is_answer, send).await?.unwrap_or_else(|last| {
-                Ok((last.index, last.admit(call, &path)?.expect("it is paid, or has this call")))
-            })
+            self.unless_ended((hash, None), is_answer, consent, send).await?.unwrap_or_else(
+                |last| {
+                    Ok((
+                        last.index,
+                        last.admit(call, &path)?.expect("it is paid, or has this call"),
+                    ))
+                },
+            )
         };
         let (index, id) = match sent {
             Ok(sent) => sent,

@@ -1,0 +1,165 @@
+//! No call moves money once its caller may have given up.
+
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use picket_api::model::Stage;
+use picket_api::proto::lnrpc::lightning_client::LightningClient;
+use picket_api::proto::lnrpc::*;
+use picket_api::proto::{invoicesrpc, picket, routerrpc, walletrpc};
+use picket_config::HostId;
+use tonic::{Code, Status};
+
+use crate::fixture::*;
+use crate::macaroons::named;
+use crate::relay::Relay;
+
+type Call = BoxFuture<'static, Result<(), Status>>;
+
+fn call(
+    to: &Connection,
+    path: &'static str,
+    message: impl prost::Message + 'static,
+) -> (&'static str, Call) {
+    let mut grpc = tonic::client::Grpc::new(to.clone());
+    let answer = async move {
+        grpc.ready().await.unwrap();
+        let codec = tonic_prost::ProstCodec::<_, picket::Empty>::default();
+        grpc.server_streaming(tonic::Request::new(message), path.parse().unwrap(), codec)
+            .await
+            .map(drop)
+    };
+    (path, answer.boxed())
+}
+
+fn withdrawal() -> SendCoinsRequest {
+    let addr = bitcoin::Address::p2wsh(bitcoin::Script::new(), bitcoin::Network::Regtest);
+    SendCoinsRequest { addr: addr.to_string(), amount: 5_000, ..Default::default() }
+}
+
+/// One of each kind, but for openings.
+fn calls(to: &Connection) -> Vec<(&'static str, Call)> {
+    let (payment_hash, txid) = (vec![3; 32], funding(0).txid.to_string());
+    let hop = Hop {
+        chan_id: scid(0),
+        pub_key: node_id(1).to_string(),
+        amt_to_forward_msat: 1_000,
+        expiry: 600,
+        ..Default::default()
+    };
+    let route = Route {
+        hops: vec![hop],
+        total_amt_msat: 1_000,
+        total_time_lock: 600,
+        ..Default::default()
+    };
+    let along = routerrpc::SendToRouteRequest {
+        payment_hash: payment_hash.clone(),
+        route: Some(route),
+        ..Default::default()
+    };
+    let pay = routerrpc::SendPaymentRequest {
+        dest: node_id(1).0.into(),
+        payment_hash: payment_hash.clone(),
+        amt: 1_000,
+        ..Default::default()
+    };
+    let point = ChannelPoint { funding_txid_str: txid.clone(), ..Default::default() };
+    let force =
+        CloseChannelRequest { channel_point: Some(point), force: true, ..Default::default() };
+    let close = picket::CloseRequest { channel: funding(0).to_string(), ..Default::default() };
+    let outpoint = Some(OutPoint { txid_str: txid.clone(), ..Default::default() });
+    let bump = walletrpc::BumpFeeRequest { outpoint, sat_per_vbyte: 9, ..Default::default() };
+    let withdraw =
+        picket::WithdrawRequest { address: withdrawal().addr, amount_sat: 5_000, sat_per_vb: None };
+    vec![
+        call(to, "/lnrpc.Lightning/SendCoins", withdrawal()),
+        call(to, "/lnrpc.Lightning/CloseChannel", force),
+        call(to, "/routerrpc.Router/SendPaymentV2", pay),
+        call(to, "/routerrpc.Router/SendToRoute", along.clone()),
+        call(to, "/routerrpc.Router/SendToRouteV2", along),
+        call(
+            to,
+            "/invoicesrpc.Invoices/CancelInvoice",
+            invoicesrpc::CancelInvoiceMsg { payment_hash },
+        ),
+        call(to, "/walletrpc.WalletKit/BumpFee", bump),
+        call(to, "/picket.Operator/Bump", picket::BumpRequest { txid, sat_per_vb: 9.0 }),
+        call(to, "/picket.Operator/CloseChannel", close.clone()),
+        call(to, "/picket.Operator/CloseChannelOnTerms", close),
+        call(to, "/picket.Operator/Withdraw", withdraw),
+    ]
+}
+
+#[test]
+fn no_call_that_arrives_after_its_caller_has_gone_silent_moves_money() {
+    let cluster = Cluster::start(&[Stage::Active]);
+    for host in [0, 1] {
+        let (mut relay, url) = Relay::before(&cluster, host);
+        let connection = cluster.connect_at(url, host, cluster.admin_token());
+        cluster.wait(LightningClient::new(connection.clone()).get_info(GetInfoRequest {})).unwrap();
+        let (before, effects) = (relay.received(), cluster.world.lock().effects);
+        relay.pass_only(before);
+        let calls =
+            Vec::from_iter(calls(&connection).into_iter().map(|it| cluster.runtime.spawn(it.1)));
+        cluster.runtime.block_on(relay.until_received(before + 500));
+        std::thread::sleep(Duration::from_millis(300));
+        relay.pass_only(relay.received());
+        std::thread::sleep(Duration::from_millis(300));
+        assert_eq!(cluster.world.lock().effects, effects);
+        calls.iter().for_each(|call| call.abort());
+    }
+}
+
+#[test]
+fn no_call_moves_money_if_its_macaroon_is_revoked_while_it_waits() {
+    let cluster = Cluster::start(&[Stage::Active]);
+    let revoked = cluster.world.lock().choices.clone();
+    let connection = cluster.connect(0, named(&cluster, "tool admin").unwrap());
+    let valid = cluster.world.lock().choices.clone();
+    for (path, call) in calls(&connection) {
+        let (world, revoked) = (cluster.world.clone(), revoked.clone());
+        cluster.world.lock().choices = valid.clone();
+        cluster.world.lock().before_effect = Some(Box::new(move || world.lock().choices = revoked));
+        let refusal = cluster.runtime.block_on(call).expect_err(path);
+        assert_eq!(refusal.code(), Code::Unauthenticated, "{path}: {refusal}");
+        assert_eq!(cluster.world.lock().effects, 0, "{path}");
+    }
+}
+
+#[test]
+fn a_withdrawal_that_the_node_comes_to_after_its_caller_has_hung_up_is_not_made() {
+    let cluster = Cluster::start(&[]);
+    cluster.world.lock().stuck = Some(HostId::ALL[0]);
+    let mut lnd = cluster.lnd(0);
+    let mut first = lnd.clone();
+    let first = cluster.runtime.spawn(async move { first.send_coins(withdrawal()).await });
+    cluster.await_calls(1);
+    first.abort();
+    cluster.runtime.block_on(first).unwrap_err();
+    // The repeat's `PING` is answered behind the cancellation.
+    let repeat = cluster.runtime.spawn(async move { lnd.send_coins(withdrawal()).await });
+    cluster.await_calls(2);
+    std::thread::sleep(Duration::from_millis(300));
+    cluster.world.lock().stuck = None;
+    cluster.runtime.block_on(repeat).unwrap().unwrap();
+    cluster.stop_api(0);
+    assert_eq!(cluster.world.lock().effects, 1);
+}
+
+#[test]
+fn a_withdrawal_that_the_node_comes_to_after_its_deadline_says_that_it_did_nothing() {
+    let cluster = Cluster::start(&[]);
+    cluster.world.lock().renewed_ms = 1_900;
+    for (wanted_ms, effects) in [("0", 0), ("15000", 1)] {
+        let delay = || std::thread::sleep(Duration::from_millis(100));
+        cluster.world.lock().before_effect = Some(Box::new(delay));
+        let mut copy = tonic::Request::new(withdrawal());
+        copy.metadata_mut().insert("picket-passed-on", "1 0".parse().unwrap());
+        copy.metadata_mut().insert("picket-wanted-ms", wanted_ms.parse().unwrap());
+        let answer = cluster.wait(cluster.lnd(0).send_coins(copy));
+        let is_unstarted = answer.is_err_and(|it| it.metadata().contains_key("picket-unstarted"));
+        assert_eq!((is_unstarted, cluster.world.lock().effects), (effects == 0, effects));
+    }
+}
