@@ -11,7 +11,7 @@ use ring::hmac;
 use tonic::Status;
 
 use crate::instance::Instance;
-use crate::macaroon::{Grant, Oven, preset};
+use crate::macaroon::{BAKE, Grant, Oven, preset};
 use crate::methods::{self, Call, PRICING, SEED};
 use crate::shared::Token;
 
@@ -42,7 +42,7 @@ pub struct Holder {
     pub access: Access,
     /// The id of the token, or of the one from which the macaroon descends.
     pub token: String,
-    /// A token has no lineage. The caveats are the [lasting](crate::macaroon::Caveats::lasting) ones.
+    /// A token has no lineage. The caveats are those that bind the call to its end.
     pub grant: Grant,
     address: Option<IpAddr>,
 }
@@ -140,8 +140,11 @@ impl Tokens {
         let mut holder = self.recognise(headers).map_err(Status::unauthenticated)?;
         holder.address = self.address(headers);
         holder.grant.caveats.check(holder.address).map_err(Status::unauthenticated)?;
-        holder.grant.caveats = holder.grant.caveats.lasting();
         let (call, needs) = methods::find(path)?;
+        // By these a holder could go on acting after its timeout.
+        if call != Call::Duplex && path != BAKE {
+            holder.grant.caveats = holder.grant.caveats.lasting();
+        }
         let refusal = match holder.access {
             access if (needs == SEED) != (access == Access::Keyholder) => {
                 "tokens are managed by `picket token`, with a key that allows nothing else".into()
@@ -158,7 +161,7 @@ impl Tokens {
         Err(Status::permission_denied(refusal))
     }
 
-    /// Why a stream that `holder` began must end, if it must.
+    /// Why a call that `holder` began must end, if it must.
     pub fn lapse(&self, holder: &Holder) -> Option<Status> {
         let (choices, Grant { lineage, caveats, .. }) =
             (self.instance.member.choices(), &holder.grant);

@@ -11,6 +11,7 @@ use tonic::Status;
 
 const MAX_REQUEST_BYTES: usize = 4 << 20;
 const REQUEST_WITHIN: Duration = Duration::from_secs(10);
+/// Of streams, and of other calls. Streams last, so they must not take every place.
 const MAX_CALLS: usize = 4_096;
 /// A message up to this size needs only its call's place, so large ones never keep it out.
 const SMALL_BYTES: usize = 8 << 10;
@@ -21,6 +22,7 @@ const MAX_LARGE_BYTES: usize = 128 << 20;
 #[derive(Default)]
 pub struct Budget {
     calls: Arc<AtomicUsize>,
+    streams: Arc<AtomicUsize>,
     large_bytes: Arc<AtomicUsize>,
 }
 
@@ -61,8 +63,8 @@ impl<T: AsRef<[u8]>> AsRef<[u8]> for Counted<T> {
 
 impl Budget {
     /// A place for one more call.
-    pub fn enter(&self) -> Result<Share, Status> {
-        let mut place = Share(self.calls.clone(), 0);
+    pub fn enter(&self, is_stream: bool) -> Result<Share, Status> {
+        let mut place = Share(if is_stream { &self.streams } else { &self.calls }.clone(), 0);
         place.grow(1, MAX_CALLS).map(|()| place)
     }
 

@@ -35,7 +35,7 @@ use crate::resend::{
     CALL_NUMBER, HAS_WAITED, fenced, is_unstarted, never_arrived, rebuild, unstarted,
 };
 use crate::stamp::{CALLERS_STAMP, Stamp, TOO_LATE};
-use crate::streams::until;
+use crate::streams::{heard_while, until};
 
 /// Holds the [`Stamp`] of a call that a standby passed on. That is never passed on again.
 const PASSED_ON: &str = "picket-passed-on";
@@ -71,6 +71,8 @@ pub struct Dispatcher {
     /// Readers have their own, and so cannot keep the operator out.
     for_readers: Budget,
     for_operators: Budget,
+    /// No other caller can keep the seed's key from revoking it.
+    for_keyholder: Budget,
     /// What urgent calls have logged since the store last had room.
     urgent_bytes: AtomicUsize,
 }
@@ -108,6 +110,7 @@ impl Dispatcher {
             setting: Arc::default(),
             for_readers: Budget::default(),
             for_operators: Budget::default(),
+            for_keyholder: Budget::default(),
             urgent_bytes: AtomicUsize::new(0),
         })
     }
@@ -124,7 +127,8 @@ impl Dispatcher {
         self.await_token(&parts.headers).await;
         let (call, holder) = self.tokens.admit(path, &parts.headers)?;
         let budget = match holder.access {
-            Access::Admin | Access::Keyholder => &self.for_operators,
+            Access::Keyholder => &self.for_keyholder,
+            Access::Admin => &self.for_operators,
             Access::Read | Access::Fees => &self.for_readers,
         };
         Ok((call, holder, budget))
@@ -134,7 +138,7 @@ impl Dispatcher {
         let (mut parts, body) = request.into_parts();
         let (call, holder, budget) = self.admit(parts.uri.clone().path(), &mut parts).await?;
         let mut request = Request::from_parts(parts, body);
-        let place = budget.enter()?;
+        let place = budget.enter(call.is_stream())?;
         if !call.is_stream() {
             let (parts, body) = self.deliver(call, request, budget).await?.into_parts();
             let body = if call.is_read() { budget.send(body).await? } else { body };
@@ -245,6 +249,11 @@ impl Dispatcher {
                 };
                 let mut copy = copy();
                 copy.extensions_mut().insert(holder.clone());
+                if call == Call::Duplex {
+                    let (this, holder) = (self.clone(), holder.clone());
+                    copy = copy
+                        .map(|it| heard_while(it, move || this.tokens.lapse(&holder).is_none()));
+                }
                 // It goes with this future, if the caller hangs up.
                 let waiting = Arc::new((self.clone(), holder));
                 let consent = deadline.map(|deadline| consent(&waiting, deadline));

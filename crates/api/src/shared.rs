@@ -222,6 +222,16 @@ impl Choices {
         self.root_keys.retain(|key| self.tokens.iter().any(|token| token.id() == key.token));
     }
 
+    /// Whether [`remove_expired_keys`](Self::remove_expired_keys) would change anything.
+    pub fn has_expired_keys(&self) -> bool {
+        self.root_keys.has_any_to_remove()
+    }
+
+    /// Ends expired macaroons for good, whatever any clock says later.
+    pub fn remove_expired_keys(&mut self) {
+        self.root_keys.retain(|_| true);
+    }
+
     /// What a host's files say that has no effect, though whoever wrote it may expect one.
     pub fn ignored_in_files(&self, config: &Config) -> Vec<String> {
         let values = |values| SharedSettings::with(values).unwrap_or_default().values();

@@ -1,39 +1,78 @@
-//! Ending a streamed answer from outside.
+//! Ending a streamed call from outside, whether or not its caller reads.
 
 use std::convert::Infallible;
+use std::pin::Pin;
+use std::sync::{Arc, Mutex};
+use std::task::{Poll, ready};
 
 use axum::body::Body;
 use axum::http::HeaderMap;
-use futures_util::stream::unfold;
-use http_body::Frame;
-use http_body_util::{BodyExt, StreamBody};
+use futures_util::{FutureExt, StreamExt, stream};
+use http_body::{Body as _, Frame};
+use http_body_util::{BodyStream, StreamBody};
+use tokio::sync::oneshot;
 use tonic::Status;
 
 /// `body`, which ends with the status that `end` gives if that comes first. The error of a body that
 /// breaks off ends with `advice`.
+///
+/// The server polls a body only while its caller reads, so `end` has a task of its own, which drops
+/// `body` and all that it holds. Only the status waits for the caller.
 pub fn until(
     body: Body,
     advice: &'static str,
     end: impl Future<Output = Status> + Send + 'static,
 ) -> Body {
-    let next = move |state: Option<(Body, _)>| async move {
-        let (mut body, mut end) = state?;
-        let status: Status = tokio::select! {
-            frame = body.frame() => match frame? {
-                Ok(frame) => return Some((Ok::<_, Infallible>(frame), Some((body, end)))),
-                Err(error) => {
-                    tracing::debug!(%error, "a stream broke off");
-                    Status::unavailable(format!("the connection to the active host broke; {advice}"))
-                }
-            },
-            status = &mut end => status,
-        };
-        let mut trailers = HeaderMap::new();
-        status.add_header(&mut trailers).ok()?;
-        Some((Ok(Frame::trailers(trailers)), None))
-    };
-    let is_empty = http_body::Body::is_end_stream(&body);
-    let frames = unfold(Some((body, Box::pin(end))), next);
     // A refusal has its status in the headers, and must have no body.
-    if is_empty { Body::empty() } else { Body::new(StreamBody::new(frames)) }
+    if body.is_end_stream() {
+        return Body::empty();
+    }
+    let (slot, (mut tell, mut told)) = (Arc::new(Mutex::new(Some(body))), oneshot::channel());
+    let watched = Arc::downgrade(&slot);
+    tokio::spawn(async move {
+        tokio::select! {
+            status = end => {
+                drop(watched.upgrade().and_then(|slot| slot.lock().ok()?.take()));
+                tell.send(status).ok();
+            }
+            () = tell.closed() => {}
+        }
+    });
+    let mut has_ended = false;
+    Body::new(StreamBody::new(stream::poll_fn(move |context| {
+        if has_ended {
+            return Poll::Ready(None);
+        }
+        let status =
+            match (told.poll_unpin(context), &mut *slot.lock().expect("nothing panics under it")) {
+                (Poll::Ready(status), _) => status.ok(),
+                (_, None) => return Poll::Pending,
+                (_, Some(body)) => match ready!(Pin::new(body).poll_frame(context)).transpose() {
+                    Ok(frame) => return Poll::Ready(frame.map(Ok::<_, Infallible>)),
+                    Err(error) => {
+                        tracing::debug!(%error, "a stream broke off");
+                        Some(Status::unavailable(format!(
+                            "the connection to the active host broke; {advice}"
+                        )))
+                    }
+                },
+            };
+        has_ended = true;
+        let mut trailers = HeaderMap::new();
+        let added = status.and_then(|status| status.add_header(&mut trailers).ok());
+        Poll::Ready(added.map(|()| Ok(Frame::trailers(trailers))))
+    })))
+}
+
+/// A caller's stream, which falls silent at the first frame that comes when `holds` does not.
+pub fn heard_while(
+    body: tonic::body::Body,
+    holds: impl Fn() -> bool + Send + 'static,
+) -> tonic::body::Body {
+    tonic::body::Body::new(StreamBody::new(BodyStream::new(body).then(move |frame| {
+        match holds() || frame.is_err() {
+            true => std::future::ready(frame).left_future(),
+            false => std::future::pending().right_future(),
+        }
+    })))
 }

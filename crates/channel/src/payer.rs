@@ -74,7 +74,7 @@ pub struct Fault {
     pub from: Option<usize>,
     /// The BOLT 4 code, or 0 if there is none to read.
     pub code: u16,
-    /// What follows the code.
+    /// What follows the code, cut to [`Fault::MAX_DATA`]. Earlier releases kept all of it.
     #[serde(with = "serde_bytes")]
     pub data: Vec<u8>,
 }
@@ -238,9 +238,16 @@ impl Sealed {
 }
 
 impl Fault {
+    /// What a failure of the usual size has room for. A longer `channel_update` goes unread.
+    pub const MAX_DATA: usize = 254;
+
     fn new(from: Option<usize>, message: &[u8]) -> Self {
         let (code, data) = message.split_first_chunk().unwrap_or((&[0; 2], &[]));
-        Self { from, code: u16::from_be_bytes(*code), data: data.to_vec() }
+        Self {
+            from,
+            code: u16::from_be_bytes(*code),
+            data: data[..data.len().min(Self::MAX_DATA)].to_vec(),
+        }
     }
 
     /// The `channel_update` that came with it. Its signature has not been checked.
@@ -321,6 +328,12 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn little_of_a_long_failure_is_kept() {
+        let fault = Fault::new(Some(1), &[&[0x10, 0x0c][..], &[7; 30_000]].concat());
+        assert_eq!((fault.from, fault.code, fault.data.len()), (Some(1), 0x100c, Fault::MAX_DATA));
     }
 
     #[test]

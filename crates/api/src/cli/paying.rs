@@ -181,7 +181,9 @@ async fn pay(session: &mut Session, request: SendPaymentRequest, hash: Vec<u8>) 
             Err(status) if is_in_flight || was_cut_off && status.code() == Code::AlreadyExists => {
                 has_begun = true
             }
-            Err(status) if has_stray_call => return Err(cannot_tell(status.message())),
+            Err(status) if has_begun || has_stray_call => {
+                return Err(cannot_tell(status.message()));
+            }
             Err(status) => bail!(status),
         }
         let has_time = || Instant::now() < deadline;

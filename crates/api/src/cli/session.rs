@@ -77,7 +77,8 @@ impl Session {
         Ok(Self {
             lnd: LightningClient::new(transport.clone())
                 .max_decoding_message_size(MAX_ANSWER_BYTES),
-            router: RouterClient::new(transport.clone()),
+            router: RouterClient::new(transport.clone())
+                .max_decoding_message_size(MAX_ANSWER_BYTES),
             invoices: InvoicesClient::new(transport.clone()),
             wallet: WalletKitClient::new(transport.clone()),
             books: BooksClient::new(transport.clone()).max_decoding_message_size(MAX_ANSWER_BYTES),

@@ -3,7 +3,7 @@
 //! Each is one last hop, from its introduction node to the key that signed the invoice. Its channel
 //! id is its place in the invoice, so an attempt is stored like any other.
 
-use picket_channel::{BlindedPath, Msat, NodeId, Path, ShortChannelId};
+use picket_channel::{BlindedPath, Msat, NodeId, Path, Point, ShortChannelId};
 use picket_graph::{Edge, Policy};
 use tonic::Status;
 
@@ -14,6 +14,9 @@ use crate::proto::lnrpc;
 pub struct BlindedPaths(Vec<(ShortChannelId, BlindedPath)>);
 
 impl BlindedPaths {
+    /// Where a search takes them to lead. It is no key, so no channel leads there too.
+    pub const END: NodeId = Point([0; 33]);
+
     pub async fn new(
         all: Vec<BlindedPath>,
         us: NodeId,
@@ -39,8 +42,8 @@ impl BlindedPaths {
         self.0.is_empty()
     }
 
-    pub fn edges(&self, target: NodeId) -> impl Iterator<Item = Edge> {
-        self.0.iter().map(move |(scid, path)| {
+    pub fn edges(&self) -> impl Iterator<Item = Edge> {
+        self.0.iter().map(|(scid, path)| {
             let policy = Policy {
                 expiry_delta: path.toll.expiry_delta,
                 min_htlc: path.min_htlc,
@@ -50,7 +53,7 @@ impl BlindedPaths {
                 rate_ppm: path.toll.rate_ppm,
                 ..Policy::default()
             };
-            Edge { pair: [path.introduction(), target], scid: *scid, policy, inbound: (0, 0) }
+            Edge { pair: [path.introduction(), Self::END], scid: *scid, policy, inbound: (0, 0) }
         })
     }
 

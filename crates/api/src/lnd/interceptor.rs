@@ -1,11 +1,13 @@
 //! `HtlcInterceptor`: a tool rules on each forward before it is routed.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::stream::{BoxStream, StreamExt, unfold};
 use picket_channel::{Failure, FailureCode, HtlcId, Preimage, ShortChannelId};
 use picket_router::{Intercepted, Ruling};
 use tokio::sync::mpsc::{self, Receiver, Sender};
+use tokio::time::{Instant, timeout};
 use tonic::{Request, Status, Streaming};
 
 use super::seat::UNSEATED;
@@ -20,10 +22,16 @@ use crate::proto::routerrpc::{
 
 /// Past this, a tool that does not read is not asked, and those forwards fail in their time.
 const MAX_UNREAD: usize = 100_000;
+/// An older question is not sent: the tool could pay out for a forward that is about to fail. A tool
+/// that takes none for this long loses its seat.
+const FRESH_FOR: Duration = Duration::from_secs(30);
 /// A failure as BOLT 4 pads it, which is also all that LND takes.
 const FAILURE_BYTES: usize = 292;
 
 pub type Questions = BoxStream<'static, Result<Question, Status>>;
+
+/// A question, and when the router asked it.
+type Dated = (Intercepted, Instant);
 
 pub async fn start(
     instance: Arc<Instance>,
@@ -33,9 +41,8 @@ pub async fn start(
     let node = active.node.clone();
     let (seat, line, answers) =
         active.interceptor.take(request, "another tool is intercepting HTLCs").await?;
-    let ((tool, intercepted), (questions, asked)) =
-        (mpsc::channel(MAX_UNREAD), mpsc::channel(1_024));
-    node.set_interceptor(Some(Arc::new(move |it| _ = tool.try_send(it))));
+    let ((tool, intercepted), (questions, asked)) = (mpsc::channel(MAX_UNREAD), mpsc::channel(1));
+    node.set_interceptor(Some(Arc::new(move |it| _ = tool.try_send((it, Instant::now())))));
     tokio::spawn(async move {
         let outcome = converse(&instance, &line, intercepted, answers, &questions).await;
         node.set_interceptor(None);
@@ -44,15 +51,23 @@ pub async fn start(
             questions.send(Err(status)).await.ok();
         }
     });
-    Ok(unfold(asked, async |mut asked| Some((asked.recv().await?, asked))).boxed())
+    Ok(fresh(asked, FRESH_FOR))
+}
+
+/// Those that are no older than `age` when the tool can take them.
+fn fresh(asked: Receiver<Result<Dated, Status>>, age: Duration) -> Questions {
+    unfold(asked, async |mut asked| Some((asked.recv().await?, asked)))
+        .filter(move |it| std::future::ready(!matches!(it, Ok((_, at)) if at.elapsed() > age)))
+        .map(|it| Ok(question(&it?.0)))
+        .boxed()
 }
 
 async fn converse(
     instance: &Instance,
     line: &Line,
-    intercepted: Receiver<Intercepted>,
+    intercepted: Receiver<Dated>,
     mut answers: Streaming<Answer>,
-    questions: &Sender<Result<Question, Status>>,
+    questions: &Sender<Result<Dated, Status>>,
 ) -> Result<(), Status> {
     let active = instance.active()?;
     let listen = async {
@@ -74,7 +89,7 @@ async fn converse(
     };
     tokio::select! {
         () = questions.closed() => Ok(()),
-        () = ask(active, intercepted, questions) => Ok(()),
+        outcome = ask(active, intercepted, questions) => outcome,
         outcome = listen => outcome,
         status = give_way => Err(status),
     }
@@ -83,16 +98,27 @@ async fn converse(
 /// A tool may pay out on a question, so it gets only those that have committed.
 async fn ask(
     active: &Active,
-    mut intercepted: Receiver<Intercepted>,
-    questions: &Sender<Result<Question, Status>>,
-) {
+    mut intercepted: Receiver<Dated>,
+    questions: &Sender<Result<Dated, Status>>,
+) -> Result<(), Status> {
     let mut batch = Vec::new();
     while intercepted.recv_many(&mut batch, MAX_UNREAD).await > 0 {
         while active.run(|node| node.commit_turns()).await.is_err() {}
         for it in batch.drain(..) {
-            questions.send(Ok(question(&it))).await.ok();
+            offer(questions, it, FRESH_FOR).await?;
         }
     }
+    Ok(())
+}
+
+async fn offer(
+    questions: &Sender<Result<Dated, Status>>,
+    it: Dated,
+    patience: Duration,
+) -> Result<(), Status> {
+    let unread =
+        |_| Status::aborted(format!("this tool read no question for {patience:?}; call again"));
+    timeout(patience, questions.send(Ok(it))).await.map(drop).map_err(unread)
 }
 
 fn question(it: &Intercepted) -> Question {
@@ -141,5 +167,28 @@ fn failure(Answer { failure_code, failure_message, .. }: Answer) -> Result<Failu
         _ => Err(
             "`failure_code` is TEMPORARY_CHANNEL_FAILURE, or INVALID_ONION_VERSION, _HMAC or _KEY",
         ),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use picket_channel::{ChannelKey, Height, Onion, PaymentHash, Source};
+
+    use super::*;
+
+    fn dated(number: u8) -> Dated {
+        let source = Source { channel: ChannelKey(1), htlc: HtlcId(number.into()) };
+        let (scids, hash) = ([ShortChannelId(1); 2], PaymentHash([number; 32]));
+        let (legs, onion) = (Default::default(), Arc::new(Onion([0; Onion::LENGTH])));
+        (Intercepted { source, scids, hash, legs, onion, fails_at: Height(9) }, Instant::now())
+    }
+
+    #[tokio::test]
+    async fn a_tool_that_does_not_read_is_cut_off_and_never_gets_the_questions_that_waited() {
+        let ((questions, asked), age) = (mpsc::channel(1), Duration::from_millis(20));
+        offer(&questions, dated(1), age).await.unwrap();
+        offer(&questions, dated(2), age * 2).await.unwrap_err();
+        drop(questions);
+        assert_eq!(fresh(asked, age).count().await, 0);
     }
 }

@@ -167,7 +167,7 @@ fn failure(fault: &Fault) -> Failure {
     let mut failure = Failure {
         code: code.into(),
         failure_source_index: from as u32,
-        channel_update: fault.update().map(update),
+        channel_update: fault.update().filter(|_| fault.data.len() <= Fault::MAX_DATA).map(update),
         ..Failure::default()
     };
     let number = |at: usize, length: usize| {
@@ -211,6 +211,14 @@ mod tests {
     use picket_channel::{Point, Preimage};
 
     use super::*;
+
+    #[test]
+    fn a_long_failure_that_an_earlier_release_kept_makes_no_long_answer() {
+        let data = [&[0; 8][..], &30_000_u16.to_be_bytes(), &[1; 30_000]].concat();
+        let fault = Fault { from: Some(1), code: 0x100c, data };
+        assert!(fault.update().is_some());
+        assert!(prost::Message::encoded_len(&failure(&fault)) < 500);
+    }
 
     #[test]
     fn a_keysends_preimage_is_shown_only_once_it_is_paid() {

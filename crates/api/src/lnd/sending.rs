@@ -12,7 +12,7 @@ use bitcoin::FeeRate;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use picket_channel::{
-    BlindedPath, Fault, Height, Hop, Limits, Msat, Path, PaymentHash, ShortChannelId,
+    BlindedPath, Fault, Height, Hop, Limits, Msat, NodeId, Path, PaymentHash, ShortChannelId,
 };
 use picket_graph::Query;
 use picket_history::clock;
@@ -49,6 +49,7 @@ const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(250);
 
 struct Plan {
     order: Order,
+    payee: NodeId,
     wish: Wish,
     /// What the payee is told, with no hops.
     ending: Path,
@@ -136,6 +137,21 @@ pub async fn attempt(
     Ok(attempt)
 }
 
+/// `refusal`, unless `hash` is paid or in flight. A caller that repeats its call must not conclude
+/// that it has not paid.
+async fn unless_paid(
+    instance: &Instance,
+    hash: PaymentHash,
+    refusal: Status,
+) -> Result<Status, Status> {
+    let last = instance.active()?.node.payments().payment(hash, None).await?;
+    Ok(match last.map(|payment| payment.status()) {
+        Some(own::Status::Succeeded(_)) => PaymentError::from(Refused::Paid).into(),
+        Some(own::Status::InFlight) => PaymentError::from(Refused::InFlight).into(),
+        Some(own::Status::Failed(_)) | None => refusal,
+    })
+}
+
 impl Plan {
     async fn of(mut request: SendPaymentRequest, instance: &Instance) -> Result<Self, Status> {
         let invalid = Status::invalid_argument;
@@ -167,16 +183,11 @@ impl Plan {
             match own::request::payable(invoice.clone()) {
                 Ok(()) if clock::unix_ms() <= expires_unix_s.saturating_mul(1000) => {}
                 unpayable => {
-                    // A caller that repeats its call must not conclude that it has not paid.
-                    let last = instance.active()?.node.payments().payment(hash, None).await?;
-                    let refused = match last.map(|payment| payment.status()) {
-                        Some(own::Status::Succeeded(_)) => Refused::Paid,
-                        Some(own::Status::InFlight) => Refused::InFlight,
-                        Some(own::Status::Failed(_)) | None => {
-                            unpayable.err().unwrap_or(Refused::Invalid("invoice expired".into()))
-                        }
-                    };
-                    return Err(PaymentError::from(refused).into());
+                    let refused =
+                        unpayable.err().unwrap_or(Refused::Invalid("invoice expired".into()));
+                    return Err(
+                        unless_paid(instance, hash, PaymentError::from(refused).into()).await?
+                    );
                 }
             }
             paths = own::request::blinded_paths(&invoice).map_err(PaymentError::from)?;
@@ -195,7 +206,11 @@ impl Plan {
             return Err(invalid("the amount is missing, or is more than there is"));
         }
         let us = instance.active()?.view().await?.snapshot.node_id;
-        let blinded = BlindedPaths::new(paths, us, &*instance.active()?.node.payments()).await?;
+        let blinded = match BlindedPaths::new(paths, us, &*instance.active()?.node.payments()).await
+        {
+            Ok(blinded) => blinded,
+            Err(refusal) => return Err(unless_paid(instance, hash, refusal).await?),
+        };
         if target == us && !request.allow_self_payment {
             return Err(invalid("self-payments not allowed"));
         }
@@ -215,7 +230,8 @@ impl Plan {
         };
         if !blinded.is_empty() {
             // A path has the payee's blocks and its spare ones, and may refuse a later expiry.
-            (wish.final_blocks, wish.hints) = (0, blinded.edges(target).collect());
+            (wish.target, wish.final_blocks) = (BlindedPaths::END, 0);
+            wish.hints = blinded.edges().collect();
         }
         let ending = Path {
             hops: Vec::new(),
@@ -234,6 +250,7 @@ impl Plan {
         Ok(Self {
             limits: (instance.member.choices().settings().channels.clone(), market.normal),
             order: Order { hash, amount, request: request.payment_request.trim().to_owned() },
+            payee: target,
             wish,
             ending,
             blinded,
@@ -403,10 +420,9 @@ impl Plan {
             match found.ok().flatten().filter(|_| amount <= self.largest_part) {
                 _ if Instant::now() >= deadline => return Err(Reason::Timeout),
                 Some(route) => {
-                    parts.push(Path {
-                        hops: pathfinding::onion_hops(view, &route),
-                        ..self.ending.clone()
-                    });
+                    let mut hops = pathfinding::onion_hops(view, &route);
+                    hops.last_mut().expect("a route has a hop").node = self.payee;
+                    parts.push(Path { hops, ..self.ending.clone() });
                 }
                 None if !is_last && amount >= SMALLEST_PART + SMALLEST_PART => {
                     progress.size = Msat(amount.0.div_ceil(2));
@@ -470,7 +486,7 @@ impl Plan {
         match failure_code(fault.code) {
             // The next expiry still comes from our own tip, or the payee could lock our funds.
             FailureCode::IncorrectOrUnknownPaymentDetails
-                if blinded.is_none()
+                if self.blinded.is_empty()
                     && payees_tip.0
                         > last.expiry.0.saturating_sub(self.wish.final_blocks - SPARE_BLOCKS) =>
             {

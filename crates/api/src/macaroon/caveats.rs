@@ -4,6 +4,7 @@ use std::net::IpAddr;
 use std::time::{Duration, SystemTime};
 
 use ipnet::IpNet;
+use picket_history::clock;
 use time::OffsetDateTime;
 use time::format_description::well_known::Rfc3339;
 
@@ -19,6 +20,10 @@ enum Condition {
 /// Each caveat's text and its meaning, oldest first.
 #[derive(Clone, Default)]
 pub struct Caveats(Vec<(String, Condition)>);
+
+fn now() -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::from_millis(clock::unix_ms())
+}
 
 impl Condition {
     fn parse(text: &str) -> Option<Self> {
@@ -54,7 +59,7 @@ impl Caveats {
 
     /// Says which of them does not hold now, for a caller at this address.
     pub fn check(&self, caller: Option<IpAddr>) -> Result<(), String> {
-        let now = SystemTime::now();
+        let now = now();
         self.0.iter().try_for_each(|(text, condition)| match *condition {
             Condition::Before(end) if now >= end => {
                 let now = humantime::format_rfc3339_seconds(now);
@@ -68,13 +73,12 @@ impl Caveats {
         })
     }
 
-    /// Those that bind a stream to its end, and the macaroons that this one bakes. That is all but
-    /// the timeout that `lncli` adds for one call, which is short, and is followed by at most a
-    /// lock to one address.
+    /// Those that bind a stream of answers to its end. That is all but a timeout that `lncli` may
+    /// have added for one call, which is short, and is followed by at most a lock to one address.
     pub fn lasting(&self) -> Self {
         let mut caveats = self.0.clone();
         let last = caveats.iter().rposition(|(_, it)| matches!(it, Condition::Before(_)));
-        let soon = SystemTime::now() + CALL_TIMEOUT;
+        let soon = now() + CALL_TIMEOUT;
         if let Some(last) = last
             && matches!(caveats[last].1, Condition::Before(end) if end <= soon)
             && caveats.len() - last <= 2

@@ -1,8 +1,7 @@
 //! LND's calls that bake, list and revoke macaroons.
 
-use std::time::UNIX_EPOCH;
-
 use itertools::Itertools;
+use picket_history::clock;
 use tonic::{Request, Status};
 
 use super::stored::RootKey;
@@ -35,6 +34,13 @@ pub async fn bake(
         // `lncli` adds the expiry afterwards, and in its last minute it would pass for a call's timeout.
         return Err(Status::permission_denied(
             "only the admin token can make a macaroon that bakes; use `picket macaroon bake`",
+        ));
+    }
+    if baker.grant.caveats.lasting().texts().ne(baker.grant.caveats.texts()) {
+        return Err(Status::failed_precondition(
+            "the calling macaroon ends within 90 s, and so would the new one. `lncli` adds such a \
+             timeout to each call: give it `--macaroontimeout SECONDS` for the new macaroon's life, \
+             or use `picket macaroon bake`",
         ));
     }
     let key = RootKey {
@@ -75,7 +81,7 @@ fn check(request: &BakeMacaroonRequest) -> Result<(), String> {
     let is_plain = name.len() <= MAX_NAME_BYTES
         && name.starts_with(|c: char| c.is_ascii_alphabetic())
         && name.chars().all(|c| c.is_ascii_alphanumeric() || "-_.".contains(c));
-    let future = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() + 1..=LATEST_EXPIRY_UNIX_S;
+    let future = clock::unix_ms() / 1000 + 1..=LATEST_EXPIRY_UNIX_S;
     Err(if permissions.is_empty() || permissions.iter().any(is_odd) {
         "give one or more permissions, each an entity and an action, such as info:read".into()
     } else if permissions.iter().map(prost::Message::encoded_len).sum::<usize>() > 1 << 16 {
@@ -110,7 +116,9 @@ pub async fn list(instance: &Instance) -> Result<ListMacaroonIDsResponse, Status
 }
 
 pub async fn delete(instance: &Instance, id: u64) -> Result<DeleteMacaroonIdResponse, Status> {
-    let deleted = list(instance).await?.root_key_ids.contains(&id);
+    // Readers can fill the lane for reads.
+    let before = instance.active()?.run(|node| node.choices()).await?;
+    let deleted = before.root_keys.valid().any(|key| key.id == id);
     let remove = move |choices: &mut Choices| {
         choices.root_keys.retain(|key| key.id != id);
         Ok(())

@@ -1,8 +1,7 @@
 //! The root keys, as the log keeps them from level 2. Removing one revokes its macaroons.
 
-use std::time::{Duration, UNIX_EPOCH};
-
 use anyhow::{Result, ensure};
+use picket_history::clock;
 use serde::{Deserialize, Serialize};
 
 const MAX_ROOT_KEYS: usize = 256;
@@ -29,8 +28,12 @@ pub struct RootKeys(Vec<RootKey>);
 
 impl RootKey {
     fn has_expired(&self) -> bool {
-        let now = UNIX_EPOCH.elapsed().unwrap_or_default();
-        self.expires_unix_s.is_some_and(|end| Duration::from_secs(end) <= now)
+        self.expires_unix_s.is_some_and(|end| end <= clock::unix_ms() / 1000)
+    }
+
+    /// Removing a key cannot be undone, so it goes by a time that has passed even if a clock is wrong.
+    fn has_surely_expired(&self) -> bool {
+        self.expires_unix_s.is_some_and(|end| end <= clock::read().passed_unix_ms / 1000)
     }
 
     /// What the record of actions calls it.
@@ -54,14 +57,19 @@ impl RootKeys {
         lineage.iter().map(find).collect()
     }
 
+    pub fn has_any_to_remove(&self) -> bool {
+        self.0.iter().any(RootKey::has_surely_expired)
+    }
+
     pub fn retain(&mut self, is_kept: impl Fn(&RootKey) -> bool) {
-        self.0.retain(|key| is_kept(key) && !key.has_expired());
+        self.0.retain(|key| is_kept(key) && !key.has_surely_expired());
     }
 
     /// Adds `key`, unless it has no name and its token has one with its id. A named one gets an id
     /// above `last_id`, and so never that of a revoked key, which someone may revoke again.
     pub fn add(&mut self, mut key: RootKey, last_id: &mut Option<u64>) -> Result<()> {
-        self.retain(|_| true);
+        // No list shows an expired key, so the operator could not revoke one to free its name.
+        self.retain(|it| !(it.has_expired() && it.name == key.name && it.token == key.token));
         if let Some(name) = &key.name {
             ensure!(
                 !self.0.iter().any(|it| it.name == key.name && it.token == key.token),

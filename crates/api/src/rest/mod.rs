@@ -72,7 +72,8 @@ async fn answer(
             "Picket has no WebSockets: read a stream as lines, or use gRPC for one that goes both ways",
         ));
     }
-    let (method, place) = (methods::descriptor(path).expect("it was admitted"), budget.enter()?);
+    let (method, place) =
+        (methods::descriptor(path).expect("it was admitted"), budget.enter(false)?);
     let in_path = Path::<HashMap<String, String>>::from_request_parts(&mut parts, &()).await;
     let in_path = in_path.map_err(|error| Status::invalid_argument(error.body_text()))?.0;
     let in_query = Query::<Vec<(String, String)>>::try_from_uri(&parts.uri);

@@ -126,6 +126,15 @@ pub fn node_id(number: u8) -> NodeId {
     SecretKey::from_slice(&[number + 1; 32]).unwrap().public_key(&Secp256k1::new()).into()
 }
 
+#[track_caller]
+pub fn eventually(holds: impl Fn() -> bool) {
+    let began = std::time::Instant::now();
+    while !holds() {
+        assert!(began.elapsed() < Duration::from_secs(10), "it did not come about");
+        std::thread::sleep(Duration::from_millis(5));
+    }
+}
+
 pub fn scid(index: u64) -> u64 {
     (100 + index) << 40 | 1 << 16
 }
@@ -184,11 +193,7 @@ impl Cluster {
 
     /// Waits until so many calls have reached a node.
     pub fn await_calls(&self, count: usize) {
-        let began = std::time::Instant::now();
-        while self.world.lock().calls.len() < count {
-            assert!(began.elapsed() < Duration::from_secs(10), "calls are held up");
-            std::thread::sleep(Duration::from_millis(5));
-        }
+        eventually(|| self.world.lock().calls.len() >= count);
     }
 
     /// Gives a host an instance that reaches neither of the others. Commands still reach all three.
@@ -216,9 +221,21 @@ impl Cluster {
 
     /// The same by way of another port.
     pub fn connect_at(&self, url: String, host: usize, macaroon: Vec<u8>) -> Connection {
-        let config = &self.configs[host];
-        let ca = Certificate::from_pem(config.tls().unwrap().ca_pem);
-        let endpoint = Endpoint::from_shared(url).unwrap();
+        self.connect_to(Endpoint::from_shared(url).unwrap(), host, macaroon)
+    }
+
+    /// As a caller that takes no byte of any answer.
+    pub fn connect_deaf(&self, host: usize, macaroon: Vec<u8>) -> Connection {
+        let url = self.configs[host].url(HostId::ALL[host], Service::Api);
+        self.connect_to(
+            Endpoint::from_shared(url).unwrap().initial_stream_window_size(0),
+            host,
+            macaroon,
+        )
+    }
+
+    fn connect_to(&self, endpoint: Endpoint, host: usize, macaroon: Vec<u8>) -> Connection {
+        let ca = Certificate::from_pem(self.configs[host].tls().unwrap().ca_pem);
         let endpoint = endpoint.tls_config(ClientTlsConfig::new().ca_certificate(ca)).unwrap();
         InterceptedService::new(
             self.runtime.block_on(endpoint.connect()).unwrap(),

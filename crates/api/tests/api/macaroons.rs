@@ -10,10 +10,11 @@ use picket_api::proto::lnrpc::*;
 use picket_api::proto::picket::Empty;
 use picket_api::proto::picket::operator_client::OperatorClient;
 use picket_config::HostId;
+use picket_history::clock;
 use picket_log::Cause;
 use tonic::{Code, Status};
 
-use crate::fixture::Cluster;
+use crate::fixture::{Cluster, eventually};
 
 /// What `picket macaroon bake ARGUMENTS` writes.
 pub fn named(cluster: &Cluster, arguments: &str) -> Result<Vec<u8>, String> {
@@ -148,9 +149,8 @@ fn nobody_bakes_more_than_they_have() {
     assert!(taken.message().contains("belongs to the macaroon baker"));
     assert!(named(&cluster, "baker readonly").unwrap_err().contains("there is a macaroon named"));
 
-    // Only the timeout that `lncli` adds for one call is not passed on.
     let lasting = [timeout(30), "iprange 127.0.0.0/8".into()];
-    let limited = with(&with(&with(&baker, &lasting[0]), &lasting[1]), &timeout(60));
+    let limited = with(&with(&baker, &lasting[0]), &lasting[1]);
     let day = [timeout(86_400)];
     for (baker, expected) in [(limited, &lasting[..]), (with(&baker, &day[0]), &day)] {
         let baked = bake(&cluster, &baker, 0, "uri:/lnrpc.Lightning/GetInfo").unwrap();
@@ -190,33 +190,38 @@ fn a_macaroon_ends_with_its_root_key_its_baker_or_its_token_also_after_a_takeove
 }
 
 #[test]
-fn an_expiry_ends_a_stream_and_what_was_baked_but_a_calls_timeout_does_not() {
+fn an_expiry_ends_a_stream_and_what_was_baked_and_a_calls_timeout_only_a_tools_seat() {
     let cluster = Cluster::start(&[]);
     let brief = named(&cluster, "brief admin --expires 4s").unwrap();
     let baked = bake(&cluster, &brief, 0, "info:read").unwrap();
     let mut lnd = LightningClient::new(cluster.connect(1, with(&brief, &timeout(2))));
+    let mut events = cluster.wait(lnd.subscribe_peer_events(PeerEventSubscription {})).unwrap();
     let mut offers = cluster.wait(lnd.channel_acceptor(futures_util::stream::pending())).unwrap();
-    let end = async { tokio::time::timeout(Duration::from_secs(20), offers.message()).await };
+    let unseated = cluster.runtime.block_on(offers.message()).unwrap_err();
+    assert!(unseated.message().contains("time-before"), "{unseated}");
+    let end = async { tokio::time::timeout(Duration::from_secs(20), events.message()).await };
     let end = cluster.runtime.block_on(end).unwrap().unwrap_err();
     assert_eq!(end.message(), "the macaroon has expired or been revoked");
     assert_eq!(get_info(&cluster, 0, &baked), Code::Unauthenticated);
 }
 
 #[test]
-fn a_timeout_that_lncli_cannot_have_added_for_the_call_is_passed_on() {
+fn a_timeout_is_passed_on_or_nothing_is_baked() {
     let cluster = Cluster::start(&[]);
     let baker = named(&cluster, "baker admin").unwrap();
     let (brief, range, address) = (&*timeout(80), "iprange 127.0.0.0/8", "ipaddr 127.0.0.1");
     for (caveats, is_passed_on) in [
         (&[brief, range][..], true),
         (&[brief, address, address], true),
-        (&[brief, brief], true),
+        (&[brief, brief], false),
+        (&[brief], false),
         (&[brief, address], false),
     ] {
         let limited = caveats.iter().fold(baker.clone(), |file, caveat| with(&file, caveat));
-        let baked = bake(&cluster, &limited, 0, "info:read").unwrap();
-        let has_it = baked.windows(brief.len()).any(|it| it == brief.as_bytes());
-        assert_eq!(has_it, is_passed_on, "{caveats:?}");
+        let baked = bake(&cluster, &limited, 0, "info:read").map_err(|it| it.code());
+        let has_it = baked.map(|file| file.windows(brief.len()).any(|it| it == brief.as_bytes()));
+        let expected = is_passed_on.then_some(true).ok_or(Code::FailedPrecondition);
+        assert_eq!(has_it, expected, "{caveats:?}");
     }
 }
 
@@ -269,4 +274,43 @@ fn the_state_is_told_without_a_macaroon_and_without_asking_the_node() {
     let info = cluster.wait(LightningClient::new(channel).get_info(GetInfoRequest {}));
     assert_eq!(info.unwrap_err().code(), Code::Unauthenticated);
     assert_eq!(cluster.world.lock().calls, []);
+}
+
+#[test]
+fn macaroons_expire_by_the_voted_clock_and_a_clocks_step_destroys_none() {
+    // The clock is the whole process's.
+    picket_testbed::isolated(|| {
+        let vote = |days: u64| {
+            (0..2).for_each(|other| clock::hear(other, clock::own_unix_ms() + days * 86_400_000));
+        };
+        vote(0);
+        let cluster = Cluster::start(&[]);
+        let expiring = named(&cluster, "a readonly --expires 90d").unwrap();
+        let limited = with(&named(&cluster, "b readonly").unwrap(), &timeout(86_400));
+        let codes = || [&expiring, &limited].map(|file| get_info(&cluster, 0, file));
+        vote(100);
+        assert_eq!(codes(), [Code::Unauthenticated; 2]);
+        named(&cluster, "c readonly").unwrap();
+        assert!(!cluster.world.lock().choices.has_expired_keys());
+        vote(0);
+        assert_eq!(codes(), [Code::Ok; 2]);
+    });
+}
+
+#[test]
+fn a_tool_that_holds_every_stream_can_be_revoked_and_then_holds_none() {
+    let cluster = Cluster::start(&[]);
+    let file = named(&cluster, "tool admin").unwrap();
+    let mut streams = Vec::new();
+    for lnd in (0..21).map(|_| LightningClient::new(cluster.connect(0, file.clone()))) {
+        let open = |_| async { lnd.clone().subscribe_peer_events(PeerEventSubscription {}).await };
+        streams
+            .extend(cluster.runtime.block_on(futures_util::future::join_all((0..199).map(open))));
+    }
+    assert_eq!(streams.iter().flatten().count(), 4_096);
+    cluster.picket("token").unwrap();
+    cluster.picket("macaroon revoke tool").unwrap();
+    eventually(|| {
+        cluster.wait(cluster.lnd(0).subscribe_peer_events(PeerEventSubscription {})).is_ok()
+    });
 }

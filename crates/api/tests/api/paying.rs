@@ -31,6 +31,10 @@ pub struct Till {
     orphans: Vec<Attempt>,
     /// What befalls the channels as a payment succeeds, which it then does as soon as it begins.
     on_success: Option<fn(&mut Snapshot)>,
+    /// Whether every payment stays in flight.
+    never_ends: bool,
+    /// Keeps streams waiting for a change.
+    changes: Vec<broadcast::Sender<PaymentHash>>,
     sent: Vec<(u64, Path)>,
     reason: Option<Reason>,
     /// The channels that the last invoice was to name.
@@ -149,7 +153,7 @@ impl Payments for Cashier {
         let is_orphan = !world.till.orphans.is_empty() && world.count("begin") == 0;
         let status = match world.till.on_success {
             Some(_) => Status::Succeeded(Preimage([0; 32])),
-            None if is_orphan => Status::InFlight,
+            None if is_orphan || world.till.never_ends => Status::InFlight,
             None => Status::Failed(Reason::NoRoute),
         };
         let payment = serde_json::json!({
@@ -167,7 +171,9 @@ impl Payments for Cashier {
     }
 
     fn changes(&self) -> Changes {
-        Changes(broadcast::channel(1).1)
+        let ((sender, changes), till) = (broadcast::channel(1), &mut self.0.lock().till);
+        till.changes.extend(till.never_ends.then_some(sender));
+        Changes(changes)
     }
 }
 
@@ -484,4 +490,17 @@ fn an_outvoted_clock_does_not_decide_whether_an_invoice_has_expired() {
         let error = cluster.picket(&pay_command()).unwrap_err();
         assert!(error.contains("invoice expired"), "{error}");
     });
+}
+
+#[test]
+fn pay_cannot_tell_after_any_error_that_follows_the_payments_start() {
+    let (cluster, pay) = (Cluster::start(&[Stage::Active]), pay_command());
+    cluster.world.lock().till.never_ends = true;
+    let error = std::thread::scope(|scope| {
+        let paying = scope.spawn(|| cluster.picket(&pay));
+        eventually(|| cluster.world.lock().count("begin") > 0);
+        cluster.world.lock().choices = Arc::default();
+        paying.join().unwrap().unwrap_err()
+    });
+    assert!(error.contains("cannot tell"), "{error}");
 }

@@ -235,7 +235,7 @@ impl Cashier {
         };
         Err(refused(format!(
             "this may have been paid already, in history that is written off; \
-             ask the payee for a new invoice{when}"
+             ask the payee whether it was, and only if not, for a new invoice{when}"
         )))
     }
 }

@@ -49,6 +49,16 @@ fn found_network(instance: &Instance, active: &Active) {
     }
 }
 
+fn remove_expired_keys(instance: &Instance, active: &Active) {
+    if instance.shared.choices().has_expired_keys() && !active.journal.log.is_pressed_for_room() {
+        let remove = |choices: &mut Choices| {
+            choices.remove_expired_keys();
+            Ok(())
+        };
+        instance.shared.change(active, remove).ok();
+    }
+}
+
 pub fn keep(instance: &Arc<Instance>) {
     let keeper = &instance.shared;
     loop {
@@ -57,6 +67,7 @@ pub fn keep(instance: &Arc<Instance>) {
         if let Some(active) = active {
             found(instance, active);
             found_network(instance, active);
+            remove_expired_keys(instance, active);
         }
         let warnings = match keeper.logged_choices() {
             Some(choices) => match Config::load(&instance.config.path) {

@@ -11,6 +11,10 @@ use super::*;
 
 /// For 1,000 sat, with a path of two hops and 100 blocks from this node at each of these base fees.
 fn invoice(introduction: u8, fees: &[u32]) -> String {
+    signed_by(98, introduction, fees)
+}
+
+fn signed_by(payee: u8, introduction: u8, fees: &[u32]) -> String {
     let builder = InvoiceBuilder::new(Currency::Regtest)
         .description(String::new())
         .payment_hash(Hash::from_byte_array([3; 32]))
@@ -32,7 +36,7 @@ fn invoice(introduction: u8, fees: &[u32]) -> String {
             [20, data.len() / 32, data.len() % 32].map(|it| Fe32::try_from(it as u8).unwrap());
         RawTaggedField::UnknownSemantics([&head[..], &data].concat())
     }));
-    let key = SecretKey::from_slice(&[99; 32]).unwrap();
+    let key = SecretKey::from_slice(&[payee + 1; 32]).unwrap();
     let sign = |digest: &_| Ok::<_, ()>(Secp256k1::new().sign_ecdsa_recoverable(digest, &key));
     raw.sign(sign).unwrap().to_string()
 }
@@ -68,4 +72,23 @@ fn it_is_decoded_and_dated_and_a_dead_end_at_this_node_is_named() {
     assert!(
         Order { hash: PaymentHash([3; 32]), amount: Msat(1), request }.dated_unix_s().is_some()
     );
+}
+
+#[test]
+fn a_repeat_for_one_that_was_paid_says_so_although_its_path_is_gone() {
+    let cluster = Cluster::start(&[Stage::Active]);
+    cluster.world.lock().till.on_success = Some(|_| {});
+    let refusal = cluster.picket(&format!("pay {}", invoice(0, &[7]))).unwrap_err();
+    assert!(refusal.contains("already paid"), "{refusal}");
+}
+
+#[test]
+fn one_that_a_peer_has_signed_with_its_own_key_is_paid_only_by_its_paths() {
+    let cluster = Cluster::start(&[Stage::Active]);
+    cluster.world.lock().till.network = Some(|_, _| PAID);
+    let payment_request = signed_by(1, 1, &[1_000]);
+    start(&cluster, SendPaymentRequest { payment_request, fee_limit_sat: 5, ..Default::default() });
+    let hops = attempts(&cluster, 1).remove(0).1.hops;
+    let hops = Vec::from_iter(hops.iter().map(|hop| (hop.node, hop.scid.0)));
+    assert_eq!(hops, [(node_id(1), scid(0)), (node_id(1), 1)]);
 }

@@ -1,0 +1,20 @@
+# calls 3: one wrong clock revives an expired macaroon, or destroys a valid one
+
+Rank 1. Fixed.
+
+**Found.** By an independent tester, a model.
+
+**Showed.** With the active's clock an hour slow, an expired macaroon withdrew coins. With it 100 days fast, a bake removed a key that had 90 days
+left.
+
+**Cause.** Expiries and caveats read the host's own clock.
+
+**Fix.** They read the voted clock. A key is removed only by the time that has surely passed, and the active logs that removal within a second, so
+that a host with no other vote cannot revive it. A key that the vote calls expired also gives way to a new one of its name.
+
+**Test.** `macaroons_expire_by_the_voted_clock_and_a_clocks_step_destroys_none`.
+
+**Cost.** One image of the settings in the log for each expiry.
+
+**Left.** `picket macaroon bake --expires` counts from the clock of the machine on which it runs. A `time-before` caveat is not in the log, so a host
+that has heard no other clock judges it alone.

@@ -1,0 +1,18 @@
+# listed 24: an expiring macaroon bakes one that lasts
+
+Rank 1. Fixed.
+
+**Found.** By an independent tester, a model.
+
+**Showed.** A macaroon that was limited to 15 s baked one that withdrew coins 25 s later.
+
+**Cause.** A last timeout of under 90 s was taken for the one that `lncli` adds to each call, and was not passed on. The two cannot be told apart.
+
+**Fix.** Nothing is baked under such a timeout, and the error says what to do. Passing it on silently would give `lncli`'s users a macaroon that dies
+in a minute. It also ends an interceptor's or an acceptor's stream, by which its holder could go on acting.
+
+**Test.** `a_timeout_is_passed_on_or_nothing_is_baked`, and `an_expiry_ends_a_stream_and_what_was_baked_and_a_calls_timeout_only_a_tools_seat`.
+
+**Cost.** `lncli bakemacaroon` needs `--macaroontimeout`.
+
+**Left.** Such a timeout ends no subscription, or each of `lncli`'s would end after a minute.
