@@ -24,7 +24,7 @@ pub enum Defect {
     NoUplink,
     /// Its service is about to stop.
     Stopping,
-    /// Large packets were lately lost between it and most of its peers.
+    /// Packets, or the large ones, were lately lost between it and most of its peers.
     Stalled,
 }
 

@@ -62,7 +62,7 @@ pub struct View {
     pub defects: [Option<Defect>; HOSTS],
     /// The hosts that ask the network for packets.
     pub asking: [bool; HOSTS],
-    /// The hosts through which packets pass. This and the rest are known only to the active.
+    /// The hosts through which packets are known to pass. This and the rest are known only to the active.
     pub carrying: [bool; HOSTS],
     /// For how long the routed address has not been where it should be.
     pub moving_for: Option<Duration>,
@@ -310,7 +310,10 @@ impl Links {
 
     /// What to show an operator.
     pub fn view(&self, now: Time) -> View {
-        let carries = |host| (0..self.paths()).any(|path| self.carrier(now, path) == Some(host));
+        let is_proven = |host| self.routed().is_none_or(|it| it.present() == Some(host));
+        let carries = |host| {
+            is_proven(host) && (0..self.paths()).any(|path| self.carrier(now, path) == Some(host))
+        };
         View {
             defects: from_fn(|host| self.defect(now, host)),
             asking: self.placement().unwrap_or_default().asking,

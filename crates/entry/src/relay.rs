@@ -7,10 +7,14 @@ use picket_sabotage::sabotaged;
 
 use crate::messages::Placement;
 use crate::permit::Fence;
-use crate::{Answer, Greeting, Permit, RelayId};
+use crate::{Answer, Greeting, HOSTS, Permit, RelayId};
 
 /// With no word from an active for this long, a relay takes a standby's.
 const HEARSAY_AFTER: Duration = Duration::from_millis(200);
+/// While a host is unheard, a placement lapses after so many times the wait of a relay that is alone.
+const ROUTED_LAPSE: u32 = 2;
+/// A proxy cuts the connections of a host that withdraws, so this outlasts any takeover that is in time.
+const FIXED_LAPSE: u32 = 4;
 
 /// What a host asks of the network.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,8 +34,10 @@ pub struct Relay {
     fence: Fence,
     /// The instance that peers' packets go to, and when it last had a permit.
     active: Option<(HolderId, Time)>,
-    /// When an active, or any instance of another host, last spoke.
-    in_touch: Option<Time>,
+    /// When an instance of each host last spoke.
+    heard: [Option<Time>; HOSTS],
+    /// When an active was last known to serve: it spoke, or a standby passed on a later placement.
+    served: Option<Time>,
     placement: Option<Placement>,
     is_stopping: bool,
 }
@@ -39,8 +45,8 @@ pub struct Relay {
 impl Relay {
     /// The relay of host `own`. Alone for `cut_off_after`, it withdraws.
     pub fn new(id: RelayId, own: usize, cut_off_after: Duration) -> Self {
-        let (fence, (active, in_touch, placement)) = (Fence::new(id), Default::default());
-        Self { own, cut_off_after, fence, active, in_touch, placement, is_stopping: false }
+        let (fence, (active, heard, served, placement)) = (Fence::new(id), Default::default());
+        Self { own, cut_off_after, fence, active, heard, served, placement, is_stopping: false }
     }
 
     /// Takes in a greeting from `sender`, an instance of `host`.
@@ -54,6 +60,8 @@ impl Relay {
             self.recall(sender);
         }
         let is_active = greeting.permit.is_some_and(|it| self.fence.admits(now, sender, it));
+        let version = |it: &Self| it.placement.map(|placement| placement.version);
+        let before = version(self);
         if is_active {
             self.active = Some((sender, now));
             self.placement = greeting.placement.or(self.placement);
@@ -61,9 +69,10 @@ impl Relay {
             let known = self.placement.into_iter().chain(greeting.placement);
             self.placement = known.max_by_key(|it| it.version);
         }
-        if is_active || host != self.own {
-            self.in_touch = Some(now);
+        if is_active || before.is_some() && before < version(self) {
+            self.served = Some(now);
         }
+        self.heard[host] = Some(now);
         Answer {
             number: greeting.number,
             sent_ns: greeting.sent_ns,
@@ -103,12 +112,25 @@ impl Relay {
 
     /// It outlasts an active, so that a takeover moves nothing.
     pub fn request(&self, now: Time) -> Request {
-        let is_in_touch = self.in_touch.is_some_and(|at| now < at + self.cut_off_after);
-        match self.placement.filter(|it| is_in_touch && it.asking[self.own]) {
+        match self.placement.filter(|it| it.asking[self.own] && self.is_latest(now, it)) {
             None => Request::Withdraw,
             Some(placement) if placement.is_moving => Request::Move,
             Some(_) => Request::Keep,
         }
+    }
+
+    /// Whether no active is likely to have replaced `placement` unheard. Standbys that are cut off
+    /// together go on greeting each other, so only all of them can say that none serves.
+    fn is_latest(&self, now: Time, placement: &Placement) -> bool {
+        let is_recent =
+            |at: Option<Time>, times| at.is_some_and(|at| now < at + times * self.cut_off_after);
+        let others = (0..HOSTS).filter(|&host| host != self.own);
+        let heard = others.filter(|&host| is_recent(self.heard[host], 1)).count();
+        let is_routed = placement.carrier.is_some() || placement.is_moving;
+        let lapse = if is_routed { ROUTED_LAPSE } else { FIXED_LAPSE };
+        self.has_heard_active(now, self.cut_off_after)
+            || heard == HOSTS - 1
+            || heard > 0 && is_recent(self.served, lapse)
     }
 
     /// Has the active move the routed address away, and says whether it is still worth waiting for that.

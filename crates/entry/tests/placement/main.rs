@@ -107,6 +107,50 @@ fn a_relay_that_is_cut_off_in_any_direction_stops_asking() {
     }
 }
 
+/// Hosts 0 and 1 hear only each other, and host 2 is active.
+fn with_a_pair_cut_off(layout: Layout) -> Zones {
+    let mut zones = Zones::settled(layout, 2);
+    zones.is_cut = [[false, false, true], [false, false, true], [true, true, false]];
+    zones
+}
+
+#[test]
+fn two_hosts_that_are_cut_off_together_stop_asking_until_the_cut_ends() {
+    for (layout, within_ms, at_last) in
+        [(ROUTED, 6_250, [Withdraw, Withdraw, Keep]), (Layout::Fixed, 12_250, [Keep; 3])]
+    {
+        let mut zones = with_a_pair_cut_off(layout);
+        assert!(zones.ms_until(|it| it.requests() == [Withdraw, Withdraw, Keep]) <= within_ms);
+        zones.start(0);
+        zones.run(100);
+        assert_eq!(zones.requests()[0], Withdraw, "an old placement is no news to a new relay");
+        zones.is_cut = Default::default();
+        zones.run(100);
+        assert_eq!(zones.requests(), at_last);
+    }
+}
+
+#[test]
+fn with_a_host_down_a_slow_takeover_makes_no_relay_withdraw() {
+    for (layout, gap_ms) in [(ROUTED, 5_900), (Layout::Fixed, 11_900)] {
+        let mut zones = Zones::settled(layout, 2);
+        zones.lose(2);
+        zones.run(gap_ms);
+        assert_eq!(zones.requests()[0], Keep);
+    }
+}
+
+#[test]
+fn an_address_that_has_arrived_nowhere_is_never_shown_as_carried() {
+    for mut zones in [after_zone_loss(Zones::settled(ROUTED, 0)), Zones::cold(ROUTED)] {
+        zones.hosts.iter_mut().for_each(|host| host.move_ms = NEVER);
+        for _ in 0..100 {
+            zones.run(1_000);
+            assert_eq!(zones.view().carrying, [false; 3]);
+        }
+    }
+}
+
 #[test]
 fn an_active_that_is_cut_off_does_not_take_the_address_along() {
     let mut zones = Zones::settled(ROUTED, 1);
