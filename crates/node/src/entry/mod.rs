@@ -1,6 +1,7 @@
 //! Peers' way into a routed network: the parent's relay, and the instance's tunnel to all three.
 
 mod keys;
+mod move_command;
 mod mover;
 mod service;
 
@@ -87,7 +88,8 @@ impl Entry {
             }
             (Defect::NoUplink, _) => "it reaches no peer".into(),
             (Defect::Stalled, _) => {
-                "large packets were lately lost between it and most of its peers".into()
+                "packets, or the large ones, were lately lost between it and most of its peers"
+                    .into()
             }
             (Defect::Stopping, _) => "its service is stopping".into(),
         }
