@@ -73,7 +73,7 @@ impl Keeper {
     ) -> Self {
         let now = Instant::now();
         let first_ack = |id: &RouteId| Reverse((now, Packet::Ack(*id), 0));
-        let schedule = shared.inherited.lock().values().map(first_ack).collect();
+        let schedule = shared.inherited.lock().ids().map(first_ack).collect();
         let parking = notices.clone();
         let _on_park: Callback = Arc::new(move || {
             let (done, wait) = bounded(0);
@@ -228,7 +228,7 @@ impl Keeper {
             return self.schedule.push(Reverse((soon, packet, sent)));
         };
         if let Some((route, _)) = route {
-            self.shared.inherited.lock().remove(&(route.remote, route.local_port));
+            self.shared.inherited.lock().remove(route);
         }
         let outcome = match route {
             Some((route, offsets)) => self.shared.packets.provoke(pass, route, offsets, None),

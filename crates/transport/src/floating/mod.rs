@@ -24,6 +24,7 @@ mod routes;
 pub(crate) mod tracking;
 mod trials;
 mod tunnelled;
+mod unanswered;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -52,14 +53,12 @@ use self::routes::{Record, Route, RouteId};
 pub(crate) use self::trials::{Ruling, Trial, Verdict};
 pub use self::tunnelled::Carrier;
 use self::tunnelled::Tunnelled;
+use self::unanswered::Unanswered;
 use crate::socket::{GatedSocket, Offsets};
 
 /// A checkpoint logs this many connections at a time, about 16 KB, and this often.
 const ROUTES_PER_IMAGE: usize = 64;
 const IMAGE_EVERY: Duration = Duration::from_millis(2);
-
-/// Many peers may share an IP address. A dial to one frees at most this many.
-const FREED_PER_DIAL: usize = 4;
 
 /// Where the floating address keeps its records. A successor passes them to [`Routes::apply`].
 pub trait RouteLog: Send + Sync {
@@ -112,8 +111,7 @@ struct Owner {
 
 struct Shared {
     routes: Mutex<Routes>,
-    /// The predecessor's connections that are to be reset, and have had no ACK yet.
-    inherited: Mutex<BTreeMap<(SocketAddrV4, u16), RouteId>>,
+    inherited: Mutex<Unanswered>,
     packets: Packets,
     arp: Option<Arp>,
     tunnelled: Option<Tunnelled>,
@@ -176,7 +174,7 @@ impl FloatingAddress {
         routes.change(taken_over);
 
         let (mut heirlooms, mut inherited, mut forgotten) =
-            (Vec::new(), BTreeMap::new(), Vec::new());
+            (Vec::new(), Unanswered::default(), Vec::new());
         let tunnelled = carrier.map(|carrier| Tunnelled::new(carrier, self.packets.addresses()));
         for (id, entry) in routes.iter() {
             let is_ours = |inner| self.packets.addresses().contains(&inner);
@@ -184,9 +182,8 @@ impl FloatingAddress {
                 // It was made in another layout, at an address that we cannot send from.
                 _ if !entry.route.inner.map_or(tunnelled.is_none(), is_ours) => forgotten.push(id),
                 Some(heirloom) => heirlooms.push(heirloom),
-                // Of two connections between the same ports, the peer can hold only the later.
-                None => forgotten
-                    .extend(inherited.insert((entry.route.remote, entry.route.local_port), id)),
+                // Of two connections between the same addresses and ports, the peer can hold only the later.
+                None => forgotten.extend(inherited.insert(entry.route, id)),
             }
         }
         tracing::info!(were_open, at_rest = heirlooms.len(), "inherited the peers' connections");
@@ -304,15 +301,8 @@ impl Floating {
     /// Resets the predecessor's connections with `address` ahead of their turn, so that a dial that
     /// follows finds the peer free. A peer that called has the same IP address and another port.
     pub(crate) fn free_peer_at(&self, address: SocketAddrV4, gate: &Gate) {
-        let on_port = |port| SocketAddrV4::new(*address.ip(), port);
-        let mut inherited = self.0.shared.inherited.lock();
-        let mut due = Vec::new();
-        for (first, last) in [(address, address), (on_port(0), on_port(u16::MAX))] {
-            let found = inherited.extract_if((first, 0)..=(last, u16::MAX), |_, _| true);
-            due.extend(found.take(FREED_PER_DIAL - due.len()));
-        }
-        drop(inherited);
-        for (route, offsets) in due.into_iter().filter_map(|(_, id)| self.0.shared.target(id)) {
+        let due = self.0.shared.inherited.lock().take_at(address);
+        for (route, offsets) in due.into_iter().filter_map(|id| self.0.shared.target(id)) {
             // The keeper repeats what is not sent here.
             if let Some(pass) = gate.enter() {
                 _ = self.0.shared.packets.provoke(pass, route, offsets, None);
