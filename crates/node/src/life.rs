@@ -117,8 +117,7 @@ fn live(args: Args) -> Result<()> {
     instance.spawn("shared", duties::shared::keep);
     instance.spawn("moving", duties::moving::keep);
     instance.spawn("outages", duties::outages::keep);
-    instance
-        .spawn("entry", |it| duties::entry::keep(it).unwrap_or_else(|error| fail(error.into())));
+    instance.spawn("entry", |it| duties::entry::keep(it).unwrap_or_else(|error| fail(error)));
     duties::catching_up::start(&instance, &mesh);
     duties::clocks::start(&instance, &mesh);
     duties::folding::start(&instance);

@@ -55,6 +55,11 @@ impl Seen {
         lasting(self, &Test::is_stalled).is_some()
     }
 
+    /// The least share of the peers that any of its tests reached. Connections outlast an outage in the dark.
+    pub fn least_share(&self) -> Option<f32> {
+        self.tests.iter().filter_map(|(_, test)| test.peers).reduce(f32::min)
+    }
+
     /// Whether commits were slow in the last two tests, which calls for a [`LinkTrial`](crate::LinkTrial).
     pub fn has_slow_commits(&self) -> bool {
         self.run(|test| test.commit_ms >= SLOW_MS).is_some_and(|run| run.first > run.last)

@@ -74,10 +74,10 @@ fn share(connections: &[Connection], such: impl Fn(&Connection) -> bool) -> f32 
     sum(weights(&capacities)).min(sum(shares_up_to(&capacities, u64::MAX)))
 }
 
-/// Which hosts packets should not enter at, because most connections there were narrow.
+/// Which hosts packets should not enter at, because most connections there were stalled.
 #[derive(Default)]
 pub struct Entries {
-    narrow_since: [Option<Time>; 3],
+    stalled_since: [Option<Time>; 3],
     avoided_until: [Option<Time>; 3],
     /// How often in a row each was avoided before.
     repeats: [usize; 3],
@@ -85,19 +85,30 @@ pub struct Entries {
 
 impl Entries {
     /// Takes in a look at the connections, and returns the hosts to avoid. It is never all three.
-    pub fn judge(&mut self, now: Time, connections: &[Connection]) -> [bool; 3] {
-        for (host, since) in self.narrow_since.iter_mut().enumerate() {
+    ///
+    /// Dark peers may be gone for every host. They count against one only while another `reaches`
+    /// most of the peers in its tests.
+    pub fn judge(
+        &mut self,
+        now: Time,
+        connections: &[Connection],
+        reaches: [Option<f32>; 3],
+    ) -> [bool; 3] {
+        for (host, since) in self.stalled_since.iter_mut().enumerate() {
             let is_there = |it: &Connection| it.entry == Some(host);
             let there = Vec::from_iter(connections.iter().copied().filter(is_there));
-            let is_narrow = Stalls::of(&there).narrow > MOST_PEERS
-                && share(connections, |it| it.is_narrow && is_there(it)) > SOME_PEERS;
-            *since = is_narrow.then(|| since.unwrap_or(now));
+            let counts_dark =
+                (0..3).any(|other| other != host && reaches[other] > Some(MOST_PEERS));
+            let is_stalled = |it: &Connection| it.is_narrow || it.is_dark && counts_dark;
+            let is_at_fault = share(&there, is_stalled) > MOST_PEERS
+                && share(connections, |it| is_stalled(it) && is_there(it)) > SOME_PEERS;
+            *since = is_at_fault.then(|| since.unwrap_or(now));
         }
         for host in 0..3 {
             let avoided = self.avoided(now);
             let patience = if avoided.contains(&true) { BACKOFF } else { CONVINCING };
-            let is_untried = |other: usize| !avoided[other] && self.narrow_since[other].is_none();
-            let is_lasting = self.narrow_since[host].is_some_and(|since| now >= since + patience);
+            let is_untried = |other: usize| !avoided[other] && self.stalled_since[other].is_none();
+            let is_lasting = self.stalled_since[host].is_some_and(|since| now >= since + patience);
             if is_lasting && !avoided[host] && (0..3).any(is_untried) {
                 let is_repeat = self.avoided_until[host].is_some_and(|until| now < until + APART);
                 self.repeats[host] = if is_repeat { self.repeats[host] + 1 } else { 0 };

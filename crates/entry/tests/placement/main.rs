@@ -110,6 +110,7 @@ fn a_relay_that_is_cut_off_in_any_direction_stops_asking() {
 /// Hosts 0 and 1 hear only each other, and host 2 is active.
 fn with_a_pair_cut_off(layout: Layout) -> Zones {
     let mut zones = Zones::settled(layout, 2);
+    zones.peers_speak = true;
     zones.is_cut = [[false, false, true], [false, false, true], [true, true, false]];
     zones
 }

@@ -3,8 +3,9 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use picket_format::BelowLevel;
-use picket_succession::{Other, Seen};
+use anyhow::{Result, bail};
+use nix::errno::Errno;
+use picket_succession::Seen;
 
 use crate::instance::Instance;
 
@@ -12,25 +13,33 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// So many tests in a row, which take two seconds.
 const FAILED_TESTS: usize = 4;
 
-/// Returns only if the cluster has no `[entry]`, or may not have one yet.
-pub fn keep(instance: &Instance) -> Result<(), BelowLevel> {
+/// Returns only if the cluster has no `[entry]`, may not have one yet, or has lost the tunnel's device.
+pub fn keep(instance: &Instance) -> Result<()> {
     let Some(tunnel) = &instance.entry.tunnel else { return Ok(()) };
     loop {
         if let Some(head) = instance.member.status().head {
             crate::entry::check_level(&head.level.into())?;
         }
         if let Err(error) = tunnel.restore_routes() {
+            if error.raw_os_error() == Some(Errno::ENODEV as i32) {
+                bail!(
+                    "another program has deleted the tunnel's device, so no peer's packet can pass"
+                );
+            }
             tracing::error!(%error, "cannot keep the tunnel's routes");
         }
-        let record = instance.health.reach.lock();
-        let (own, others) = (record.own(), record.others());
-        drop(record);
-        let [next, last] = others.each_ref().map(Other::answer);
-        let mut lacking = lack_uplinks([Some(&own), next, last]);
-        lacking.rotate_right(instance.config.host.index());
-        tunnel.set_uplinks(lacking);
+        tunnel.set_uplinks(lack_uplinks(seen_by_host(instance).each_ref().map(Option::as_ref)));
         sleep(LOOK_EVERY);
     }
+}
+
+/// Each host's latest tests, if it answers.
+pub(super) fn seen_by_host(instance: &Instance) -> [Option<Seen>; 3] {
+    let record = instance.health.reach.lock();
+    let [next, last] = record.others().each_ref().map(|other| other.answer().cloned());
+    let mut all = [Some(record.own()), next, last];
+    all.rotate_right(instance.config.host.index());
+    all
 }
 
 /// Peers that no host reaches say nothing of any host.

@@ -7,10 +7,11 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use picket_channel::NodeId;
-use picket_log::Time;
+use picket_log::{GateState, Time};
 use picket_succession::{Connection, Entries, Stalls};
 use picket_transport::{Progress, Stall};
 
+use super::entry::seen_by_host;
 use crate::entry::inner_addresses;
 use crate::instance::Instance;
 use crate::reach::TARGET_PEERS;
@@ -29,7 +30,8 @@ type Peer = (Reverse<u64>, NodeId);
 /// Runs on a thread of its own.
 pub(super) fn watch(instance: &Arc<Instance>) {
     let (workers, tunnel) = (&instance.active.wait().workers, instance.entry.tunnel.as_ref());
-    let inner = inner_addresses(&instance.config);
+    let (inner, gate) =
+        (inner_addresses(&instance.config), instance.active.wait().journal.log.gate());
     let (mut entries, mut chosen, mut last_carrier) = (Entries::default(), None, None);
     loop {
         sleep(LOOK_EVERY);
@@ -51,7 +53,11 @@ pub(super) fn watch(instance: &Arc<Instance>) {
             Vec::from_iter(look(workers, &mut chosen).into_iter().flatten().map(connection));
         *instance.health.stalls.lock() = Stalls::of(&connections);
         if let Some(tunnel) = tunnel {
-            tunnel.set_stalled(entries.judge(Time::now(), &connections));
+            // A shut gate darkens every connection, and giving up a fixed entry would end them.
+            let counts_dark = routed.is_some() && gate.state() == GateState::Open;
+            let reaches =
+                seen_by_host(instance).map(|it| it.filter(|_| counts_dark)?.least_share());
+            tunnel.set_stalled(entries.judge(Time::now(), &connections, reaches));
         }
     }
 }

@@ -99,7 +99,8 @@ fn moves(seconds: u64, is_narrow: [bool; 3]) -> Vec<u64> {
         recovery = if is_narrow[host] { second + 10 } else { recovery };
         let mut connections = connections(&[1], if second < recovery { "nn." } else { "..." });
         connections.iter_mut().for_each(|it| it.entry = Some(host));
-        let avoided = entries.judge(Time::default() + Duration::from_secs(second), &connections);
+        let avoided =
+            entries.judge(Time::default() + Duration::from_secs(second), &connections, [None; 3]);
         if avoided[host] {
             host = avoided.iter().position(|is_avoided| !is_avoided).unwrap();
             moves.push(second);
@@ -122,12 +123,28 @@ fn of_three_entries_one_is_avoided_only_for_a_fault_of_its_own() {
         let (mut entries, mut connections) =
             (Entries::default(), connections(capacities_sat, states));
         connections.iter_mut().enumerate().for_each(|(index, it)| it.entry = Some(index / 2));
-        entries.judge(Time::default(), &connections);
-        entries.judge(Time::default() + Duration::from_secs(30), &connections)
+        entries.judge(Time::default(), &connections, [None; 3]);
+        entries.judge(Time::default() + Duration::from_secs(30), &connections, [None; 3])
     };
     assert_eq!(avoided(&[1], "..nn.."), [false, true, false]);
     assert_eq!(avoided(&[50, 50, 1, 1], "..nn.."), [false; 3]);
     for states in ["....n", "n.n.n.", "nnnnnn", "..dd.."] {
         assert_eq!(avoided(&[1], states), [false; 3], "{states}");
     }
+}
+
+#[test]
+fn a_dark_entry_is_avoided_only_while_another_host_reaches_most_peers() {
+    let is_avoided = |states, reaches: [f32; 3]| {
+        let (mut entries, mut connections) = (Entries::default(), connections(&[1], states));
+        connections.iter_mut().for_each(|it| it.entry = Some(0));
+        let judge = |s| {
+            entries.judge(Time::default() + Duration::from_secs(s), &connections, reaches.map(Some))
+                [0]
+        };
+        [0, 3].map(judge) == [false, true]
+    };
+    assert!(is_avoided("dddd.", [0.2, 1.0, 1.0]) && is_avoided("ddddd", [1.0; 3]));
+    assert!(!is_avoided("dddd.", [0.2; 3]) && !is_avoided("dddd.", [1.0, 0.2, 0.2]));
+    assert!(!is_avoided("dd...", [1.0; 3]) && !is_avoided("d", [1.0; 3]));
 }

@@ -106,7 +106,7 @@ impl Tunnel {
         Ok(())
     }
 
-    /// A network manager may remove the routing rules that it does not know.
+    /// A network manager may remove the routing rules that it does not know, or set the device down.
     pub fn restore_routes(&self) -> io::Result<()> {
         let inner = self.paths().into_iter().map(|path| path.inner);
         self.shared.device.get().map_or(Ok(()), |device| routing::add_routes(device.index, inner))

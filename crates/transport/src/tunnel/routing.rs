@@ -42,6 +42,7 @@ pub(super) fn open_device() -> io::Result<Tun> {
 /// The route goes with the device of this `index`. The rules stay, and then match nothing.
 pub(super) fn add_routes(index: u32, inner: impl Iterator<Item = Ipv4Addr>) -> io::Result<()> {
     let kernel = Netlink::open(libc::NETLINK_ROUTE)?;
+    bring_up(&kernel, index, &[])?;
     let ask = |kind, flags, parts: &[Vec<u8>]| kernel.ask(kind, flags | NLM_F_ACK, &parts.concat());
     // The first part of each is a `struct rtmsg` or a `struct fib_rule_hdr`.
     let family = libc::AF_INET as u8;

@@ -167,6 +167,19 @@ fn a_restart_of_the_relay_and_the_loss_of_all_rules_end_no_connection() {
     });
 }
 
+#[test]
+fn a_device_that_is_set_down_comes_back_and_one_that_is_deleted_is_reported() {
+    on_a_host(|| {
+        let relay = start_relay(0);
+        let (active, connection) = (Instance::behind(&relay, 0), Connection::open());
+        ip("link set picket-tun0 down");
+        active.tunnel.restore_routes().unwrap();
+        connection.echoes_a_megabyte();
+        ip("link delete picket-tun0");
+        assert_eq!(active.tunnel.restore_routes().unwrap_err().raw_os_error(), Some(libc::ENODEV));
+    });
+}
+
 /// Left alone, the peer would send again after about 6.5 s, and then after 13 s.
 #[test]
 fn a_peer_that_missed_an_ack_as_the_dark_began_does_not_sit_out_its_backoff() {

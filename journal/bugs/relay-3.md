@@ -1,0 +1,17 @@
+# relay-3: the address stays at a host whose connections are dark
+
+Rank 2. Fixed.
+
+**Found** by an independent tester, a model, on 0.7.0.
+
+**Showed.** The entry lost four peers of five, or all that it sent from the address. Nothing moved in 75 s.
+
+**Cause.** Only narrow connections, or tests that reached nobody, counted against an entry.
+
+**Fix.** Dark connections count too, with the same back-off, if another host has reached most peers in all its recent tests and the gate is open. An outage that all hosts share therefore moves nothing, during it or after.
+
+**Test.** `a_dark_entry_is_avoided_only_while_another_host_reaches_most_peers` fails with the old rule.
+
+**Cost.** If most large peers go dark while those that can be dialled still answer, the address moves on trial.
+
+**Left.** With no peer that has an IP address there are no tests, so nothing moves. Fixed entries are not judged so, since giving one up ends its connections.
