@@ -16,6 +16,23 @@ closed the channel first, and one that met a stale chain for 90 s. Two kinds of 
 
 **Cost.** Forwards that wait for a slow or absent tool hold their incoming room, so those behind them can fail for want of it.
 
-**What stays.** Questions are not logged. A successor admits afresh, and where a tool is required it spares inherited forwards the limits on their peer.
-A takeover together with a close, or with less room on the channel, still fails a forward that the tool was asked about. Asking again could have the tool pay for an HTLC that the node cannot collect.
-`a_close_and_a_takeover_together_spare_what_the_tool_was_asked_about` is expected to fail.
+## After a takeover
+
+**Showed** on 0.7.0. The payer's close confirmed, the active crashed, and the successor failed the forward that the tool then settled.
+
+**Cause.** Questions are not logged. A successor admitted afresh, and failed what came over a closed channel or found no room.
+
+**Fix.** Where a tool is required, an inherited forward counts as one that may have been asked about.
+
+- After a close it is kept, and the question is repeated once the confirmed close has its output. Asking sooner could have the tool pay for nothing.
+- With less room it waits 90 s, and not 10, and is asked about as others are settled.
+- A settlement that the tool repeats unasked is taken, room or no room. Only a question can have named the HTLC to it.
+
+**Tests.** `a_close_and_a_takeover_together_spare_what_the_tool_was_asked_about` was expected to fail, and now passes. Those on a successor in
+the router's `settlements.rs` failed without the fix.
+
+**Cost.** A forward on a closed channel counts as pending until 40 blocks before its expiry.
+
+**What stays.** A successor that has no room for the HTLC for a whole 90 s, as after a limit was lowered or fees leapt, does not repeat the question. A tool
+that only answers questions then loses the payment. Asking regardless would let a peer that keeps its line full pass the limits at every takeover. Telling
+the two apart needs a logged question, and so a new format level. `a_successor_with_no_room_repeats_an_earlier_question` is expected to fail.

@@ -122,7 +122,9 @@ impl Interception {
             return resumed;
         };
         let lacks_question = !matches!(it.hearing, Hearing::Asked(number) if number == self.number);
-        let can_collect = chain.is_fresh && directory.is_open(context.key);
+        let can_collect = chain.is_fresh
+            && (directory.is_open(context.key)
+                || directory.is_claimable(question.source) == Some(true));
         if lacks_question && may_have_been_asked && !can_collect {
             it.since = now;
         }

@@ -118,6 +118,24 @@ fn it_holds_back_every_other_ruling_and_the_lack_of_one() {
     }
 }
 
+#[test]
+fn after_a_close_a_successor_asks_again_only_if_the_htlc_has_an_output() {
+    for (payment, asked) in [(swap(), 1), (payment(1, 300), 0)] {
+        let mut node = needing_tool();
+        intercept(&mut node, payment);
+        let close = node.close_by_peer(PAYER);
+        node.mine(&close, TIP);
+        node.take_over();
+        let questions = seat_tool(&mut node);
+        node.wait(200);
+        assert_eq!(questions.try_iter().count(), 0);
+        node.mine(&close, TIP);
+        assert_eq!(settle_all(&mut node, &questions), asked);
+        let paid = node.channel(PAYER).incoming().filter(|it| it.preimage().is_some());
+        assert_eq!(paid.count(), asked);
+    }
+}
+
 /// The tool was asked about ten HTLCs of 300 sat, and a successor has room for so much dust.
 fn taken_over_with_room_for(dust_sat: u64) -> (Fixture, Receiver<Intercepted>) {
     let mut node = needing_tool();
