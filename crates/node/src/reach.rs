@@ -68,6 +68,13 @@ impl Targets {
     }
 }
 
+/// Whether IPv4 has most of the weight of these `peers`. Either family's uplink can fail alone, so only
+/// the answers of that one show an outage and its end.
+pub fn is_mostly_ipv4(peers: &[(SocketAddr, f32)]) -> bool {
+    peers.iter().filter(|(address, _)| address.is_ipv4()).map(|(_, weight)| weight).sum::<f32>()
+        >= 0.5
+}
+
 /// Those of the `peers` that [`Targets`] may choose.
 pub fn sample<'a>(
     peers: impl IntoIterator<Item = (&'a NodeId, &'a Peer)>,
@@ -159,6 +166,13 @@ mod tests {
         let targets = Targets::default();
         targets.replace(&[sample]);
         targets.weighted()?.iter().find(|(at, _)| *at == address(number)).map(|(_, weight)| *weight)
+    }
+
+    #[test]
+    fn one_small_peer_of_the_other_family_does_not_speak_for_the_uplink() {
+        let (four, six) = (address(1), "[2001:db8::1]:9735".parse().unwrap());
+        assert!(is_mostly_ipv4(&[(six, 0.1), (four, 0.9)]));
+        assert!(!is_mostly_ipv4(&[(six, 0.9), (four, 0.1)]));
     }
 
     #[test]

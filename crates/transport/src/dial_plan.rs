@@ -1,6 +1,7 @@
 //! Which peers are kept connected, and when each is dialled next.
 
 use std::collections::{BTreeMap, HashMap};
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use bitcoin::secp256k1::PublicKey;
@@ -57,6 +58,13 @@ struct Kept {
     failures: i32,
     slot: Option<Slot>,
     dial: Option<ConnId>,
+}
+
+impl Kept {
+    /// The first address is the last that worked.
+    fn start_afresh(&mut self) {
+        (self.rotation, self.failures) = (0, 0);
+    }
 }
 
 impl DialPlan {
@@ -134,7 +142,7 @@ impl DialPlan {
         match outcome {
             Outcome::Unanswered => kept.rotation += 1,
             Outcome::Refused if kept.failures < REFUSED_RETRIES => ceiling = REFUSED_RETRY,
-            Outcome::Lasted(time) if time >= STABLE_AFTER => kept.failures = 0,
+            Outcome::Lasted(time) if time >= STABLE_AFTER => kept.start_afresh(),
             Outcome::Refused | Outcome::Lasted(_) => {}
         }
         let wait_s = FIRST_RETRY.as_secs_f64() * RETRY_GROWTH.powi(kept.failures);
@@ -146,7 +154,7 @@ impl DialPlan {
 
     /// After an outage of our own, past failures say nothing about the peers.
     pub fn start_afresh(&mut self, now: Instant) {
-        self.peers.values_mut().for_each(|kept| kept.failures = 0);
+        self.peers.values_mut().for_each(Kept::start_afresh);
         for peer in self.schedule.values().copied().collect::<Vec<_>>() {
             self.dial_at(peer, now);
         }
@@ -161,6 +169,13 @@ impl DialPlan {
         let kept = self.peers.get_mut(&peer).expect("only kept peers are scheduled");
         kept.slot = None;
         Some((peer, kept.addresses[kept.rotation % kept.addresses.len()].clone()))
+    }
+
+    /// Which of the addresses that were `found` for a name of `peer` has its turn. IPv4 goes first.
+    pub fn choose(&self, peer: &PublicKey, mut found: Vec<SocketAddr>) -> Option<SocketAddr> {
+        let kept = self.peers.get(peer)?;
+        found.sort();
+        Some(found[kept.rotation.checked_div(kept.addresses.len())?.checked_rem(found.len())?])
     }
 
     /// The dial to `peer` that has not yet reached the peer's `init`.
@@ -180,6 +195,36 @@ mod tests {
     use bitcoin::secp256k1::{Secp256k1, SecretKey};
 
     use super::*;
+
+    fn keeping(addresses: &[&str]) -> (DialPlan, PublicKey, Instant) {
+        let peer = SecretKey::from_slice(&[1; 32]).unwrap().public_key(&Secp256k1::signing_only());
+        let mut plan = DialPlan::new(Instant::now(), 1);
+        plan.keep(peer, addresses.iter().map(|it| it.parse().unwrap()).collect());
+        (plan, peer, Instant::now())
+    }
+
+    #[test]
+    fn a_names_addresses_are_tried_in_turn() {
+        let (mut plan, peer, now) = keeping(&["peer.example:9735"]);
+        let [six, four] = ["[2001:db8::1]:9735", "192.0.2.1:9735"].map(|it| it.parse().unwrap());
+        for expected in [four, six].repeat(20) {
+            assert_eq!(plan.choose(&peer, vec![six, four]), Some(expected));
+            plan.retry(peer, Outcome::Unanswered, now);
+        }
+    }
+
+    #[test]
+    fn the_first_address_is_tried_first_again_after_a_connection_or_our_own_outage() {
+        let (mut plan, peer, now) = keeping(&["192.0.2.1:9735", "192.0.2.2:9735"]);
+        for was_connected in [true, false] {
+            plan.retry(peer, Outcome::Unanswered, now);
+            match was_connected {
+                true => plan.retry(peer, Outcome::Lasted(STABLE_AFTER), now),
+                false => plan.start_afresh(now),
+            }
+            assert_eq!(plan.take_due(now + SLOWEST_RETRY).unwrap().1.to_string(), "192.0.2.1:9735");
+        }
+    }
 
     #[test]
     fn the_first_peers_get_a_head_start_and_the_last_wait_a_bounded_time() {

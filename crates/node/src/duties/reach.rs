@@ -14,7 +14,7 @@ use picket_transport::reach::{HEAD_START, Knocks, any_answers};
 
 use super::{sources, succession};
 use crate::instance::Instance;
-use crate::reach::{LANES, Targets, sample};
+use crate::reach::{LANES, Targets, is_mostly_ipv4, sample};
 
 /// How often each lane makes a test.
 const ROUND: Duration = Duration::from_secs(1);
@@ -133,10 +133,16 @@ fn test_peers(
     let mut peers = peers.to_vec();
     let first = turn % peers.len();
     peers.rotate_left(first);
+    let (is_ipv4, mut has_uplink) = (is_mostly_ipv4(&peers), false);
     let mut answers = |wave: &[(SocketAddr, f32)], wait: Duration| {
         wave.iter().for_each(|(address, _)| knocks.send(*address));
         let until = Instant::now() + wait;
-        let answers = std::iter::from_fn(|| knocks.next_answer(until)).inspect(|_| note(true));
+        let answers = std::iter::from_fn(|| knocks.next_answer(until)).inspect(|&index| {
+            if peers[index].0.is_ipv4() == is_ipv4 {
+                has_uplink = true;
+                note(true);
+            }
+        });
         answers.fold(0.0, |share, index| share + peers[index].1)
     };
     let mut share = answers(&peers[..1], HEAD_START);
@@ -147,7 +153,7 @@ fn test_peers(
         return presumed;
     }
     share += answers(&peers[1..], ANSWER_WITHIN - HEAD_START);
-    if share == 0.0 {
+    if !has_uplink {
         note(false);
     }
     share

@@ -5,7 +5,6 @@ use std::time::Instant;
 
 use bitcoin::secp256k1::PublicKey;
 use lightning::ln::msgs::SocketAddress;
-use rand::seq::IndexedRandom;
 
 use super::Endpoint;
 use crate::connection::Connection;
@@ -62,8 +61,8 @@ impl Endpoint {
         if self.live.contains_key(&peer) || !self.plan.is_idle(&peer) {
             return;
         }
-        match found.choose(&mut rand::rng()) {
-            Some(&address) => self.call(peer, name, address),
+        match self.plan.choose(&peer, found) {
+            Some(address) => self.call(peer, name, address),
             None => {
                 tracing::debug!(%peer, %name, "cannot look up a name");
                 self.plan.retry(peer, Outcome::Unanswered, Instant::now());
