@@ -14,4 +14,4 @@ Rank 2. Fixed for the device. Open for a firewall.
 
 **Cost.** None.
 
-**Left.** A firewall that drops the device's packets. A handover on trial for dark connections would also fire for a faulty entry ([relay-3](relay-3.md)), so it needs a test of the last leg alone.
+**Left.** A firewall that drops the device's packets. A handover on trial for dark connections would also fire for a faulty entry ([relay-3](relay-3.md)), so it needs a test of the last leg alone. `an_active_whose_firewall_drops_the_tunnels_packets_gives_way` is expected to fail.

@@ -136,6 +136,13 @@ impl Links {
             .then_some(0)
     }
 
+    /// Whether packets may be leaving from a host's own address, since the translated one is on the
+    /// move. Peers answer those with resets, which say nothing of their real connections.
+    pub fn may_draw_false_resets(&self) -> bool {
+        self.options.layout == Layout::Routed { is_translated: true }
+            && self.routed().is_some_and(|it| it.moving_since.is_some())
+    }
+
     /// A peer has acknowledged something new that left through `host`. Its other packets prove
     /// nothing of the way out.
     pub fn handle_receipt(&mut self, now: Time, host: usize) {

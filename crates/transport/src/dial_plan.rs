@@ -227,6 +227,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known bug audit-5")]
+    fn a_peer_with_both_families_comes_back_over_ipv4() {
+        let (mut plan, peer, now) = keeping(&["192.0.2.1:9735", "[2001:db8::1]:9735"]);
+        plan.retry(peer, Outcome::Unanswered, now);
+        let (_, next) = plan.take_due(now + SLOWEST_RETRY).unwrap();
+        assert!(matches!(next, SocketAddress::TcpIpV4 { .. }), "known bug audit-5");
+    }
+
+    #[test]
     fn the_first_peers_get_a_head_start_and_the_last_wait_a_bounded_time() {
         let (opened, curve) = (Instant::now(), Secp256k1::signing_only());
         let mut plan = DialPlan::new(opened, 16);

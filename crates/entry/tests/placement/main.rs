@@ -153,6 +153,32 @@ fn an_address_that_has_arrived_nowhere_is_never_shown_as_carried() {
 }
 
 #[test]
+#[should_panic(expected = "known bug relay-8")]
+fn the_last_host_takes_a_call_once_a_translated_address_has_come() {
+    let mut zones = Zones::settled(TRANSLATED, 0);
+    zones.lose(2);
+    let mut zones = after_zone_loss(zones);
+    zones.run(9_000);
+    let now = zones.now;
+    assert_eq!(zones.address_at, Some(1));
+    assert!(zones.links().handle_arrival(now, 1, None).is_some(), "known bug relay-8");
+}
+
+/// The proxy acknowledges what is sent to any caller.
+#[test]
+#[should_panic(expected = "known bug relay-4")]
+fn behind_a_proxy_a_host_that_reaches_no_peer_has_a_defect() {
+    let mut zones = Zones::settled(Layout::Fixed, 1);
+    zones.links().handle_uplinks([true, false, false]);
+    for _ in 0..20 {
+        let now = zones.now;
+        zones.links().handle_receipt(now, 0);
+        zones.run(500);
+    }
+    assert!(zones.view().defects[0].is_some(), "known bug relay-4");
+}
+
+#[test]
 fn an_active_that_is_cut_off_does_not_take_the_address_along() {
     let mut zones = Zones::settled(ROUTED, 1);
     zones.is_cut = [[false, true, false], [true, false, true], [false, true, false]];

@@ -92,6 +92,13 @@ fn behind_relays_no_stall_moves_the_lease() {
     assert_eq!(yields(30, |at| relayed(if at.host == 0 { cut_from(at, 4) } else { WELL })), []);
 }
 
+#[test]
+#[should_panic(expected = "known bug relay-5")]
+fn an_active_whose_firewall_drops_the_tunnels_packets_gives_way() {
+    let fate = |at: At| if at.host == 0 { stalling(at, WELL, &[1], "ddd") } else { WELL };
+    assert_ne!(yields(120, |at| Fate { is_relayed: true, ..fate(at) }), [], "known bug relay-5");
+}
+
 /// The seconds at which a routed address moves. Connections recover 10 s after it has left a narrow host.
 fn moves(seconds: u64, is_narrow: [bool; 3]) -> Vec<u64> {
     let (mut entries, mut host, mut recovery, mut moves) = (Entries::default(), 0, 0, Vec::new());

@@ -199,6 +199,10 @@ impl Shared {
                     state.links.handle_receipt(Time::now(), host);
                 }
                 let path = state.links.handle_arrival(Time::now(), host, proof)?;
+                let is_reset = || packets::segment(packet).is_some_and(|(_, tcp)| tcp.rst());
+                if state.links.may_draw_false_resets() && is_reset() {
+                    return None;
+                }
                 let mut packet = packet.to_vec();
                 packets::translate(&mut packet, Way::Inbound, state.paths[path].inner)?;
                 if state.inbound.len() < MOST_PACKETS {

@@ -11,7 +11,7 @@ use picket_entry::{Defect, Layout, Options, Request};
 use picket_log::{Epoch, Filter, Gate, Gatekeeper, HolderId, Time};
 use picket_testbed::isolated;
 use picket_transport::tunnel::{Access, Key, Relay, RelayOptions, Tunnel};
-use socket2::Socket;
+use socket2::{Domain, Protocol, SockRef, Socket, Type};
 
 use crate::filter::{leaves_after_waiting, nft, plug_in_peer};
 use crate::fixture::{PATIENCE, QUIET, wait_until};
@@ -29,16 +29,20 @@ fn relay_address(host: u8) -> SocketAddrV4 {
 
 /// Every instance is on host 0.
 fn start_relay(host: u8) -> Relay {
+    start_relay_at(host, ADDRESS)
+}
+
+fn start_relay_at(host: u8, outer: Ipv4Addr) -> Relay {
     let (listen, ports) = (relay_address(host), vec![9, PORT]);
     let options = RelayOptions {
         secret: SECRET,
         host: host.into(),
         hosts: Box::new(|| [*FIRST_HOST.lock(); 3]),
         listen,
-        outer: ADDRESS,
+        outer,
         routed: Some(SocketAddrV4::new(ADDRESS, PORT)),
         cut_off_after: PATIENCE,
-        filter: Some(Filter::install_for_relay(listen.port(), ADDRESS, &ports, PATIENCE).unwrap()),
+        filter: Some(Filter::install_for_relay(listen.port(), outer, &ports, PATIENCE).unwrap()),
         ports,
     };
     Relay::start(options).unwrap()
@@ -52,7 +56,10 @@ struct Instance {
 
 impl Instance {
     fn start(epoch: u64) -> Self {
-        let layout = Layout::Routed { is_translated: false };
+        Self::start_in(Layout::Routed { is_translated: false }, epoch)
+    }
+
+    fn start_in(layout: Layout, epoch: u64) -> Self {
         let options = Options { layout, own: 0, lease: 5 * QUIET, lost_after: PATIENCE };
         let tunnel = Tunnel::start(Ipv4Addr::LOCALHOST.into(), options).unwrap();
         let (gate, keeper) = Gate::detached();
@@ -228,6 +235,74 @@ fn a_host_that_cannot_send_loses_the_address_and_what_it_dropped_goes_again() {
         connection.prove_move_to(&second);
         connection.peers.set_read_timeout(Some(10 * QUIET)).unwrap();
         connection.peers.read_exact(&mut [0]).expect("the lost byte goes again at once");
+    });
+}
+
+fn translated(relay: &Relay) -> Instance {
+    let active = Instance::start_in(Layout::Routed { is_translated: true }, 1);
+    active.join(relay, 0, 0);
+    wait_until("the relay asks for the address", || relay.request() != Request::Withdraw);
+    active
+}
+
+#[test]
+fn a_reset_ends_a_connection_unless_a_translated_address_is_on_the_move() {
+    on_a_host(|| {
+        let relay = start_relay(0);
+        let (active, Connection { mut ours, peers, spare }) =
+            (translated(&relay), Connection::open());
+        let listener = TcpListener::bind((INNER, PORT)).unwrap();
+        spare.connect_timeout(&SocketAddr::from((ADDRESS, PORT)).into(), PATIENCE).unwrap();
+        let is_ended_by = |peers: TcpStream, ours: &mut TcpStream, patience| {
+            SockRef::from(&peers).set_linger(Some(Duration::ZERO)).unwrap();
+            drop(peers);
+            ours.set_read_timeout(Some(patience)).unwrap();
+            ours.read(&mut [0]).unwrap_err().kind() == std::io::ErrorKind::ConnectionReset
+        };
+        assert!(is_ended_by(spare.into(), &mut listener.accept().unwrap().0, PATIENCE));
+
+        let other = start_relay_at(1, [127, 0, 0, 8].into());
+        active.join(&other, 1, 1);
+        wait_until("the address can move", || active.tunnel.move_to(1).is_ok());
+        assert!(!is_ended_by(peers, &mut ours, 3 * QUIET));
+    });
+}
+
+/// A bare ACK, from a machine that has no connection.
+fn send_stray_ack() {
+    let (stranger, mut packet) = (Ipv4Addr::new(127, 0, 0, 9), Vec::new());
+    let headers = etherparse::PacketBuilder::ipv4(stranger.octets(), ADDRESS.octets(), 64);
+    headers.tcp(40_000, PORT, 1, 512).ack(1).write(&mut packet, &[]).unwrap();
+    let raw =
+        Socket::new(Domain::IPV4, Type::RAW, Some(Protocol::from(libc::IPPROTO_RAW))).unwrap();
+    raw.send_to(&packet, &SocketAddr::from((ADDRESS, 0)).into()).unwrap();
+}
+
+#[test]
+fn known_bug_a_stray_ack_proves_a_move() {
+    on_a_host(|| {
+        nft("flush ruleset");
+        let relay = start_relay(0);
+        let active = translated(&relay);
+        wait_until("known bug relay-7 shows: the address counts as moved", || {
+            send_stray_ack();
+            active.tunnel.view().carrying[0]
+        });
+    });
+}
+
+#[test]
+fn known_bug_a_program_on_the_actives_host_gets_no_answer() {
+    on_a_host(|| {
+        nft("flush ruleset");
+        ip("address add 198.51.100.9 dev lo");
+        let relay = start_relay(0);
+        let (_active, _listener) =
+            (Instance::behind(&relay, 0), TcpListener::bind((INNER, PORT)).unwrap());
+        let caller = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        caller.bind(&SocketAddr::from(([198, 51, 100, 9], 0)).into()).unwrap();
+        let called = caller.connect_timeout(&SocketAddr::from((ADDRESS, PORT)).into(), 10 * QUIET);
+        assert!(called.is_err(), "known bug relay-11 no longer shows");
     });
 }
 
