@@ -104,7 +104,7 @@ impl Tokens {
     /// Only hashes are compared, so timing shows nothing.
     fn token_holder(&self, file: &[u8]) -> Option<Holder> {
         let text = file.strip_prefix("\u{feff}".as_bytes()).unwrap_or(file).trim_ascii();
-        let (hash, choices) = (sha256::Hash::hash(text), self.instance.member.choices());
+        let (hash, choices) = (sha256::Hash::hash(text), self.instance.member.credentials());
         let kinds = [
             (Token::ADMIN, Access::Admin),
             (Token::FEES, Access::Fees),
@@ -123,7 +123,7 @@ impl Tokens {
     }
 
     fn macaroon_holder(&self, grant: Grant) -> Result<Holder, String> {
-        let choices = self.instance.member.choices();
+        let choices = self.instance.member.credentials();
         let keys = choices.root_keys.find(&grant.lineage).filter(|keys| !keys.is_empty());
         let keys = keys.ok_or("the macaroon has expired or been revoked, or what baked it has")?;
         let name = format!("macaroon:{}", keys.iter().map(|key| key.label()).join(":"));
@@ -164,7 +164,7 @@ impl Tokens {
     /// Why a call that `holder` began must end, if it must.
     pub fn lapse(&self, holder: &Holder) -> Option<Status> {
         let (choices, Grant { lineage, caveats, .. }) =
-            (self.instance.member.choices(), &holder.grant);
+            (self.instance.member.credentials(), &holder.grant);
         let reason = if !choices.tokens.iter().any(|token| token.id() == holder.token) {
             "the token has been revoked".into()
         } else if choices.root_keys.find(lineage).is_none() {

@@ -68,8 +68,8 @@ impl Budget {
         place.grow(1, MAX_CALLS).map(|()| place)
     }
 
-    /// All of a request.
-    pub async fn receive(&self, mut body: Body) -> Result<Bytes, Status> {
+    /// All of a request, of which each byte counts `weight` times.
+    pub async fn receive(&self, mut body: Body, weight: usize) -> Result<Bytes, Status> {
         let (mut message, mut share) = (Vec::new(), Share(self.large_bytes.clone(), 0));
         let read = async {
             while let Some(frame) = body.frame().await {
@@ -79,8 +79,8 @@ impl Budget {
                 if length > MAX_REQUEST_BYTES {
                     let limit = format!("a request has at most {MAX_REQUEST_BYTES} bytes");
                     return Err(Status::resource_exhausted(limit));
-                } else if length > SMALL_BYTES {
-                    share.grow(data.len(), MAX_LARGE_BYTES)?;
+                } else if length * weight > SMALL_BYTES {
+                    share.grow(data.len() * weight, MAX_LARGE_BYTES)?;
                 }
                 message.extend_from_slice(&data);
             }
@@ -125,9 +125,9 @@ mod tests {
         let body = |bytes| Body::from(vec![0; bytes]);
         let unread = budget.send(body(MAX_LARGE_BYTES + 1)).await.unwrap();
         assert!(budget.send(body(SMALL_BYTES + 1)).await.is_err());
-        assert!(budget.receive(body(SMALL_BYTES + 1)).await.is_err());
-        assert!(budget.receive(body(SMALL_BYTES)).await.is_ok());
+        assert!(budget.receive(body(SMALL_BYTES + 1), 1).await.is_err());
+        assert!(budget.receive(body(SMALL_BYTES), 1).await.is_ok());
         drop(unread);
-        assert!(budget.receive(body(MAX_REQUEST_BYTES)).await.is_ok());
+        assert!(budget.receive(body(MAX_REQUEST_BYTES), 1).await.is_ok());
     }
 }

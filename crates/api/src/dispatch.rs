@@ -30,7 +30,7 @@ use crate::budget::Budget;
 use crate::consent::Consent;
 use crate::instance::Instance;
 use crate::links::Links;
-use crate::methods::{Call, OPEN_CHANNEL, URGENT, moves_money};
+use crate::methods::{Call, OPEN_CHANNEL, URGENT, moves_money, weight};
 use crate::resend::{
     CALL_NUMBER, HAS_WAITED, fenced, is_unstarted, never_arrived, rebuild, unstarted,
 };
@@ -57,6 +57,8 @@ const LOOK_FIRST: &str = "it may have taken effect, so look before you repeat it
 const OPENS_ANYWAY: &str = "if its PSBT was not finalized yet, broadcast nothing. Otherwise the \
     channel goes on opening, so do not repeat the call";
 const CONNECT_WITHIN: Duration = Duration::from_secs(2);
+/// gRPC's clients take 8 KiB of headers.
+const MAX_MESSAGE_BYTES: usize = 6 << 10;
 /// An eighth of what the smallest quota keeps for claims.
 const URGENT_RECORD_BYTES: usize = 64 << 10;
 
@@ -124,7 +126,7 @@ impl Dispatcher {
         if let Some(ConnectInfo(from)) = parts.extensions.get::<ConnectInfo<SocketAddr>>() {
             self.tokens.note_address(&mut parts.headers, from.ip());
         }
-        self.await_token(&parts.headers).await;
+        self.await_token(&parts.headers).await?;
         let (call, holder) = self.tokens.admit(path, &parts.headers)?;
         let budget = match holder.access {
             Access::Keyholder => &self.for_keyholder,
@@ -140,14 +142,15 @@ impl Dispatcher {
         let mut request = Request::from_parts(parts, body);
         let place = budget.enter(call.is_stream())?;
         if !call.is_stream() {
-            let (parts, body) = self.deliver(call, request, budget).await?.into_parts();
+            let (parts, body) =
+                self.deliver(call, holder.access, request, budget).await?.into_parts();
             let body = if call.is_read() { budget.send(body).await? } else { body };
             return Ok(Response::from_parts(parts, body));
         }
         let advice = if request.uri().path() == OPEN_CHANNEL { OPENS_ANYWAY } else { "call again" };
         let caller = (call == Call::Duplex && !request.headers().contains_key(PASSED_ON))
             .then(|| self.instance.callers.introduce(self.instance.config.host, &mut request));
-        let response = self.deliver(call, request, budget).await?;
+        let response = self.deliver(call, holder.access, request, budget).await?;
         let epoch = self.epoch();
         let end = async move {
             let _held = (place, caller);
@@ -178,13 +181,14 @@ impl Dispatcher {
     async fn deliver(
         self: &Arc<Self>,
         call: Call,
+        access: Access,
         request: Request,
         budget: &Budget,
     ) -> Result<Response, Status> {
         let (mut parts, body) = request.into_parts();
         let (body, mut stream) =
             if call == Call::Duplex { (Body::empty(), Some(body)) } else { (body, None) };
-        let body = budget.receive(body).await?;
+        let body = budget.receive(body, weight(call, parts.uri.path())).await?;
         let passed_on = parts.headers.remove(PASSED_ON);
         if call == Call::Repeatable && passed_on.is_none() {
             parts.headers.insert(CALL_NUMBER, rand::random::<u64>().into());
@@ -233,6 +237,12 @@ impl Dispatcher {
             let end = |(stamp, ms): &(Stamp, _)| Some(Instant::now() + stamp.time_left(head?, *ms));
             wanted_until = stamps.iter().filter_map(end).chain(wanted_until).min();
             let deadline = moves_money.then(|| wanted_until.unwrap_or_else(Instant::now));
+            // Until a host has all of the stopped log, it may take a revoked token for a valid one.
+            if call == Call::Local && status.offline != Some(Offline::Stopped) {
+                return Err(Status::failed_precondition(
+                    "this host has not loaded a stopped cluster's log",
+                ));
+            }
             let is_serving = self.instance.is_serving(&status);
             if is_serving && self.lacks_room_for(call, parts.uri.path()) {
                 obstacle = "the store has no room for changes; raise `store.quota_mb`".into();
@@ -277,7 +287,7 @@ impl Dispatcher {
                     copy.headers_mut()
                         .insert(WANTED_MS, ((deadline - began).as_millis() as u64).into());
                 }
-                let answer = self.pass_on(call, head.epoch, host, copy).await;
+                let answer = self.pass_on(call, access, head.epoch, host, copy).await;
                 // The active waits before it refuses this one, and would do so each time.
                 let is_refusal = parts.uri.path() == "/invoicesrpc.Invoices/SettleInvoice"
                     && answer.as_ref().is_err_and(|error| error.is::<Declined>());
@@ -348,19 +358,29 @@ impl Dispatcher {
         }
     }
 
-    async fn await_token(&self, headers: &HeaderMap) {
+    /// Waits for the log to show a token. It is an error if this host cannot tell whether it would.
+    async fn await_token(&self, headers: &HeaderMap) -> Result<(), Status> {
         let came = Instant::now();
         while presented(headers).is_some() && self.tokens.access(headers).is_none() {
-            let patience = match self.instance.member.status().role {
-                Role::Loading => PATIENCE,
-                Role::Standby => NEW_TOKEN_WITHIN,
-                Role::Active | Role::Parked | Role::Ended => return,
+            let status = self.instance.member.status();
+            let (patience, is_behind) = match status.role {
+                Role::Loading => (PATIENCE, true),
+                Role::Standby => (NEW_TOKEN_WITHIN, status.offline == Some(Offline::NoQuorum)),
+                Role::Active | Role::Parked | Role::Ended => break,
             };
-            if came.elapsed() >= patience {
-                return;
+            if came.elapsed() >= patience && is_behind {
+                let why = status
+                    .offline
+                    .map_or("this host is loading the log".into(), |it| it.to_string());
+                return Err(unstarted(format!(
+                    "the token or macaroon cannot be checked here: {why}"
+                )));
+            } else if came.elapsed() >= patience {
+                break;
             }
             sleep(LOOK_AGAIN_AFTER).await;
         }
+        Ok(())
     }
 
     async fn answer_here(
@@ -400,6 +420,7 @@ impl Dispatcher {
         } else {
             answer.await
         };
+        shorten_message(response.headers_mut());
         let stamp = self.instance.member.status().head.map(|head| Stamp::for_command(&head));
         response
             .headers_mut()
@@ -416,13 +437,14 @@ impl Dispatcher {
     async fn pass_on(
         &self,
         call: Call,
+        access: Access,
         epoch: Epoch,
         host: HostId,
         request: Request<tonic::body::Body>,
     ) -> anyhow::Result<Response> {
         let exchange = async {
             let (config, ca_pem) = (&self.instance.config, self.ca_pem.as_bytes());
-            let link = self.hosts[host.index()].take(config, host, ca_pem, call.is_stream())?;
+            let link = self.hosts[host.index()].take(config, host, ca_pem, call, access)?;
             let response = Channel::clone(&link).oneshot(request).await?;
             if let Some(status) = Status::from_header_map(response.headers()) {
                 anyhow::ensure!(status.code() != Code::Unavailable, Declined(status));
@@ -458,6 +480,20 @@ fn consent(waiting: &Arc<(Arc<Dispatcher>, Holder)>, deadline: Instant) -> Conse
         waiting.upgrade().is_some_and(|it| it.0.tokens.lapse(&it.1).is_none())
             && Instant::now() < deadline
     })
+}
+
+/// An error may quote a caller's or a peer's text. It travels as a header, and one that is too long
+/// ends the connection, which other callers may share.
+fn shorten_message(headers: &mut HeaderMap) {
+    if headers.get(Status::GRPC_MESSAGE).is_some_and(|it| it.len() > MAX_MESSAGE_BYTES)
+        && let Some(long) = Status::from_header_map(headers)
+    {
+        // In the header, a byte may take three.
+        let text = long.message().as_bytes();
+        let kept = text.len().min(MAX_MESSAGE_BYTES / 7);
+        let [start, end] = [&text[..kept], &text[text.len() - kept..]].map(String::from_utf8_lossy);
+        Status::new(long.code(), format!("{start}...{end}")).add_header(headers).ok();
+    }
 }
 
 fn turned_away(reason: impl Into<String>, may_have_acted: bool) -> Status {

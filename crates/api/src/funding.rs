@@ -9,7 +9,7 @@ use picket_chain::{Lease, Ticket};
 use picket_router::OpenRequest;
 use tonic::Status;
 
-use crate::{Consent, Failure};
+use crate::{Consent, Failure, Node};
 
 /// The active instance's side of them. Methods block, and return only what has been committed.
 pub trait Funder {
@@ -27,6 +27,8 @@ pub trait Funder {
         requests: Vec<OpenRequest>,
         is_wanted: &dyn Fn() -> bool,
     ) -> Result<Vec<Result<OutPoint, String>>, Failure>;
+    /// The transaction of `psbt`, with the witness of each input that is fully signed.
+    fn finalize(&self, psbt: Psbt) -> anyhow::Result<Transaction>;
     /// Takes a step for all the proposed channels that `tx` pays, and returns their funding outputs.
     /// That of `ticket` must be among them. A repeat does no harm, on a successor either.
     fn fund(
@@ -82,9 +84,9 @@ pub(crate) fn parse_psbt(bytes: &[u8]) -> Result<Psbt, Status> {
 }
 
 /// The transaction in a PSBT, or a raw one.
-pub(crate) fn parse_transaction(bytes: &[u8]) -> Result<Transaction, Status> {
+pub(crate) fn parse_transaction(node: &dyn Node, bytes: &[u8]) -> Result<Transaction, Status> {
     if bytes.starts_with(b"psbt") {
-        let tx = picket_chain::transaction_of(parse_psbt(bytes)?);
+        let tx = node.funder().finalize(parse_psbt(bytes)?);
         return tx.map_err(|why| Status::invalid_argument(why.to_string()));
     }
     bitcoin::consensus::deserialize(bytes)

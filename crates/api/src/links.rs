@@ -3,12 +3,15 @@
 //! A connection carries a limited number of calls, and of unread bytes. The next call would wait
 //! for room, so each gets a connection on which no other can hold it up.
 
+use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 
 use picket_config::{Config, HostId, Service};
 use tonic::transport::Channel;
 
+use crate::access::Access;
 use crate::dispatch::endpoint;
+use crate::methods::Call;
 
 /// A server allows 200, and learns late of those that have ended.
 const CALLS: usize = 128;
@@ -24,9 +27,10 @@ pub struct Links(Mutex<Open>);
 #[derive(Default)]
 struct Open {
     url: String,
-    /// A single answer is read whole at once, and so may have a large window.
-    for_answers: Vec<Link>,
-    for_streams: Vec<Link>,
+    /// By rank, and by whether the answer and the request are streams. So no reader can break the
+    /// link of an operator or an interceptor, and single answers, which are read at once, may have a
+    /// large window.
+    links: HashMap<(u8, bool, bool), Vec<Link>>,
 }
 
 impl Links {
@@ -36,14 +40,16 @@ impl Links {
         config: &Config,
         host: HostId,
         ca_pem: &[u8],
-        is_stream: bool,
+        call: Call,
+        access: Access,
     ) -> anyhow::Result<Link> {
         let (mut open, url) =
             (self.0.lock().expect("nothing here panics"), config.url(host, Service::Api));
         if open.url != url {
             *open = Open { url, ..Open::default() };
         }
-        let links = if is_stream { &mut open.for_streams } else { &mut open.for_answers };
+        let is_stream = call.is_stream();
+        let links = open.links.entry((access as u8, is_stream, call == Call::Duplex)).or_default();
         if let Some(link) = links.iter().find(|link| Arc::strong_count(link) <= CALLS).cloned() {
             links.retain(|link| Arc::strong_count(link) > 1);
             return Ok(link);

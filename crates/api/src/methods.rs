@@ -145,7 +145,7 @@ pub const METHODS: &[(&str, Call, &str)] = &[
 pub enum Call {
     /// Any host answers by itself.
     Status,
-    /// The same, for a change.
+    /// The same, for a change to a stopped cluster.
     Local,
     Read,
     /// A read whose answer is a stream.
@@ -218,6 +218,13 @@ impl Call {
 pub fn find(path: &str) -> Result<(Call, &'static str), Status> {
     let row = METHODS.iter().find(|row| row.0 == path).map(|&(_, call, needs)| (call, needs));
     row.ok_or_else(|| crate::lnd::absent(path))
+}
+
+/// The bytes that one byte of a read's request may take once it is decoded. An empty item of a list
+/// is sent as two.
+pub fn weight(call: Call, path: &str) -> usize {
+    let has_list = |it: MethodDescriptor| it.input().fields().any(|it| it.is_list() || it.is_map());
+    if call.is_read() && descriptor(path).is_some_and(has_list) { 32 } else { 1 }
 }
 
 pub fn descriptor(path: &str) -> Option<MethodDescriptor> {

@@ -32,6 +32,10 @@ pub trait Member: Send + Sync {
     fn outages(&self) -> Vec<Outage>;
     /// The settings and tokens, as far as this instance has followed or written the log.
     fn choices(&self) -> Arc<Choices>;
+    /// The choices by which to judge tokens. While the log is loaded again, they are the last ones.
+    fn credentials(&self) -> Arc<Choices> {
+        self.choices()
+    }
     /// How its work is going. It never waits for that work.
     fn health(&self) -> Health;
 }

@@ -32,7 +32,7 @@ pub async fn fund(
 ) -> Result<Vec<OutPoint>, Status> {
     let (active, consent) = (instance.active()?, Consent::of_call()?);
     // Finishing a PSBT verifies its signatures, which is too slow for the server's own threads.
-    let tx = active.read(move |_| Ok(parse_transaction(&bytes))).await??;
+    let tx = active.read(move |node| Ok(parse_transaction(node, &bytes))).await??;
     Ok(active.change_with_peer(move |node| node.funder().fund(ticket, tx, step, consent)).await?)
 }
 

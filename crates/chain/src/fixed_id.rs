@@ -10,6 +10,8 @@ use bitcoin::sighash::Prevouts;
 use bitcoin::{EcdsaSighashType, Psbt, Script, ScriptBuf, TapSighashType, Transaction, TxOut};
 
 /// The transaction of `psbt` under its final id, with the witness of each input that is fully signed.
+///
+/// Unless every input is final, it may panic or never end: run it in a process of its own.
 pub fn transaction_of(mut psbt: Psbt) -> Result<Transaction> {
     for (index, (input, spend)) in psbt.inputs.iter().zip(&psbt.unsigned_tx.input).enumerate() {
         let coin = spend.previous_output;

@@ -34,6 +34,8 @@ const SHUN_OWN_FOR: Duration = Duration::from_secs(2);
 const AMEND_FOR: Duration = Duration::from_secs(60);
 /// So many failures are put down to a channel's amended terms. Then its sender is shunned.
 const MAX_EXCUSES: u32 = 64;
+/// With more unusable channels, two nodes are shunned, or one could use up a payment's attempts.
+const MAX_UNUSABLE: usize = 3;
 const DECAY_EVERY: Duration = Duration::from_secs(300);
 /// A channel that seems empty may have been refilled, so it stays as the last resort.
 const LEAST_CHANCE: f64 = 1e-100;
@@ -44,6 +46,9 @@ const UNTRIED: ShortChannelId = ShortChannelId(0);
 // BOLT 4's failure codes and flags.
 const NODE: u16 = 0x2000;
 const TEMPORARY_CHANNEL_FAILURE: u16 = 0x1007;
+/// `permanent_channel_failure`, `required_channel_feature_missing`, `unknown_next_peer` and
+/// `channel_disabled`. They say nothing of other channels between the two nodes.
+const UNUSABLE_CHANNEL: [u16; 4] = [0x4008, 0x4009, 0x400a, 0x1014];
 /// `amount_below_minimum`, `fee_insufficient` and `incorrect_cltv_expiry`.
 pub(crate) const OUTDATED_POLICY: [u16; 3] = [0x100b, 0x100c, 0x100d];
 
@@ -81,6 +86,9 @@ pub(crate) struct Scores {
     /// The chance that an untried channel carries each thousandth of its capacity.
     prior: Vec<f64>,
     pairs: HashMap<[NodeId; 2], PairHistory>,
+    /// The channels of each pair that have just been called unusable, and when, unless the pair has
+    /// since failed as a whole.
+    unusable: HashMap<[NodeId; 2], HashMap<ShortChannelId, Duration>>,
     /// What our own channels have just refused. It says nothing of others to the same peer.
     refusals: HashMap<ShortChannelId, Mark>,
     /// Terms that senders have signed in failures.
@@ -116,6 +124,7 @@ impl Scores {
             tried: HashSet::new(),
             prior: Vec::new(),
             pairs: HashMap::new(),
+            unusable: HashMap::new(),
             refusals: HashMap::new(),
             amendments: HashMap::new(),
             inbound_fees: HashMap::new(),
@@ -132,6 +141,10 @@ impl Scores {
     pub fn advance(&mut self, now: Duration) {
         self.now = now;
         self.refusals.retain(|_, mark| now.abs_diff(mark.at) < SHUN_OWN_FOR);
+        self.unusable.retain(|_, channels| {
+            channels.retain(|_, at| now.abs_diff(*at) < SHUN_FOR);
+            !channels.is_empty()
+        });
         self.amendments.retain(|_, amendment| now.abs_diff(amendment.at) < AMEND_FOR);
         if now.abs_diff(self.decayed_at) >= DECAY_EVERY {
             self.decayed_at = now;
@@ -153,7 +166,13 @@ impl Scores {
     ) -> bool {
         let span = if is_own { SHUN_OWN_FOR } else { SHUN_FOR };
         let failure = self.pairs.get(&pair).and_then(|history| history.failure);
+        let is_of_others = |failure: &Mark| {
+            let channels = self.unusable.get(&pair).filter(|_| failure.amount == Msat::ZERO);
+            channels.is_some_and(|it| it.len() <= MAX_UNUSABLE)
+        };
+        let failure = failure.filter(|it| !is_of_others(it));
         failure.is_some_and(|it| amount >= it.amount && self.now.abs_diff(it.at) < span)
+            || !is_own && self.unusable.get(&pair).is_some_and(|it| it.contains_key(&scid))
             || is_own && self.refusals.get(&scid).is_some_and(|it| amount >= it.amount)
     }
 
@@ -251,6 +270,14 @@ impl Scores {
                 Some((_, code)) if code == TEMPORARY_CHANNEL_FAILURE => Outcome::Failed(hop.amount),
                 Some(_) => Outcome::Failed(Msat::ZERO),
             };
+            if matches!(outcome, Outcome::Failed(Msat::ZERO)) {
+                let pair = [from, hop.node];
+                if fault.is_some_and(|it| UNUSABLE_CHANNEL.contains(&it.code)) {
+                    self.unusable.entry(pair).or_default().insert(hop.scid, self.now);
+                } else {
+                    self.unusable.remove(&pair);
+                }
+            }
             self.note(graph, from, hop, outcome);
         }
     }

@@ -19,6 +19,8 @@ const PER_HOP: (f64, f64) = (1_024.0, 0.000_122);
 const PER_TENFOLD_RISK: (f64, f64) = (10_000.0, 0.001_19);
 /// LND's price of locking up one msat for one block.
 const PER_BLOCK: f64 = 15e-9;
+/// The chance that a channel whose funding is spent still works, so that it is tried last.
+const SPLICED: f64 = 1e-6;
 
 /// One direction of a channel that is not in the graph: the node's own, or from a route hint.
 #[derive(Clone, Copy, Debug)]
@@ -255,6 +257,7 @@ impl<'a> Search<'a> {
             true => self.scores.chance(scid, pair, amount, capacity),
             false => self.scores.prior(amount, capacity),
         });
+        let chance = if self.graph.spent.contains_key(&scid) { chance * SPLICED } else { chance };
         let price = |(fixed, share): (f64, f64)| fixed + share * amount.0 as f64;
         let penalty = price(PER_HOP) - price(PER_TENFOLD_RISK) * chance.log10()
             + PER_BLOCK * f64::from(delta) * amount.0 as f64;

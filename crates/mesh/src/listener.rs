@@ -30,6 +30,9 @@ use crate::caller::{Caller, Questioned};
 
 const H2: &[u8] = b"h2";
 const MAX_CONNECTIONS: usize = 256;
+/// A connection ends with more calls that were cancelled before they were taken up. A standby's
+/// carries the cancellations of many callers.
+const MAX_EARLY_RESETS: usize = 1_024;
 /// How long a new connection is safe from making room, so that a burst of callers takes turns.
 const GRACE: Duration = Duration::from_millis(100);
 /// With no call for this long, a connection makes room before any other, whatever its rank.
@@ -235,6 +238,7 @@ async fn converse(
     }
     // gRPC clients may go minutes without reading, so only a long silence counts.
     http.http2().timer(TokioTimer::new()).keep_alive_interval(SPEAK_WITHIN * 60);
+    http.http2().max_pending_accept_reset_streams(MAX_EARLY_RESETS);
     let http = if is_http2 { http.http2_only() } else { http.http1_only() };
     let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
     let mut watched = door.0.subscribe();

@@ -70,6 +70,8 @@ enum Command {
     Operator(picket_api::cli::Command),
     #[command(hide = true)]
     Instance(life::Args),
+    #[command(hide = true)]
+    FinalizePsbt,
 }
 
 fn main() -> ExitCode {
@@ -94,6 +96,7 @@ fn main() -> ExitCode {
         Command::Recover(args) => open_files::raise().and_then(|()| picket_recovery::run(args)),
         Command::Operator(command) => picket_api::cli::run(command),
         Command::Instance(args) => life::run(args),
+        Command::FinalizePsbt => api::finalizer::run(),
     };
     if let Err(error) = &outcome {
         logging::print(format!("picket: {error:#}"));

@@ -43,6 +43,8 @@ pub struct Keeper {
     copy_code: Option<String>,
     /// As of the last record applied or appended.
     logged: Mutex<Shared>,
+    /// The logged choices at the last reset. That may be to another history, so they only judge tokens.
+    before_reset: Mutex<Option<Arc<Choices>>>,
     warnings: Mutex<Vec<String>>,
 }
 
@@ -55,12 +57,18 @@ impl Keeper {
             network_in_file: config.network,
             copy_code: config.is_sealed()?.then(|| config.copy_code()).transpose()?,
             logged: Mutex::default(),
+            before_reset: Mutex::default(),
             warnings: Mutex::default(),
         })
     }
 
     pub fn choices(&self) -> Arc<Choices> {
         self.logged_choices().unwrap_or_else(|| self.from_files.clone())
+    }
+
+    pub fn credentials(&self) -> Arc<Choices> {
+        let last = self.logged_choices().or_else(|| self.before_reset.lock().clone());
+        last.unwrap_or_else(|| self.from_files.clone())
     }
 
     pub fn logged_choices(&self) -> Option<Arc<Choices>> {
@@ -101,6 +109,9 @@ impl Keeper {
     }
 
     pub fn reset(&self) {
+        if let Some(choices) = self.logged_choices() {
+            *self.before_reset.lock() = Some(choices);
+        }
         *self.logged.lock() = Shared::default();
     }
 
@@ -186,13 +197,27 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    #[should_panic(expected = "known bug units 7")]
-    fn a_host_on_another_network_is_refused_by_the_log_of_an_active_of_0_5_0() {
+    fn host() -> (tempfile::TempDir, Config) {
         let (folder, hosts) =
             (tempfile::tempdir().unwrap(), [1, 2, 3].map(|n| [127, 0, 0, n].into()));
         let args = init::Args::regtest(folder.path(), hosts, "http://127.0.0.1:1");
         let [config, ..] = init::write(&args).unwrap();
+        (folder, config)
+    }
+
+    #[test]
+    fn while_the_log_is_loaded_again_its_last_tokens_count_and_not_those_of_the_files() {
+        let (keeper, mut logged) = (Keeper::new(&host().1).unwrap(), Shared::default());
+        logged.choices = Some(Arc::default());
+        keeper.apply(&logged.encode()).unwrap();
+        (0..2).for_each(|_| keeper.reset());
+        assert!(keeper.credentials() == Arc::default() && keeper.choices() == keeper.from_files);
+    }
+
+    #[test]
+    #[should_panic(expected = "known bug units 7")]
+    fn a_host_on_another_network_is_refused_by_the_log_of_an_active_of_0_5_0() {
+        let (_folder, config) = host();
         let keeper = Keeper { network_in_file: Network::Signet, ..Keeper::new(&config).unwrap() };
         let mut logged = Shared::default();
         logged.choices = Some(keeper.from_files.clone());

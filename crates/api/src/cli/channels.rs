@@ -209,6 +209,9 @@ impl Open {
             psbt,
             skip_absent,
         } = self;
+        if zero_conf {
+            session.require_level_2("a zero-conf channel").await?;
+        }
         let request = |pair: &[String]| {
             let capacity_sat = pair.get(1).and_then(|sat| sat.parse().ok());
             let capacity_sat = capacity_sat.with_context(|| {

@@ -8,6 +8,7 @@ use axum::http;
 use futures_util::future::select_ok;
 use http_body_util::BodyExt;
 use picket_config::{Config, HostId};
+use picket_format::{ClusterLevel, Level};
 use tokio::sync::Mutex;
 use tonic::body::Body;
 use tonic::metadata::AsciiMetadataValue;
@@ -119,6 +120,14 @@ impl Session {
                 answer => return Ok(answer?.into_inner()),
             }
         }
+    }
+
+    /// For a field that an active of an earlier release would ignore. None can run at level 2.
+    pub async fn require_level_2(&mut self, what: &'static str) -> Result<()> {
+        let hosts = self.operator.status(Empty {}).await?.into_inner().hosts;
+        let is_reached = hosts.iter().any(|it| it.format_level >= Level::TWO.number().into());
+        Ok(ClusterLevel::from(if is_reached { Level::TWO } else { Level::ONE })
+            .require(Level::TWO, what)?)
     }
 
     /// A new session like this one, with `host`.

@@ -60,7 +60,11 @@ pub fn pending(
                 if close.progress.kind == Some(CloseKind::Cooperative) =>
             {
                 pending.waiting_close_channels.push(WaitingCloseChannel {
-                    channel: summary,
+                    // The rest is in a wallet by now, and tools would count it twice.
+                    channel: summary.map(|it| PendingChannel {
+                        local_balance: sat(close.progress.limbo),
+                        ..it
+                    }),
                     limbo_balance: sat(close.progress.limbo),
                     commitments: Some(Commitments {}),
                     closing_txid: txid.to_string(),

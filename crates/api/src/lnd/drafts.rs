@@ -75,8 +75,9 @@ impl Lnd {
         let psbt = parse_psbt(&it.funded_psbt)?;
         let psbt = self.0.active()?.change(move |node| node.funder().sign_draft(psbt)).await?;
         let signed_psbt = psbt.serialize();
-        let raw_final_tx =
-            bitcoin::consensus::serialize(&crate::funding::parse_transaction(&signed_psbt)?);
+        let tx = self.0.active()?.read(|node| Ok(node.funder().finalize(psbt))).await?;
+        let tx = tx.map_err(|why| Status::invalid_argument(why.to_string()))?;
+        let raw_final_tx = bitcoin::consensus::serialize(&tx);
         Ok(FinalizePsbtResponse { signed_psbt, raw_final_tx }.into())
     }
 

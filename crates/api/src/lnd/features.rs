@@ -4,6 +4,10 @@ use std::collections::HashMap;
 
 use crate::proto::lnrpc::Feature;
 
+/// As many as the graph keeps of a node. Each takes some hundred bytes in an answer.
+const MAX_FEATURES: usize = 64;
+
+/// The first of `bits`.
 pub fn described(bits: impl IntoIterator<Item = u16>) -> HashMap<u32, Feature> {
     let feature = |bit: u16| {
         let name = match bit & !1 {
@@ -29,5 +33,13 @@ pub fn described(bits: impl IntoIterator<Item = u16>) -> HashMap<u32, Feature> {
         let (is_required, is_known) = (bit.is_multiple_of(2), name != "unknown");
         (bit.into(), Feature { name: name.into(), is_required, is_known })
     };
-    bits.into_iter().map(feature).collect()
+    bits.into_iter().take(MAX_FEATURES).map(feature).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_strangers_thousand_features_make_a_short_list() {
+        assert_eq!(super::described(0..1_000).into_keys().max(), Some(63));
+    }
 }

@@ -1,11 +1,13 @@
 //! Between protobuf and LND's JSON, by the messages' descriptors.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use axum::body::Bytes;
 use prost::Message;
 use prost_reflect::{DynamicMessage, FieldDescriptor, Kind, MessageDescriptor, SerializeOptions};
+use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 use tokio::sync::Mutex;
 use tonic::Status;
@@ -33,10 +35,11 @@ impl Transcoder {
     ) -> Result<Bytes, Status> {
         // Two encodings, one behind the other, are the encoding of both.
         let both = self.run(body.len(), move || {
+            let named = named_in_both(&kind, &body, &parameters);
             let parts = [from_body(kind.clone(), &body)?, from_parameters(kind, parameters)?];
-            for (field, value) in parts[0].fields() {
-                let agrees = !parts[1].has_field(&field)
-                    || !field.is_list() && *parts[1].get_field(&field) == *value;
+            for field in named {
+                let agrees =
+                    !field.is_list() && parts[0].get_field(&field) == parts[1].get_field(&field);
                 ensure!(agrees, "`{}` is given twice, in the body and the URL", field.name());
             }
             Ok(parts.map(|part| part.encode_to_vec()).concat().into())
@@ -73,9 +76,31 @@ pub fn status(status: &Status) -> String {
     json!({ "code": status.code() as i32, "message": status.message(), "details": [] }).to_string()
 }
 
-fn from_body(kind: MessageDescriptor, body: &[u8]) -> Result<DynamicMessage> {
+/// Once decoded, a field that was given as zero is no longer there.
+fn named_in_both(
+    kind: &MessageDescriptor,
+    body: &[u8],
+    parameters: &[(String, String)],
+) -> Vec<FieldDescriptor> {
+    let in_body: HashMap<String, Option<IgnoredAny>> =
+        serde_json::from_slice(as_json(body)).unwrap_or_default();
+    let in_url =
+        parameters.iter().filter_map(|(name, _)| field_named(kind, name.split(['.', '[']).next()?));
+    let is_given = |name: &str| in_body.get(name).is_some_and(Option::is_some);
+    in_url.filter(|field| is_given(field.name()) || is_given(field.json_name())).collect()
+}
+
+fn field_named(kind: &MessageDescriptor, name: &str) -> Option<FieldDescriptor> {
+    kind.get_field_by_name(name).or_else(|| kind.get_field_by_json_name(name))
+}
+
+fn as_json(body: &[u8]) -> &[u8] {
     let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
-    let body = if body.trim_ascii().is_empty() { b"{}" } else { body };
+    if body.trim_ascii().is_empty() { b"{}" } else { body }
+}
+
+fn from_body(kind: MessageDescriptor, body: &[u8]) -> Result<DynamicMessage> {
+    let body = as_json(body);
     let mut text = serde_json::Deserializer::from_slice(body);
     let unfit = format!("the body is not the JSON of {}", kind.full_name());
     let checked = serde_json::from_slice(body);
@@ -101,7 +126,7 @@ fn set(object: &mut Value, kind: &MessageDescriptor, name: &str, text: String) -
     let (mut slot, mut kind, mut parts) = (object, kind.clone(), name.split('.').peekable());
     let field = loop {
         let part = parts.next().expect("a name has a part");
-        let field = kind.get_field_by_name(part).or_else(|| kind.get_field_by_json_name(part));
+        let field = field_named(&kind, part);
         let field = field.with_context(|| format!("{} has no such field", kind.full_name()))?;
         slot = &mut slot[field.name()];
         match field.kind() {

@@ -80,7 +80,7 @@ async fn answer(
     let mut parameters = in_query.map_err(|error| Status::invalid_argument(error.body_text()))?.0;
     parameters.extend(in_path);
     let message =
-        transcoder.request(method.input(), budget.receive(body).await?, parameters).await?;
+        transcoder.request(method.input(), budget.receive(body, 1).await?, parameters).await?;
 
     let token = presented(&parts.headers).expect("it was admitted").clone();
     let headers = HeaderMap::from_iter([(HeaderName::from_static(TOKEN_HEADER), token)]);

@@ -170,3 +170,45 @@ fn lists_of_invoices_wait_for_their_turn_before_they_cost_the_node_anything() {
     cluster.wait(lnd.wallet_balance(WalletBalanceRequest::default())).unwrap();
     assert_eq!(cluster.world.lock().count("invoices"), 2);
 }
+
+#[test]
+fn an_error_that_quotes_a_long_field_comes_back_through_a_standby() {
+    let cluster = Cluster::start(&[]);
+    let request = NodeInfoRequest { pub_key: "é".repeat(100_000), ..Default::default() };
+    let refusal = cluster.wait(cluster.lnd(1).get_node_info(request)).unwrap_err();
+    assert_eq!(refusal.code(), Code::InvalidArgument);
+}
+
+#[test]
+fn a_reader_that_hangs_up_at_a_standby_ends_no_other_readers_stream() {
+    use futures_util::FutureExt;
+    let cluster = Cluster::start(&[]);
+    let readonly = std::fs::read(&cluster.configs[0].files.readonly_token).unwrap();
+    let reader = || LightningClient::new(cluster.connect(1, readonly.clone()));
+    let mut other = cluster.wait(reader().subscribe_peer_events(PeerEventSubscription {})).unwrap();
+    for _ in 0..40 {
+        let calls = vec![reader(); 100].into_iter().map(|mut lnd| {
+            async move { lnd.subscribe_peer_events(PeerEventSubscription {}).await }.boxed()
+        });
+        drop(cluster.runtime.block_on(futures_util::future::select_all(calls)));
+    }
+    assert!(other.message().now_or_never().is_none());
+}
+
+#[test]
+fn requests_with_lists_count_for_what_they_take_once_decoded() {
+    let cluster = Cluster::start(&[]);
+    cluster.world.lock().stuck = Some(HostId::ALL[0]);
+    let (pub_key, ignored_pairs) = (node_id(1).to_string(), vec![NodePair::default(); 500_000]);
+    let request = QueryRoutesRequest { pub_key, amt: 1, ignored_pairs, ..Default::default() };
+    let calls = (0..8).map(|_| {
+        let (mut lnd, request) = (cluster.lnd(0), request.clone());
+        cluster.runtime.spawn(async move { lnd.query_routes(request).await })
+    });
+    let calls = futures_util::future::select_all(calls);
+    let first = cluster.runtime.block_on(async { tokio::time::timeout(SOON, calls).await });
+    assert_eq!(
+        first.expect("190 MB are held").0.unwrap().unwrap_err().code(),
+        Code::ResourceExhausted
+    );
+}

@@ -45,6 +45,8 @@ pub struct World {
     pub offline: Option<Offline>,
     /// Unlike the other ways to be offline, this parks nobody.
     pub is_store_full: bool,
+    /// Whether the standbys have yet to load the log.
+    pub is_loading: bool,
     pub is_tip_stale: bool,
     /// No instance has heard from the store yet.
     pub has_no_head: bool,
@@ -320,6 +322,7 @@ impl Member for Scripted {
             }),
         };
         let role = match (last.host == self.0.to_string(), &world.offline) {
+            (false, _) if world.is_loading => Role::Loading,
             (false, _) => Role::Standby,
             (true, None) => Role::Active,
             (true, Some(_)) => Role::Parked,

@@ -204,6 +204,7 @@ fn a_confirmed_close_by_agreement_is_not_listed_as_forced() {
     let [close] = &pending.waiting_close_channels[..] else { panic!("it is in one list") };
     assert_eq!(close.closing_txid, funding(99).txid.to_string());
     assert_eq!((close.close_height, close.blocks_til_close_confirmed), (490, 89));
+    assert_eq!(close.channel.as_ref().unwrap().local_balance, close.limbo_balance);
     assert_eq!(cluster.json("channels --pending")[0]["stage"], "sweeping");
 }
 

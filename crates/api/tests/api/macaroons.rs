@@ -314,3 +314,17 @@ fn a_tool_that_holds_every_stream_can_be_revoked_and_then_holds_none() {
         cluster.wait(cluster.lnd(0).subscribe_peer_events(PeerEventSubscription {})).is_ok()
     });
 }
+
+#[test]
+fn a_host_that_may_lack_a_macaroons_key_does_not_call_it_revoked() {
+    let cluster = Cluster::start(&[]);
+    let earlier = cluster.world.lock().choices.clone();
+    let file = named(&cluster, "a readonly").unwrap();
+    let mut world = cluster.world.lock();
+    (world.choices, world.offline) = (earlier, Some(picket_log::Offline::NoQuorum));
+    drop(world);
+    assert_eq!(get_info(&cluster, 1, &file), Code::Unavailable);
+    cluster.world.lock().is_loading = true;
+    cluster.world.lock().offline = None;
+    assert_eq!(get_info(&cluster, 1, &file), Code::Unavailable);
+}

@@ -40,6 +40,8 @@ pub struct Till {
     /// The channels that the last invoice was to name.
     hinted: Vec<u64>,
     pub invoices: Vec<Invoice>,
+    /// The limit of each page of them that was read.
+    pub pages: Vec<usize>,
 }
 
 /// Every hash has a payment that found no route.
@@ -91,6 +93,7 @@ impl Payments for Cashier {
             self.note("invoices");
             return std::future::pending().await;
         }
+        self.0.lock().till.pages.push(page.limit);
         let mut all = self.0.lock().till.invoices.clone();
         all.retain(|it| page.admits(it.index, 0, (it.state != InvoiceState::Open).then_some(true)));
         Ok(page.cut(all, |it| it.index))

@@ -65,3 +65,15 @@ fn a_stopped_cluster_names_its_deadline_and_the_command_to_run() {
     let metrics = cluster.get(1, "/metrics").1;
     assert!(metrics.contains("\npicket_stopped 1") && metrics.contains("stopped_blocks_left 30"));
 }
+
+#[test]
+fn a_host_that_has_yet_to_learn_of_revocations_starts_nothing() {
+    use picket_api::proto::picket::{StartRequest, operator_client, start_request};
+    let cluster = Cluster::start(&[]);
+    cluster.world.lock().is_loading = true;
+    let mut operator =
+        operator_client::OperatorClient::new(cluster.connect(1, cluster.admin_token()));
+    let with = Some(start_request::With::LostStop(StopId([1; 16]).to_string()));
+    let refusal = cluster.wait(operator.start(StartRequest { with, seen_ms: 0 })).unwrap_err();
+    assert!(refusal.message().contains("has not loaded"), "{refusal}");
+}

@@ -82,6 +82,8 @@ fn a_bad_request_is_refused_with_its_reason_and_changes_nothing() {
         ("GET /v1/graph/edge/-1", 400, "wrong value"),
         ("GET /v1/graph/edge/1?chan_id=2", 400, "twice"),
         (r#"POST /v1/transactions?amount=2 {"amount":1}"#, 400, "`amount` is given twice"),
+        (r#"POST /v1/channels?push_sat=2 {"pushSat":"0"}"#, 400, "`push_sat` is given twice"),
+        (r#"POST /v1/channels?push_sat=0 {"push_sat":2}"#, 400, "`push_sat` is given twice"),
         (r#"POST /v1/transactions {"amount":1,"amount":2}"#, 400, "twice"),
         (r#"POST /v1/transactions {"target_conf":1,"targetConf":2}"#, 400, "twice"),
         (r#"POST /v1/transactions/many {"AddrToAmount":{"a":1,"a":2}}"#, 400, "twice"),

@@ -241,3 +241,14 @@ fn nor_do_subscribers_that_stop_reading() {
     std::thread::sleep(Duration::from_secs(2));
     assert_the_standby_serves(&cluster);
 }
+
+#[test]
+fn only_a_few_unread_streams_hold_a_large_batch_of_invoices() {
+    let cluster = with_invoices(2_000);
+    let mut lnd =
+        lightning_client::LightningClient::new(cluster.connect_deaf(0, cluster.admin_token()));
+    let from = InvoiceSubscription { add_index: 1, settle_index: 0 };
+    let _unread = [(); 30].map(|()| cluster.wait(lnd.subscribe_invoices(from)).unwrap());
+    eventually(|| cluster.world.lock().till.pages.len() >= 30);
+    assert!(cluster.world.lock().till.pages.iter().filter(|limit| **limit > 16).count() <= 16);
+}

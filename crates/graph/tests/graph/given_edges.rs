@@ -147,3 +147,17 @@ fn two_parts_that_meet_a_raised_fee_behind_an_inbound_fee_are_both_excused() {
         assert_eq!(second.hops[0].amount - AMOUNT, Msat(fee_msat));
     }
 }
+
+#[test]
+fn a_closed_channel_of_other_nodes_hides_no_other_of_theirs_until_several_have_failed() {
+    let (instance, now) = (Instance::new(), now());
+    let mut query = query(2, [edge(0, [US, 1], 0), edge(1, [1, 2], 1)]);
+    query.edges.extend((2..9).map(|channel| edge(channel, [1, 2], channel)));
+    let mut tried = Vec::new();
+    while let Some(route) = instance.network.find_route(&query, now) {
+        tried.push(route.hops[1].scid);
+        let unknown_next_peer = Fault { from: Some(1), code: 0x400a, data: Vec::new() };
+        instance.network.learn(&route.hops, &Err(unknown_next_peer), now);
+    }
+    assert_eq!(tried, [1, 2, 3, 4].map(scid));
+}

@@ -126,6 +126,10 @@ impl Funder for Ties {
         self.committed(opening)?.map_err(refused)
     }
 
+    fn finalize(&self, psbt: Psbt) -> anyhow::Result<Transaction> {
+        super::finalizer::transaction_of(psbt)
+    }
+
     fn fund(
         &self,
         ticket: Option<Ticket>,

@@ -41,6 +41,10 @@ impl picket_api::Member for Member {
         self.shared.choices()
     }
 
+    fn credentials(&self) -> Arc<Choices> {
+        self.shared.credentials()
+    }
+
     fn health(&self) -> picket_api::Health {
         let unsaved = self.channel_list.fault().into_iter().chain(self.log.mark_fault());
         let stalled = self.log.stalled_for().map(|age| {

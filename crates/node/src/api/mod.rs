@@ -4,6 +4,7 @@
 mod activity;
 mod books;
 mod control;
+pub mod finalizer;
 mod funding;
 mod member;
 mod payments;

@@ -14,6 +14,7 @@ mod flood;
 mod full_store;
 mod lnd_calls;
 mod mass_close;
+mod odd_psbts;
 mod opening;
 mod partial_checkpoints;
 mod penalties;

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 use picket_channel::PaymentHash;
 use picket_router::own::{self, InvoiceState};
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tonic::Status;
 
 use super::{Events, advance};
@@ -17,6 +18,10 @@ use crate::{Changes, Failure, Only, Page, Payments};
 
 /// The most invoices that a stream holds at once.
 const BATCH: u64 = 1_000;
+/// The same for a stream that has no place among the [`LARGE_BATCHES`].
+const SMALL_BATCH: u64 = 16;
+/// A stream that is not read keeps its batch, so only a few may hold a large one.
+static LARGE_BATCHES: Semaphore = Semaphore::const_new(16);
 
 /// The last index of each kind that has been sent.
 struct Cursor {
@@ -24,6 +29,7 @@ struct Cursor {
     changes: Changes,
     added: u64,
     settled: u64,
+    place: Option<SemaphorePermit<'static>>,
 }
 
 /// Each invoice once as it was added, and once more when it is paid. An index of 0 stands for now.
@@ -43,17 +49,20 @@ pub async fn all(
     };
     let added = start("add_index", from.add_index, counters.invoices)?;
     let settled = start("settle_index", from.settle_index, counters.receipts)?;
-    let batches =
-        stream::try_unfold(Cursor { payments, changes, added, settled }, async |mut cursor| {
+    let batches = stream::try_unfold(
+        Cursor { payments, changes, added, settled, place: None },
+        async |mut cursor| {
             let batch = cursor.next().await?.into_iter().map(|own| Ok(invoice(&own)));
             Ok::<_, Status>(Some((stream::iter(batch), cursor)))
-        });
+        },
+    );
     Ok(batches.try_flatten().boxed())
 }
 
 impl Cursor {
     /// No invoice is sent as paid before all that were added by then, so a client's highest indices are right.
     async fn next(&mut self) -> Result<Vec<own::Invoice>, Failure> {
+        self.place = None;
         let last = loop {
             let last = self.payments.counters().await?;
             if (last.invoices, last.receipts) != (self.added, self.settled) {
@@ -61,10 +70,14 @@ impl Cursor {
             }
             self.changes.any().await;
         };
+        let is_far_behind =
+            last.invoices > self.added + SMALL_BATCH || last.receipts > self.settled + SMALL_BATCH;
+        self.place = is_far_behind.then(|| LARGE_BATCHES.try_acquire().ok()).flatten();
+        let most = if self.place.is_some() { BATCH } else { SMALL_BATCH };
         let mut batch = Vec::new();
         if self.added < last.invoices {
-            let indices = advance(&mut self.added, last.invoices, BATCH);
-            let added = self.payments.invoices(page(indices, Only::Any, BATCH)).await?;
+            let indices = advance(&mut self.added, last.invoices, most);
+            let added = self.payments.invoices(page(indices, Only::Any, most)).await?;
             batch.extend(added.into_iter().map(|it| match &it.state {
                 // Its payment is told in its turn.
                 InvoiceState::Paid(receipt) if receipt.index > self.settled => {
@@ -74,7 +87,7 @@ impl Cursor {
             }));
         }
         if self.added == last.invoices && self.settled < last.receipts {
-            let receipts = advance(&mut self.settled, last.receipts, BATCH);
+            let receipts = advance(&mut self.settled, last.receipts, most);
             batch.extend(self.paid(receipts).await?);
         }
         Ok(batch)
