@@ -264,7 +264,7 @@ mod tests {
                       ChannelAcceptor HtlcInterceptor DisconnectPeer UpdateChannelPolicy \
                       UpdateChanStatus SetFees SetPeerLimits ChangeSettings ResetMissionControl \
                       ReleaseOutput BookDeposit WriteOffHistory FinishUpgrade Handover Import \
-                      MoveEntry Start Stop Vouch";
+                      MoveEntry Start Stop Vouch EndPayment";
         for &(path, call, _) in METHODS.iter().filter(|row| !row.1.is_read()) {
             let is_exempt = exempt.split(' ').any(|name| path.rsplit('/').next() == Some(name));
             assert_eq!(moves_money(call, path), !is_exempt, "{path}");
