@@ -73,6 +73,11 @@ impl Config {
         self.entry.as_ref().filter(|entry| entry.layout == Layout::Routed)?.address
     }
 
+    /// Whether peers call through a TCP proxy.
+    pub fn is_behind_proxy(&self) -> bool {
+        self.entry.as_ref().is_some_and(|entry| entry.layout == Layout::Proxy)
+    }
+
     /// The destination of peers' packets as they arrive at `host`, if there is an `[entry]`.
     pub fn arrival_address(&self, host: HostId) -> Option<Ipv4Addr> {
         let (entry, IpAddr::V4(own)) = (self.entry.as_ref()?, self.ip(host)) else { return None };

@@ -132,11 +132,13 @@ impl Record {
         self.peer_answered.is_some_and(|at| at.elapsed() <= time)
     }
 
-    /// Returns whether this ends an outage.
-    pub fn note_peers(&mut self, has_answered: bool) -> bool {
+    /// Returns the length of the outage that this ends, if any.
+    pub fn note_peers(&mut self, has_answered: bool) -> Option<Duration> {
+        let silence = self.peer_answered.map_or(Duration::MAX, |at| at.elapsed());
         self.peer_answered = has_answered.then(Instant::now).or(self.peer_answered);
         self.tests_without_peers += u32::from(!has_answered);
-        has_answered && std::mem::take(&mut self.tests_without_peers) >= OUTAGE_TESTS
+        (has_answered && std::mem::take(&mut self.tests_without_peers) >= OUTAGE_TESTS)
+            .then_some(silence)
     }
 }
 

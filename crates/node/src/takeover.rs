@@ -54,6 +54,7 @@ impl Standing {
             max_expiry: config.fees.max_expiry,
             accepts_keysend: false,
             reconnect_wait: config.node.reconnect_wait(),
+            is_behind_proxy: config.is_behind_proxy(),
             backlog: Backlog::default(),
             // The log grows to several times the state before a checkpoint trims it.
             state_bytes: (config.store.quota_mb as usize / 8).max(16) << 20,

@@ -89,9 +89,9 @@ impl Worker {
                     Task::Job(job) => replies.push(job(&mut self.shard)),
                     Task::Look(look) => looks.push(look),
                     Task::Visit(visit) => visit(&self.shard, &mut self.endpoint),
-                    Task::UplinkReturned => {
+                    Task::UplinkReturned(outage) => {
                         self.endpoint.uplink_returned();
-                        self.shard.handle_uplink_returned();
+                        self.shard.handle_uplink_returned(outage);
                     }
                 }
             }

@@ -32,7 +32,7 @@ pub enum Task {
     Look(Box<dyn FnOnce(&Shard) + Send>),
     Visit(Visit),
     /// Peers can be reached again after an outage.
-    UplinkReturned,
+    UplinkReturned(Duration),
 }
 
 #[derive(Clone)]
@@ -130,8 +130,8 @@ impl Workers {
         self.shards().map(next).collect()
     }
 
-    pub fn announce_uplink(&self) {
-        self.shards().for_each(|shard| self.send(shard, Task::UplinkReturned));
+    pub fn announce_uplink(&self, outage: Duration) {
+        self.shards().for_each(|shard| self.send(shard, Task::UplinkReturned(outage)));
     }
 
     pub fn note_heard(&self) {

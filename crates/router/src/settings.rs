@@ -36,6 +36,8 @@ pub struct Settings {
     pub accepts_keysend: bool,
     /// The longest that a payment waits for its outgoing channel.
     pub reconnect_wait: Duration,
+    /// Whether peers call through a TCP proxy.
+    pub is_behind_proxy: bool,
     /// When channels wait in line.
     pub backlog: Backlog,
     /// The size of the channels and their HTLCs at which the node begins to refuse more.

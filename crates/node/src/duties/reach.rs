@@ -122,10 +122,10 @@ fn test_peers(
     turn: usize,
 ) -> f32 {
     let note = |has_answered| {
-        let has_returned = instance.health.reach.lock().note_peers(has_answered);
-        if let Some(active) = instance.active.get().filter(|_| has_returned) {
+        let outage = instance.health.reach.lock().note_peers(has_answered);
+        if let Some((active, outage)) = instance.active.get().zip(outage) {
             tracing::info!("peers answer again; reviving their connections");
-            active.workers.announce_uplink();
+            active.workers.announce_uplink(outage);
         }
     };
     let Ok(knocks) = Knocks::new(gate) else { return 0.0 };

@@ -26,8 +26,8 @@ pub(super) struct Peers {
     pub(super) contacts: BTreeMap<NodeId, Contact>,
     /// Disconnected peers that payments still wait for, and until when.
     pub(super) awaited: BTreeMap<NodeId, Duration>,
-    /// When this instance was last parked.
-    pub(super) parked_at: Option<Duration>,
+    /// When this instance was last parked, or got its uplink back.
+    pub(super) cut_off_at: Option<Duration>,
     pub(super) stalls: Stalls,
     pub(super) renewals: Renewals,
 }
@@ -39,6 +39,8 @@ pub(super) struct Contact {
     pub(super) session: Option<Session>,
     pub(super) strays: Strays,
     pub(super) presence: Presence,
+    /// When payments ceased to wait for it, unless it has been back since.
+    pub(super) given_up_at: Option<Duration>,
 }
 
 pub(super) struct Session {
@@ -101,7 +103,7 @@ impl Shard {
             introduction: Peer::default(),
         };
         let contact = self.peers.contacts.entry(peer).or_default();
-        contact.session = Some(session);
+        (contact.session, contact.given_up_at) = (Some(session), None);
         contact.presence.set_connected(true, self.now.online);
         self.peers.awaited.remove(&peer);
         self.update_peer(peer, |known| known.absent = false);
@@ -126,9 +128,11 @@ impl Shard {
             self.unread.remove(key);
         }
         let longest = self.settings.reconnect_wait;
-        // One that gave up on a parked instance may be found gone only at the next write.
+        // One that gave up on a cut-off instance may be found gone only at the next write.
         let is_recent = |at| session.began_at <= at && self.now.online < at + WAIT_AFTER_HANG_UP;
-        let wait = if by_us || self.peers.parked_at.is_some_and(is_recent) {
+        // A proxy that gives up on one of our hosts hangs up just as its caller would.
+        let is_proxied = session.inbound && self.settings.is_behind_proxy;
+        let wait = if by_us || is_proxied || self.peers.cut_off_at.is_some_and(is_recent) {
             longest
         } else {
             longest.min(WAIT_AFTER_HANG_UP)
@@ -138,13 +142,22 @@ impl Shard {
         self.peers.awaited.insert(peer, at_least.max(self.now.online + wait));
     }
 
-    /// The node's own way to its peers was cut, and works again. Those that it lost meanwhile did
-    /// not hang up by themselves.
-    pub fn handle_uplink_returned(&mut self) {
+    /// The node's own way to its peers was cut for so long, and works again. Those that it lost
+    /// meanwhile did not hang up by themselves.
+    pub fn handle_uplink_returned(&mut self, outage: Duration) {
         self.scheduler.note_outage();
         self.peers.stalls.excuse_silence();
         let until = self.now.online + self.settings.reconnect_wait;
         self.peers.awaited.values_mut().for_each(|awaited| *awaited = until);
+        self.peers.cut_off_at = Some(self.now.online);
+        let since = self.now.online.saturating_sub(outage);
+        let lost = self.peers.contacts.iter_mut().filter_map(|(peer, contact)| {
+            contact.given_up_at.take_if(|at| *at >= since).map(|_| *peer)
+        });
+        for peer in Vec::from_iter(lost) {
+            self.peers.awaited.insert(peer, until);
+            self.update_peer(peer, |known| known.absent = false);
+        }
     }
 
     /// For how long this instance has had the channel, and its peer has been connected.
@@ -210,6 +223,7 @@ impl Shard {
         let now = self.now.online;
         let gone: Vec<_> = self.peers.awaited.extract_if(.., |_, until| *until <= now).collect();
         for (peer, _) in gone {
+            self.peers.contacts.entry(peer).and_modify(|contact| contact.given_up_at = Some(now));
             self.update_peer(peer, |known| known.absent = true);
         }
     }

@@ -271,11 +271,11 @@ impl Shard {
     /// Sets the time. Call it before each turn.
     pub fn advance(&mut self, now: Now) {
         if now.parked > self.now.parked {
-            self.peers.parked_at = Some(now.online);
+            self.peers.cut_off_at = Some(now.online);
         }
         self.now = now;
         self.scheduler.set_time(now.online);
-        let outage_at = self.scheduler.outage_at().max(self.peers.parked_at.unwrap_or_default());
+        let outage_at = self.scheduler.outage_at().max(self.peers.cut_off_at.unwrap_or_default());
         self.admission.intake.follow_outages(now.online.saturating_sub(outage_at));
         let intake = &self.admission.intake;
         self.scheduler.set_load(intake.is_overloaded(), intake.follows_outage());

@@ -155,6 +155,7 @@ impl Fixture {
             max_expiry: 2016,
             accepts_keysend: false,
             reconnect_wait: Duration::from_secs(90),
+            is_behind_proxy: false,
             backlog: Backlog::default(),
             state_bytes: 256 << 20,
             level: picket_format::Level::NEWEST.into(),

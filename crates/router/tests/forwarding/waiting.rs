@@ -260,6 +260,42 @@ fn a_peer_that_hung_up_while_the_node_was_parked_is_awaited_as_after_a_takeover(
     }
 }
 
+/// A forward is accepted, and its next peer calls a minute later.
+fn is_paid_after_a_minute(node: &mut Fixture) -> bool {
+    node.pay(Payment::new(2));
+    node.wait(60);
+    node.connect(RECEIVER);
+    node.settle();
+    ends(node) == (1, vec![])
+}
+
+#[test]
+fn only_a_peer_that_a_cut_uplink_may_have_lost_gets_the_whole_wait() {
+    // The cut lasts from second 100 to 185.
+    for (left_s, is_waited_for) in [(50, false), (110, true), (186, true), (205, false)] {
+        let mut node = Fixture::new();
+        for second in 1..=left_s.max(185) {
+            node.wait(1);
+            if second == 185 {
+                let outage = std::time::Duration::from_secs(85);
+                node.turn(RECEIVER, |shard| shard.handle_uplink_returned(outage));
+            } else if second == left_s {
+                node.hang_up(RECEIVER);
+            }
+        }
+        assert_eq!(is_paid_after_a_minute(&mut node), is_waited_for, "it left at {left_s} s");
+    }
+}
+
+#[test]
+fn a_peer_whose_connection_a_proxy_may_have_ended_gets_the_whole_wait() {
+    for is_behind_proxy in [false, true] {
+        let mut node = Fixture::configured(|it| it.is_behind_proxy = is_behind_proxy);
+        node.hang_up(RECEIVER);
+        assert_eq!(is_paid_after_a_minute(&mut node), is_behind_proxy);
+    }
+}
+
 #[test]
 fn a_forward_that_expires_before_it_is_routed_is_not_listed_as_ended_on_chain() {
     let mut node = with_room_for_two();

@@ -267,6 +267,7 @@ impl App for Payments {
             max_expiry: 2_016,
             accepts_keysend: false,
             reconnect_wait: Duration::from_secs(90),
+            is_behind_proxy: false,
             backlog: if is_behind { ONE_JOB_A_TURN } else { Backlog::default() },
         };
         let chain = View {
