@@ -60,7 +60,7 @@ impl Game {
         for _ in 0..count {
             let (from, sat) = (rng.random_range(US..=PEER), rng.random_range(600..most));
             // The large ones need slots too.
-            if exposures[from].check(Amount::from_sat(sat).into(), other, shares).is_err()
+            if exposures[from].check(Amount::from_sat(sat).into(), other, shares, 100).is_err()
                 || can_borrow && exposures[from].htlcs().len() == 24
             {
                 continue;

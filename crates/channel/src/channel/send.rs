@@ -18,7 +18,7 @@ use crate::reply::Reply;
 use crate::{
     AddHtlc, AddedHtlc, Blinding, Carrier, CommitmentNumber, Direction, Effects, Env, Event,
     Extras, Failure, Feerate, Hold, HtlcId, IncomingHtlc, Msat, NewHtlc, Onion, Outcome, Refusal,
-    Route, Side,
+    Room, Route, Side,
 };
 
 /// A funder keeps back the fee of one more HTLC at twice the rate. That pays for eight more outputs,
@@ -48,20 +48,8 @@ impl Channel {
         if !self.can_sign() {
             return Err(Refusal::Busy);
         }
-        let (contents, theirs) = (self.planned_contents(), &self.terms.remote);
-        let (count, in_flight) = contents.offered_by(Side::Local);
-        if htlc.amount < theirs.htlc_minimum.max(Msat(1)) {
-            return Err(Refusal::BelowMinimum);
-        }
-        if count >= self.slots() {
-            return Err(Refusal::NoSlot);
-        }
-        if htlc.amount > self.spendable(&contents, &[htlc.amount]) {
-            return Err(Refusal::Balance);
-        }
-        if in_flight + htlc.amount > theirs.max_in_flight {
-            return Err(Refusal::InFlight);
-        }
+        let contents = self.planned_contents();
+        self.room_in(&contents, &[htlc.amount]).check(htlc.amount)?;
         if self.is_dust(htlc.amount) && self.pauses_dust(env, htlc.amount)
             || !self.bears(env, contents.feerate.max(self.local.feerate), Some(htlc.amount))
         {
@@ -99,15 +87,23 @@ impl Channel {
         self.terms.remote.max_accepted_htlcs.min(self.terms.local.max_accepted_htlcs).into()
     }
 
-    /// How many more HTLCs could be offered, and of what sum, behind HTLCs of the amounts `ahead`.
-    /// The sum allows for the fee of one. Only [`Channel::offer`] is sure.
-    pub fn room(&self, ahead: &[Msat]) -> (usize, Msat) {
-        let contents = self.planned_contents();
-        let (count, in_flight) = contents.offered_by(Side::Local);
-        let spendable = self.spendable(&contents, &[ahead, &[contents.local]].concat());
-        let most = spendable.min(self.terms.remote.max_in_flight.saturating_sub(in_flight));
-        let slots = self.slots().saturating_sub(count + ahead.len());
-        (slots, most.saturating_sub(ahead.iter().copied().sum()))
+    /// What is left behind HTLCs of the amounts `ahead`, with the fee of one more like `next` kept back.
+    pub fn room(&self, ahead: &[Msat], next: Msat) -> Room {
+        let mut room = self.room_in(&self.planned_contents(), &[ahead, &[next]].concat());
+        ahead.iter().for_each(|amount| room.take(*amount));
+        room
+    }
+
+    /// What `contents` leave, once the fee of the `new` HTLCs is kept back.
+    fn room_in(&self, contents: &Contents, new: &[Msat]) -> Room {
+        let ((count, in_flight), theirs) = (contents.offered_by(Side::Local), &self.terms.remote);
+        Room {
+            least: theirs.htlc_minimum.max(Msat(1)),
+            most: theirs.max_in_flight,
+            slots: self.slots().saturating_sub(count),
+            balance: self.spendable(contents, new),
+            in_flight,
+        }
     }
 
     /// The balance that we may offer, if the commitment gains the outputs of the `new` HTLCs.

@@ -204,6 +204,11 @@ impl Bands {
         self.of(amount).find(|it| !it.fits(amount)).map_or(Ok(()), |it| Err(it.lack))
     }
 
+    /// Whether it would fit only on loan from the pool.
+    pub fn needs_loan(&self, amount: Msat) -> bool {
+        self.of(amount).any(|it| it.lack == Lack::Room && it.held + amount > it.budget)
+    }
+
     /// Whether it is dust that would take this direction past half of its room, beside other dust.
     pub fn crowds_dust(&self, amount: Msat) -> bool {
         let [_, Band { sizes, held, budget, .. }, ..] = &self.0;
@@ -285,13 +290,19 @@ impl Exposure {
     }
 
     /// Whether one more HTLC may be added, while the node's `other` channels have their burden, and
-    /// all that are open bring these `shares`.
-    pub fn check(&self, amount: Msat, other: Burden, shares: Sums) -> Result<(), Lack> {
+    /// all that are open bring these `shares`. Its sender may use up so many `percent` of all loans.
+    pub fn check(
+        &self,
+        amount: Msat,
+        other: Burden,
+        shares: Sums,
+        percent: u8,
+    ) -> Result<(), Lack> {
         self.bands.check(amount)?;
         let Some(output) = self.output(amount) else { return Ok(()) };
         let own = Burden::of(&self.htlcs_with(amount), self.shape.capacity, &self.rates);
         let total @ Burden { small: held, borrowed, .. } = own + other;
-        let pool = Pool { shares, held, borrowed };
+        let pool = Pool { shares, held, borrowed, percent };
         if self.is_pooled && !pool.bears(output, own.borrowed, self.rates.normal) {
             return Err(Lack::Pool);
         }
@@ -336,6 +347,7 @@ mod tests {
                     Msat(sat * 1000),
                     other,
                     Sums::share(Amount::from_int_btc(900), FeeRate::ZERO),
+                    100,
                 )
                 .is_ok()
             {
@@ -383,7 +395,7 @@ mod tests {
             let mut bound = 0;
             for (at, capacity) in capacities.clone().enumerate() {
                 let mut channel = exposure(capacity, 1, Amount::from_int_btc(100));
-                while channel.check(amount, other, shares).is_ok() {
+                while channel.check(amount, other, shares, 100).is_ok() {
                     channel.add(amount);
                 }
                 let held = channel.burden().value.to_sat();
@@ -422,7 +434,7 @@ mod tests {
             let (amount, mut admitted) = (Msat(2_000_000_000), 0);
             for at in (0..channels as usize).cycle().take(20) {
                 let total = all.iter().fold(Burden::default(), |sum, it| sum + it.burden());
-                if all[at].check(amount, total - all[at].burden(), Sums::default()).is_ok() {
+                if all[at].check(amount, total - all[at].burden(), Sums::default(), 100).is_ok() {
                     all[at].add(amount);
                     admitted += 1;
                 }

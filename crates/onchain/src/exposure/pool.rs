@@ -83,6 +83,8 @@ pub(super) struct Pool {
     pub shares: Sums,
     pub held: Sums,
     pub borrowed: Sums,
+    /// The part of what is lent that the HTLC's sender may use up.
+    pub percent: u8,
 }
 
 impl Pool {
@@ -96,7 +98,8 @@ impl Pool {
             let unlent = self.borrowed.0[at].checked_sub(lent).unwrap_or_default();
             amount >= threshold
                 || self.held.0[at] - unlent <= self.shares.0[at].max(lent * 2)
-                    && (loan.0[at] == Amount::ZERO || self.borrowed.0[at] <= lent)
+                    && (loan.0[at] == Amount::ZERO
+                        || self.borrowed.0[at] <= lent * self.percent.into() / 100)
         })
     }
 }

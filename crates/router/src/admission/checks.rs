@@ -4,8 +4,8 @@ use picket_channel::{FailureCode, Height};
 use picket_history::Reason;
 
 use super::{Context, Grounds};
-use crate::Link;
 use crate::mail::Forward;
+use crate::{Bounds, Link};
 
 /// An outgoing HTLC must outlast the tip by more than this, or the next node could only refuse it.
 const MIN_OUTGOING_EXPIRY_BLOCKS: u32 = 3;
@@ -34,16 +34,23 @@ pub(super) fn usable<'a>(context: &Context<'a>) -> Result<&'a Link, Grounds> {
 
 /// Checks a forward against what the operator asks for the use of `link`.
 pub(super) fn policy(context: &Context, link: &Link, forward: &Forward) -> Result<(), Grounds> {
-    let htlc = &forward.htlc;
-    if htlc.source.is_own() {
+    if forward.htlc.source.is_own() {
         return Ok(());
     }
-    link.bounds.check(htlc.amount).map_err(|code| match code {
-        // There is no code for a forward that is too large.
-        FailureCode::TemporaryChannelFailure => Grounds::temporarily(Reason::AboveMaximum),
-        _ => code.into(),
-    })?;
+    bounds(link.bounds, forward)?;
     Ok(link.policies.check(context.settings, context.now.unix_s(), forward)?)
+}
+
+/// The part of that which holds until it is offered, on whichever channel.
+pub(super) fn bounds(bounds: Bounds, Forward { htlc, .. }: &Forward) -> Result<(), Grounds> {
+    match bounds.check(htlc.amount) {
+        _ if htlc.source.is_own() => Ok(()),
+        // There is no code for a forward that is too large.
+        Err(FailureCode::TemporaryChannelFailure) => {
+            Err(Grounds::temporarily(Reason::AboveMaximum))
+        }
+        other => Ok(other?),
+    }
 }
 
 /// Checks a forward's expiries against the chain's tip.

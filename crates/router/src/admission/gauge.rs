@@ -28,8 +28,9 @@ pub(super) struct Gauge {
 
 impl Gauge {
     /// Judges an HTLC that came at `since`, and in the same step takes its share of what all channels
-    /// draw on. If it then goes on, [`add`](Self::add) it, or that is given back.
-    pub fn admit(&mut self, amount: Msat, since: Duration) -> Verdict {
+    /// draw on. If it then goes on, [`add`](Self::add) it, or that is given back. It may use up so many
+    /// `percent` of the pool's loans.
+    pub fn admit(&mut self, amount: Msat, percent: u8, since: Duration) -> Verdict {
         if let Err(lack) = self.exposure.bands.check(amount) {
             let may_clear = self.exposure.bands.could_hold(amount);
             let waits = may_clear && self.wait.for_room(since, Duration::ZERO);
@@ -40,7 +41,7 @@ impl Gauge {
         let lane = burdens.lane(self.direction);
         lane.set(self.key, capacity, self.exposure.htlcs());
         let (other, with) = (lane.without(self.key), self.exposure.htlcs_with(amount));
-        let Err(lack) = self.exposure.check(amount, other, shares) else {
+        let Err(lack) = self.exposure.check(amount, other, shares, percent) else {
             lane.set(self.key, capacity, &with);
             lane.note_admitted(self.key, self.now);
             return Verdict::Go;
@@ -57,6 +58,14 @@ impl Gauge {
             self.unfunded += 1;
         }
         Verdict::past(self.limit(lack), waits)
+    }
+
+    /// Whether [`admit`](Self::admit) would let it go. This takes nothing.
+    pub fn would_admit(&self, amount: Msat, percent: u8) -> bool {
+        let mut burdens = self.directory.burdens.lock();
+        let (shares, other) = (burdens.shares, burdens.lane(self.direction).without(self.key));
+        drop(burdens);
+        self.exposure.check(amount, other, shares, percent).is_ok()
     }
 
     fn limit(&self, lack: Lack) -> Limit {

@@ -214,7 +214,7 @@ fn try_route(
             false => Verdict::Fail(Grounds(code, cause)),
         };
     }
-    match gauge.admit(htlc.amount, since) {
+    match gauge.admit(htlc.amount, 100, since) {
         Verdict::Go if context.link.is_some_and(|it| it.covers_burn(&context.settings.limits)) => {
             gauge.add(htlc.amount, since);
             Verdict::Go

@@ -89,6 +89,8 @@ pub(crate) struct Admission {
     inward: BTreeMap<ChannelKey, inward::Line>,
     /// Forwards that have not been offered, the oldest first.
     outward: BTreeMap<ChannelKey, VecDeque<Waiting>>,
+    /// Siblings that are not reestablished, each with a channel whose forwards wait for it.
+    awaiting: BTreeSet<(ChannelKey, ChannelKey)>,
     paces: HashMap<(ChannelKey, Direction), Pace>,
     /// The channels whose HTLCs have changed since they were last counted.
     changed: BTreeSet<ChannelKey>,
@@ -124,6 +126,7 @@ impl Admission {
             losses,
             inward,
             outward,
+            awaiting: BTreeSet::new(),
             paces,
             changed,
             claimed,
@@ -181,6 +184,7 @@ impl Admission {
         let inward = self.inward.values().flat_map(inward::Line::held_up_since);
         let outward = self.outward.values().flatten().filter_map(|it| it.limit.and(Some(it.since)));
         self.intake.tick(inward.chain(outward).filter(|since| now >= *since + LONG).count());
+        self.awaiting.retain(|(_, key)| self.outward.contains_key(key));
         self.refilled_at.retain(|_, at| *at > now);
         self.paces.retain(|_, pace| !pace.is_over(now, longest_wait(settings.reconnect_wait)));
     }

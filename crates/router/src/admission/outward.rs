@@ -10,6 +10,7 @@ use super::gauge::Gauge;
 use super::shares::Shares;
 use super::verdict::Verdict;
 use super::{Admission, Cause, Context, Grounds, Limit, checks, longest_wait};
+use crate::Bounds;
 use crate::mail::Forward;
 
 /// Twice what a channel can have pending. Only a backlog makes more worth keeping.
@@ -29,6 +30,11 @@ impl Waiting {
     pub fn new(forward: Forward, since: Duration) -> Self {
         Self { forward, since, limit: None }
     }
+
+    /// Takes it out of this line. Its time here counts in any other.
+    pub fn leave(self, now: Duration) -> Forward {
+        Forward { waited: self.forward.waited + (now - self.since), ..self.forward }
+    }
 }
 
 /// A forward that is to be failed.
@@ -40,6 +46,7 @@ pub(crate) struct Round {
     line: VecDeque<Waiting>,
     gauge: Gauge,
     shares: Shares,
+    bounds: Bounds,
     max_expiry: u16,
     /// Whether the peer offers route blinding.
     takes_path_keys: bool,
@@ -114,18 +121,23 @@ impl Admission {
         let (channel, line) = (context.channel()?, self.outward.remove(&key)?);
         let mut gauge = self.gauge(context, Direction::Outgoing);
         gauge.wait.begin(line.front()?.since);
-        let (bands, rules) = (&gauge.exposure.bands, context.settings.peer_rules.clone());
-        let shares = Shares::new(channel, bands, self.directory.clone(), rules);
+        let shares = self.shares(context, channel, &gauge);
         let takes_path_keys = context.features.is_some_and(|it| it.supports_route_blinding());
         Some(Round {
             key,
             line,
             gauge,
             shares,
+            bounds: context.link?.bounds,
             max_expiry,
             takes_path_keys,
             outcome: Offers::default(),
         })
+    }
+
+    pub(super) fn shares(&self, context: &Context, channel: &Channel, gauge: &Gauge) -> Shares {
+        let rules = context.settings.peer_rules.clone();
+        Shares::new(channel, &gauge.exposure.bands, self.directory.clone(), rules)
     }
 
     pub fn end_round(&mut self, round: Round) -> Offers {
@@ -143,6 +155,7 @@ impl Admission {
         };
         let check = |it: &Waiting| {
             let (link, here) = (checks::usable(context)?, now.online - it.since);
+            checks::bounds(link.bounds, &it.forward)?;
             if here >= patience || here + it.forward.waited >= longest_wait(settings.reconnect_wait)
             {
                 let cause = match link.channel.is_live() {
@@ -159,7 +172,7 @@ impl Admission {
         for waiting in self.outward.remove(&key).unwrap_or_default() {
             match check(&waiting) {
                 Ok(()) => self.outward.entry(key).or_default().push_back(waiting),
-                Err(grounds) => refused.push((waiting.forward, grounds)),
+                Err(grounds) => refused.push((waiting.leave(now.online), grounds)),
             }
         }
         if !self.outward.contains_key(&key) {
@@ -180,7 +193,9 @@ impl Round {
                     self.outcome.source_expiries.push(it.forward.source_expiry);
                     self.outcome.waited += self.gauge.now - it.since;
                 }
-                Verdict::Fail(grounds) => self.outcome.refused.push((it.forward, grounds)),
+                Verdict::Fail(grounds) => {
+                    self.outcome.refused.push((it.leave(self.gauge.now), grounds))
+                }
                 Verdict::Wait(limit) => {
                     let held_up = |it| Waiting { limit: Some(limit), ..it };
                     self.line.push_back(held_up(it));
@@ -205,7 +220,8 @@ impl Round {
         if !htlc.extras.is_empty() && !self.takes_path_keys {
             return Verdict::Fail(FailureCode::InvalidOnionPayload.into());
         }
-        if let Err(grounds) = checks::expiry(env.height, self.max_expiry, &it.forward) {
+        let is_timely = checks::expiry(env.height, self.max_expiry, &it.forward);
+        if let Err(grounds) = checks::bounds(self.bounds, &it.forward).and(is_timely) {
             return Verdict::Fail(grounds);
         }
         // A full channel is the truer cause, and a larger share would not help there.
@@ -218,7 +234,9 @@ impl Round {
             };
             return Verdict::past(Limit::PeerShare, waits);
         }
-        if let held_up @ (Verdict::Wait(_) | Verdict::Fail(_)) = gauge.admit(htlc.amount, it.since)
+        let percent = self.shares.of_loans(htlc.source.channel, htlc.amount);
+        if let held_up @ (Verdict::Wait(_) | Verdict::Fail(_)) =
+            gauge.admit(htlc.amount, percent, it.since)
         {
             return held_up;
         }

@@ -24,6 +24,7 @@ pub(super) struct Shares {
 }
 
 struct Share {
+    percent: u8,
     slots: usize,
     bands: Bands,
 }
@@ -44,13 +45,20 @@ impl Shares {
     ) -> Self {
         let held = channel.outgoing().filter(|it| !it.is_resolved());
         let pending = directory.by_peer(held.map(|it| (it.source.channel, it.amount)));
-        let whole = Share { slots: channel.slots(), bands: bands.clone() };
+        let whole = Share { percent: 100, slots: channel.slots(), bands: bands.clone() };
         Self { directory, rules, whole, pending, left: HashMap::new() }
     }
 
     /// Whether a forward from the channel `source` is within its peer's share.
     pub fn allow(&mut self, source: ChannelKey, amount: Msat) -> bool {
         self.of(source).is_none_or(|it| it.slots > 0 && it.bands.check(amount).is_ok())
+    }
+
+    /// How many percent of the pool's loans such a forward may use up. The rest is for peers that
+    /// hold little of the channel, since what is kept for them there can be had only on loan.
+    pub fn of_loans(&mut self, source: ChannelKey, amount: Msat) -> u8 {
+        let has_much = |it: &&mut Share| it.bands.needs_loan(amount);
+        self.of(source).filter(has_much).map_or(100, |it| it.percent)
     }
 
     pub fn has_slot(&mut self, source: ChannelKey) -> bool {
@@ -68,7 +76,7 @@ impl Shares {
         Some(self.left.entry(peer).or_insert_with(|| {
             let slots = (self.whole.slots * usize::from(percent) / 100).max(1);
             let slots = if slots < self.whole.slots { slots } else { usize::MAX };
-            let mut share = Share { slots, bands: self.whole.bands.part(percent) };
+            let mut share = Share { percent, slots, bands: self.whole.bands.part(percent) };
             let own = self.pending.iter().filter(|(sender, _)| *sender == peer);
             own.for_each(|(_, amount)| share.take(*amount));
             share

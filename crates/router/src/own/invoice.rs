@@ -16,6 +16,8 @@ use super::Refused;
 /// With a preimage out, a silent peer's channel is closed by `2 * CONFIRM` blocks before the expiry.
 /// The rest is the peer's time to answer.
 const MIN_FINAL_BLOCKS: u16 = 3 * CONFIRM as u16;
+/// Core Lightning gives a keysend 22, whatever its payee asks, and blocks may come meanwhile.
+const KEYSEND_FINAL_BLOCKS: u16 = 2 * CONFIRM as u16 + 4;
 /// As in LND. A later settlement would leave the peer no time to answer before that close.
 const CANCEL_AHEAD_BLOCKS: u32 = 2 * CONFIRM + 2;
 const MAX_HINTS: usize = 20;
@@ -225,7 +227,7 @@ impl Invoice {
             amount: Some(amount),
             created_unix_s: unix_s,
             expires_unix_s: unix_s + 1,
-            final_blocks: MIN_FINAL_BLOCKS,
+            final_blocks: KEYSEND_FINAL_BLOCKS,
             request: String::new(),
             state: InvoiceState::Open,
         }

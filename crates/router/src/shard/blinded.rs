@@ -8,7 +8,6 @@ use picket_channel::{BlindedPath, ChannelKey, Next, Outcome, Source};
 use rand::Rng;
 
 use super::Shard;
-use super::outgoing::SIBLINGS_TRIED;
 use crate::admission::{Admission, Cause};
 use crate::mail::{Forward, Settle};
 
@@ -61,7 +60,7 @@ impl Shard {
     /// may have taken those of any.
     pub(super) fn channel_meant(&mut self, key: ChannelKey, forward: &Forward) -> ChannelKey {
         let all = self.channel(key).map(|it| self.channels_with(it.peer())).unwrap_or_default();
-        let mut tried = [key].into_iter().chain(all).take(SIBLINGS_TRIED);
+        let mut tried = [key].into_iter().chain(all);
         let is_met = |it: &ChannelKey| self.admit(*it, |_, it| Admission::meets_terms(it, forward));
         tried.find(is_met).unwrap_or(key)
     }

@@ -7,21 +7,25 @@ use picket_format::Level;
 use rand::seq::SliceRandom;
 
 use super::Shard;
-use crate::Update;
-use crate::admission::{Admission, Fit, Grounds, Refused};
+use crate::admission::{Admission, Cause, Fit, Grounds, Refused};
 use crate::mail::{Forward, Letter, Settle};
 use crate::schedule::Signed;
+use crate::{Limit, Update};
 
 /// So many updates are worth a signature of their own, and a rest would only hold up slots.
 const FULL_BATCH: usize = 32;
-/// Bounds the work for a forward that fits none of a hub's channels.
-pub(super) const SIBLINGS_TRIED: usize = 32;
+/// Bounds the work for a forward that fits none of a hub's channels. For one that would fail
+/// otherwise, only those count that have its balance.
+const SIBLINGS_TRIED: usize = 32;
 
 impl Shard {
     pub(super) fn enqueue(&mut self, key: ChannelKey, forward: Forward) {
         let key = if forward.names_node { self.channel_meant(key, &forward) } else { key };
         match self.admit(key, |admission, context| admission.enqueue(context, forward)) {
             None => self.scheduler.touch([key]),
+            Some(refused @ (_, Grounds(_, Cause { limit: Some(Limit::Line), .. }))) => {
+                self.move_or_refuse(key, vec![refused])
+            }
             Some(refused) => self.refuse(key, refused),
         }
     }
@@ -39,6 +43,9 @@ impl Shard {
         let Some(channel) = self.state.link(key).map(|link| &link.channel) else { return };
         if !channel.awaits_revocation() {
             self.scheduler.answered(key);
+        }
+        if channel.is_reestablished() {
+            self.scheduler.touch(self.admission.take_awaiting(key));
         }
         let (has_forwards, updates) = (self.has_forwards(channel), channel.unsigned_updates());
         if !self.scheduler.may_sign(key, has_forwards || updates >= FULL_BATCH) {
@@ -64,7 +71,7 @@ impl Shard {
             Some((channel.peer(), channel.begin_signing(env, effects)?))
         });
         self.turn.signings.extend(signing.flatten());
-        let mut offers = round.map(|round| self.admission.end_round(round)).unwrap_or_default();
+        let offers = round.map(|round| self.admission.end_round(round)).unwrap_or_default();
         let offered = offers.source_expiries.len();
         self.observe_offers(key, &offers.source_expiries);
         self.stats.offered += offered as u64;
@@ -78,10 +85,28 @@ impl Shard {
             self.note_burn(key);
         }
         self.scheduler.untouch(key);
-        for fit in [Fit::Now, Fit::Later] {
-            self.try_siblings(key, &mut offers.refused, fit);
+        self.move_or_refuse(key, offers.refused);
+    }
+
+    /// Fails those that a channel has `refused`, unless another with its peer can take them.
+    fn move_or_refuse(&mut self, key: ChannelKey, mut refused: Vec<Refused>) {
+        for fit in [Fit::Now, Fit::Later, Fit::Returning] {
+            self.try_siblings(key, &mut refused, fit);
         }
-        offers.refused.into_iter().for_each(|refused| self.refuse(key, refused));
+        refused.into_iter().for_each(|refused| self.return_or_refuse(key, refused));
+    }
+
+    /// One that has moved here does not share this channel's fate.
+    fn return_or_refuse(&mut self, key: ChannelKey, mut refused: Refused) {
+        let named = (refused.0.moves > 0).then(|| self.directory.bearer(refused.0.scid)).flatten();
+        let peer = |key| self.channel(key).map(Channel::peer);
+        if let Some(named) = named.filter(|named| *named != key && peer(*named) == peer(key)) {
+            match self.admit(named, |admission, context| admission.take_back(context, refused)) {
+                None => return self.scheduler.touch([named]),
+                Some(still) => refused = still,
+            }
+        }
+        self.refuse(key, refused);
     }
 
     /// Has the peer's other channels take what this one cannot. At level 1 a successor in doubt may
@@ -96,13 +121,15 @@ impl Shard {
             self.channel(key).map(|it| self.channels_with(it.peer())).unwrap_or_default();
         siblings.retain(|it| *it != key);
         // At random, so that they fill evenly.
-        for &mut sibling in siblings.partial_shuffle(&mut self.rng, SIBLINGS_TRIED).0 {
-            if self
-                .admit(sibling, |admission, context| admission.relieve(context, key, refused, fit))
-            {
-                self.scheduler.touch([sibling]);
-            }
-            if !self.admission.wants_sibling(key, refused, fit) {
+        siblings.shuffle(&mut self.rng);
+        let mut weighed = 0;
+        for (tried, sibling) in (1..).zip(siblings) {
+            let has_moved = self
+                .admit(sibling, |admission, context| admission.relieve(context, key, refused, fit));
+            self.scheduler.touch((has_moved == Some(true)).then_some(sibling));
+            weighed += usize::from(has_moved == Some(false));
+            let counted = if refused.iter().any(|it| fit.may_save(it)) { weighed } else { tried };
+            if counted >= SIBLINGS_TRIED || !self.admission.wants_sibling(key, refused, fit) {
                 return;
             }
         }
@@ -119,7 +146,7 @@ impl Shard {
             let is_absent = peer.is_some_and(|peer| peer.absent);
             let refused =
                 self.admit(key, |admission, context| admission.give_up(context, is_absent));
-            refused.into_iter().for_each(|refused| self.refuse(key, refused));
+            refused.into_iter().for_each(|refused| self.return_or_refuse(key, refused));
             // Those that wait for room try again, and fail if their line stands still.
             if self.channel(key).is_some_and(|channel| self.has_forwards(channel)) {
                 self.scheduler.touch([key]);

@@ -47,6 +47,11 @@ pub fn scid(peer: usize) -> ShortChannelId {
     ShortChannelId::new(Height(900), peer as u32, 0)
 }
 
+/// The name of a further channel with the receiver.
+pub fn sibling(number: u32) -> ShortChannelId {
+    ShortChannelId::new(Height(850), number, 0)
+}
+
 pub fn view(height: Height, is_fresh: bool) -> View {
     let close_script = ScriptBuf::new_p2wpkh(&WPubkeyHash::all_zeros());
     let (hash, feerates) = (BlockHash::all_zeros(), Feerates::default());
@@ -191,7 +196,8 @@ impl Fixture {
     /// The node's end of a peer's channel.
     pub fn channel(&self, peer: usize) -> &Channel {
         let mut channels = self.shards[peer].state().links().map(|link| &link.channel);
-        channels.find(|channel| channel.scid() != Some(scid(TWIN))).unwrap()
+        let is_sibling = |id: ShortChannelId| id == scid(TWIN) || id.block() == sibling(0).block();
+        channels.find(|channel| !channel.scid().is_some_and(is_sibling)).unwrap()
     }
 
     pub fn key(&self, peer: usize) -> ChannelKey {

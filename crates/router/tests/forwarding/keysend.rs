@@ -17,7 +17,7 @@ fn accepting() -> Fixture {
 
 fn offer(node: &mut Fixture, change: fn(&mut Path)) -> Sealed {
     let hop =
-        Hop { node: node.node_id(), scid: scid(RECEIVER), amount: AMOUNT, expiry: TIP.plus(24) };
+        Hop { node: node.node_id(), scid: scid(RECEIVER), amount: AMOUNT, expiry: TIP.plus(20) };
     let records = vec![(34_349_334, b"hello".into()), (Path::KEYSEND, PREIMAGE.0.into())];
     let mut path = Path { hops: vec![hop], total: AMOUNT, records, ..Path::default() };
     change(&mut path);
@@ -84,7 +84,7 @@ fn a_keysend_that_cannot_be_taken_leaves_no_invoice() {
     let mut node = accepting();
     assert_eq!(refusal(&mut node, |path| path.records[1].1[0] ^= 1), INVALID_PAYLOAD);
     assert_eq!(
-        refusal(&mut node, |path| path.hops[0].expiry = Height(TIP.0 + 23)),
+        refusal(&mut node, |path| path.hops[0].expiry = Height(TIP.0 + 19)),
         INCORRECT_DETAILS
     );
     let in_parts = |path: &mut Path| (path.secret, path.hops[0].amount) = (Some([1; 32]), HALF);

@@ -29,6 +29,7 @@ mod queries;
 mod relaying;
 mod reorganised;
 mod resuming;
+mod room;
 mod settlements;
 mod siblings;
 mod standing_by;
