@@ -12,6 +12,8 @@ later. The node had by then reported a failure.
 **Fix.** The chain service reports whether the log accounts for a confirmed close (`Evidence`). Until such a close is final, a channel in doubt is kept for as long as any
 shard has a payment that may have left by it. An own payment then ends as in [stale 2](stale-2.md).
 
+**The first version** found an own payment's channel by its short id alone. Once a moved funding could take a new one, that ended the wait. It now falls back on the peer's channels.
+
 **Rejected,** by reading.
 - Releasing a payment when no output has its amount. A paid HTLC has no output either.
 - Keeping the channel for a fixed time. An own payment waits with no end.

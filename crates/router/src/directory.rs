@@ -6,7 +6,9 @@ use std::sync::Arc;
 use bitcoin::Amount;
 use bitcoin::secp256k1::PublicKey;
 use parking_lot::{Mutex, RwLock};
-use picket_channel::{Channel, ChannelKey, NodeId, PaymentHash, Preimage, ShortChannelId, Source};
+use picket_channel::{
+    Channel, ChannelKey, Hop, NodeId, PaymentHash, Preimage, ShortChannelId, Source,
+};
 use picket_gossip::Catalog;
 use picket_onchain::{Evidence, Standing};
 use smallvec::SmallVec;
@@ -47,8 +49,10 @@ pub struct Directory {
     pub(crate) trust: Trust,
     /// Each shard's channels whose peers are away, and waited for.
     awaited: RwLock<Vec<HashSet<ChannelKey>>>,
-    /// The names over which each shard's payments may have left in a lost state, once it has said.
-    suspected: RwLock<Vec<Option<HashSet<ShortChannelId>>>>,
+    /// The channels over which each shard's payments may have left in a lost state, once it has said.
+    suspected: RwLock<Vec<Option<HashSet<ChannelKey>>>>,
+    /// See [`Self::closed_with`].
+    closed_with: RwLock<HashMap<Source, ChannelKey>>,
     /// Channels with an unknown close, whose incoming HTLCs the operator has given up.
     written_off: RwLock<HashSet<ChannelKey>>,
 }
@@ -116,9 +120,19 @@ impl Entries {
     /// The channels over which a forward to `scid` may have left: all of the next peer's.
     fn exits(&self, scid: ShortChannelId) -> Option<impl Iterator<Item = ChannelKey>> {
         let peers = self.names.get(&scid)?.iter().map(|key| self.peers[key]);
-        let all_of =
-            |peer| self.by_peer.range((peer, ChannelKey(0))..=(peer, ChannelKey(u64::MAX)));
-        Some(peers.flat_map(all_of).map(|(_, key)| *key))
+        Some(peers.flat_map(|peer| self.all_with(peer)))
+    }
+
+    fn all_with(&self, peer: NodeId) -> impl Iterator<Item = ChannelKey> {
+        let all = self.by_peer.range((peer, ChannelKey(0))..=(peer, ChannelKey(u64::MAX)));
+        all.map(|(_, key)| *key)
+    }
+
+    /// The channels that the first `hop` of an own payment may mean. If a reorganisation has taken
+    /// that name from its peer, it is any of the peer's.
+    fn meant_by(&self, hop: Hop) -> impl Iterator<Item = ChannelKey> {
+        let is_renamed = self.bearers(hop.scid).all(|key| self.peers[&key] != hop.node);
+        self.bearers(hop.scid).chain(self.all_with(hop.node).take_while(move |_| is_renamed))
     }
 
     /// Those of them that may hide an HTLC. Once the named channel is forgotten, so is its peer,
@@ -158,6 +172,7 @@ impl Directory {
             bytes: Mutex::new(vec![0; shards]),
             awaited: RwLock::new(vec![HashSet::new(); shards]),
             suspected: RwLock::new(vec![None; shards]),
+            closed_with: RwLock::default(),
             written_off: RwLock::default(),
         }
     }
@@ -195,10 +210,9 @@ impl Directory {
     /// A name by which one of the open channels with `peer` is found.
     pub(crate) fn channel_with(&self, peer: NodeId) -> Option<ShortChannelId> {
         let entries = self.entries.read();
-        let all = entries.by_peer.range((peer, ChannelKey(0))..=(peer, ChannelKey(u64::MAX)));
-        all.map(|(_, key)| key).filter(|key| entries.is_open(**key)).find_map(|key| {
-            let scid = entries.scids.get(key)?;
-            Some(*entries.alias_only.get(key).unwrap_or(scid))
+        entries.all_with(peer).filter(|key| entries.is_open(*key)).find_map(|key| {
+            let scid = entries.scids.get(&key)?;
+            Some(*entries.alias_only.get(&key).unwrap_or(scid))
         })
     }
 
@@ -215,9 +229,9 @@ impl Directory {
         entries.exits(scid).is_some_and(|mut all| all.all(is_enforceable))
     }
 
-    /// Whether a lost state may have offered a forward to `scid`.
-    pub(crate) fn has_doubted_exit(&self, scid: ShortChannelId) -> bool {
-        !self.entries.read().doubted_exits(scid).is_empty()
+    /// The channels on which a lost state may have offered a forward to `scid`.
+    pub(crate) fn doubted_exits(&self, scid: ShortChannelId) -> Vec<ChannelKey> {
+        self.entries.read().doubted_exits(scid)
     }
 
     /// The preimage with which the peer has claimed such a forward, and on which channel.
@@ -298,21 +312,17 @@ impl Directory {
         entries.unfunded.iter().filter(|(key, it)| **it == standing && is_in_use(*key)).count()
     }
 
-    /// Whether a lost state may have paid over any channel that has been known by `scid`. A close
-    /// ends that only once it is final, and if the state accounts for it.
-    pub(crate) fn is_doubted(&self, scid: ShortChannelId) -> bool {
+    /// The channels over which a lost state may have paid this first `hop`. A close rules one out
+    /// only once it is final, and if the state accounts for it.
+    pub(crate) fn doubted_for(&self, hop: Hop) -> Vec<ChannelKey> {
         let entries = self.entries.read();
-        entries.bearers(scid).any(|key| entries.may_hide_htlcs(&key))
+        entries.meant_by(hop).filter(|key| entries.may_hide_htlcs(key)).collect()
     }
 
     /// The preimage with which the peer has claimed an HTLC on such a channel, and on which.
-    pub(crate) fn revealed(
-        &self,
-        scid: ShortChannelId,
-        hash: PaymentHash,
-    ) -> Option<(ChannelKey, Preimage)> {
+    pub(crate) fn revealed(&self, hop: Hop, hash: PaymentHash) -> Option<(ChannelKey, Preimage)> {
         let entries = self.entries.read();
-        entries.revealed(entries.bearers(scid), hash)
+        entries.revealed(entries.meant_by(hop), hash)
     }
 
     pub(crate) fn note_revealed(&self, key: ChannelKey, preimage: Preimage) {
@@ -327,7 +337,9 @@ impl Directory {
         entries.doubted.contains_key(&key) && !entries.spent.contains_key(&key)
     }
 
-    pub(crate) fn note_close(&self, key: ChannelKey, evidence: Option<Evidence>) {
+    pub(crate) fn note_close(&self, channel: &Channel, evidence: Option<Evidence>) {
+        let (key, sources) = (channel.key(), channel.outgoing().map(|htlc| htlc.source));
+        self.closed_with.write().extend(sources.filter(Source::is_own).map(|it| (it, key)));
         let spent = &mut self.entries.write().spent;
         spent.remove(&key);
         spent.extend(evidence.map(|evidence| (key, evidence)));
@@ -353,24 +365,24 @@ impl Directory {
         self.entries.read().spent.get(&key).is_some_and(|close| !close.is_known)
     }
 
-    /// Such a channel that has been known by `scid`, with its close.
-    pub(crate) fn unknown_close(&self, scid: ShortChannelId) -> Option<(ChannelKey, Evidence)> {
-        let entries = self.entries.read();
-        let close = |key| Some((key, entries.spent.get(&key).filter(|it| !it.is_known)?.clone()));
-        entries.bearers(scid).find_map(close)
+    /// That close.
+    pub(crate) fn unknown_close(&self, key: ChannelKey) -> Option<Evidence> {
+        self.entries.read().spent.get(&key).filter(|close| !close.is_known).cloned()
     }
 
-    pub(crate) fn report_suspected(&self, shard: ShardId, own: HashSet<ShortChannelId>) {
+    /// The channel with a confirmed close on which this attempt of ours was offered.
+    pub(crate) fn closed_with(&self, attempt: Source) -> Option<ChannelKey> {
+        self.closed_with.read().get(&attempt).copied()
+    }
+
+    pub(crate) fn report_suspected(&self, shard: ShardId, own: HashSet<ChannelKey>) {
         self.suspected.write()[shard] = Some(own);
     }
 
     /// Whether a payment that is still pending may have left by this channel in a lost state.
     pub(crate) fn is_suspected(&self, key: ChannelKey) -> bool {
-        let entries = self.entries.read();
-        let is_exit = |scid: &ShortChannelId| entries.doubted_exits(*scid).contains(&key);
-        entries.may_hide_htlcs(&key)
-            && (self.suspected.read().iter())
-                .any(|names| names.as_ref().is_none_or(|names| names.iter().any(is_exit)))
+        self.entries.read().may_hide_htlcs(&key)
+            && self.suspected.read().iter().any(|it| it.as_ref().is_none_or(|it| it.contains(&key)))
     }
 
     pub(crate) fn lift_doubt(&self, key: ChannelKey) {
@@ -458,6 +470,8 @@ impl Directory {
 
     pub(crate) fn remove(&self, channel: &Channel) {
         self.trust.release(channel.key());
+        self.closed_with.write().retain(|_, key| *key != channel.key());
+        self.written_off.write().remove(&channel.key());
         let mut entries = self.entries.write();
         entries.owners.remove(&channel.key());
         entries.peers.remove(&channel.key());

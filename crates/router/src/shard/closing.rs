@@ -73,7 +73,8 @@ impl Shard {
                 self.enforce(key);
             }
             Finding::Closed(evidence) => {
-                self.directory.note_close(key, evidence.filter(|_| self.channel(key).is_some()));
+                let Some(channel) = self.channel(key) else { return };
+                self.directory.note_close(channel, evidence);
                 self.admission.note_changed(key);
             }
             Finding::HtlcResolved(id, Outcome::Failed(_)) if self.may_have_been_paid(key, id) => {}

@@ -6,6 +6,8 @@
 //! Until then the node could not enforce its HTLCs, so it gives nothing for them. A force close that
 //! [may rest on such a state](crate::State::doubt) waits in the same way.
 
+use std::collections::BTreeSet;
+
 use picket_channel::{ChannelKey, HtlcId, Outcome, Route, Source};
 use picket_onchain::ToChain;
 use picket_onchain::deadlines::must_close;
@@ -48,7 +50,7 @@ impl Shard {
             let Some(Route::Forward { scid, .. }) = htlc.route() else { return false };
             id.0 < link.doubted_below
                 && !is_expiring(htlc, self.chain.height)
-                && self.directory.has_doubted_exit(*scid)
+                && !self.directory.doubted_exits(*scid).is_empty()
         };
         link.in_doubt && !link.channel.is_closed() || may_have_left()
     }
@@ -80,9 +82,11 @@ impl Shard {
         });
         let attempts = self.inherited_attempts.iter().filter_map(|id| {
             let (hash, _) = self.state.own.onions.get(id)?;
-            Some(self.attempt(*hash, *id).path.hops[0].scid)
+            Some(self.directory.doubted_for(self.attempt(*hash, *id).path.hops[0]))
         });
-        self.directory.report_suspected(self.id, forwards.chain(attempts).collect());
+        let exits =
+            BTreeSet::from_iter(forwards).into_iter().map(|it| self.directory.doubted_exits(it));
+        self.directory.report_suspected(self.id, exits.chain(attempts).flatten().collect());
         std::mem::take(&mut self.kept).into_iter().for_each(|key| self.remove_if_finished(key));
     }
 

@@ -172,10 +172,10 @@ impl Shard {
     pub(super) fn hand_over_inherited_attempts(&mut self) {
         for id in std::mem::take(&mut self.inherited_attempts) {
             let Some(&(hash, _)) = self.state.own.onions.get(&id) else { continue };
-            let scid = self.attempt(hash, id).path.hops[0].scid;
-            if let Some((key, preimage)) = self.directory.revealed(scid, hash) {
+            let hop = self.attempt(hash, id).path.hops[0];
+            if let Some((key, preimage)) = self.directory.revealed(hop, hash) {
                 self.pay_lost_attempt(key, id, preimage);
-            } else if self.directory.is_doubted(scid) {
+            } else if !self.directory.doubted_for(hop).is_empty() {
                 self.inherited_attempts.push(id);
             } else {
                 self.hand_over_attempt(id);

@@ -65,8 +65,12 @@ impl Shard {
     ) -> impl Iterator<Item = (&Attempt, ChannelKey, Evidence)> {
         let attempts = self.state.own.payments.get(&hash).into_iter().flat_map(|it| &it.attempts);
         attempts.filter(|attempt| attempt.end.is_none()).filter_map(|attempt| {
-            let (key, evidence) = self.directory.unknown_close(attempt.path.hops[0].scid)?;
-            Some((attempt, key, evidence))
+            let keys = match self.inherited_attempts.contains(&attempt.id) {
+                true => self.directory.doubted_for(attempt.path.hops[0]),
+                false => Vec::from_iter(self.directory.closed_with(own::source(attempt.id))),
+            };
+            keys.into_iter()
+                .find_map(|key| Some((attempt, key, self.directory.unknown_close(key)?)))
         })
     }
 

@@ -10,6 +10,7 @@ mod peer;
 mod replies;
 mod resuming;
 
+pub use chain::Close;
 pub(crate) use limits::{also_with_lifted_limits, lift_limits, usual_limits};
 pub use opening::halved;
 pub use peer::Peer;

@@ -87,23 +87,44 @@ fn no_payment_is_both_paid_and_failed_wherever_the_store_is_put_back() {
     }
 }
 
+/// The store is put back to before a payment succeeded. Also gives the receiver's latest commitment.
+fn with_a_lost_success(is_offered: bool) -> (Fixture, Close) {
+    let mut node = paying();
+    while is_offered && node.peers[RECEIVER].received.is_empty() {
+        node.step();
+    }
+    let records = node.log.len();
+    node.settle();
+    let close = node.close_by_peer(RECEIVER);
+    node.put_back(records);
+    (node, close)
+}
+
 #[test]
 fn a_close_by_an_agreement_that_the_store_has_lost_fails_no_payment() {
     for is_offered in [false, true] {
-        let mut node = paying();
-        while is_offered && node.peers[RECEIVER].received.is_empty() {
-            node.step();
-        }
-        let records = node.log.len();
-        node.settle();
-        let close = node.close_by_peer(RECEIVER).by_agreement();
-        node.put_back(records);
-        node.mine(&close, LONG_AFTER);
+        let (mut node, close) = with_a_lost_success(is_offered);
+        node.mine(&close.by_agreement(), LONG_AFTER);
         let key = node.key(RECEIVER);
         node.turn(RECEIVER, |shard| shard.vouch(key));
         assert!(!sweep(&mut node));
         assert_eq!((statuses(&node), alerts(&node)), (vec![], 1));
         assert_eq!(node.send(PREIMAGE.hash(), &to_receiver(&node, HALF)), Err(Refused::InFlight));
+    }
+}
+
+#[test]
+fn a_payment_stays_in_doubt_when_a_reorganisation_renames_its_channel() {
+    for is_offered in [false, true] {
+        let (mut node, close) = with_a_lost_success(is_offered);
+        let key = node.key(RECEIVER);
+        node.turn(RECEIVER, |shard| shard.handle_finding(key, Finding::Confirmed(scid(5))));
+        node.wait(2);
+        node.mine(&close, LONG_AFTER);
+        assert!(!sweep(&mut node));
+        assert_eq!((statuses(&node), alerts(&node)), (vec![], 1));
+        end(&mut node, Some(PREIMAGE)).unwrap();
+        assert_eq!(statuses(&node), [Status::Succeeded(PREIMAGE)]);
     }
 }
 
