@@ -1,6 +1,6 @@
 # lines 2: a doubled fee rate makes ldk-node force-close, beside dust that it took under a higher estimate
 
-Rank 2. Open. It is what [plugs 1](plugs-1.md) named as its limit, shown with a stock ldk-node.
+Rank 2. Partly fixed. It is what [plugs 1](plugs-1.md) named as its limit, shown with a stock ldk-node.
 
 **Found** by an independent tester, a model, on 6cbdf33.
 
@@ -22,6 +22,11 @@ can route through the channel can take that margin away with held dust, whatever
 
 By reading, a pinned rate can also close the channel: LDK gives up one whose rate has been under its lowest estimate for 144 blocks (lightning 0.2.9, `check_for_stale_feerate`).
 
-**What avoids it,** by reading: `channels.max_dust_sat` of 25,000 or less, which leaves every large channel less room for dust.
+**Fix.** By default a channel that we fund forwards at most 25,000 sat of dust, so held dust cannot reach LDK's limit. No rise is held back any longer than before.
+
+**Cost.** Such a channel of over 10,000,000 sat has less room for dust, by half at most.
+
+**What stays.** The node cannot stop LDK offering more, and fails that back after about 10 s. LDK's estimate would have to fall, and ours to double, in that time. A higher `channels.max_dust_sat` brings the whole bug back.
 
 **Test.** `ldk_stays_open_beside_dust_that_it_took_under_a_higher_estimate`, in `crates/channel`, says `known bug lines 2` and is expected to fail. Its control passes while LDK's estimate stays high.
+It has no router, and so no bound on dust. `a_channel_that_we_fund_forwards_no_more_dust_than_ldk_takes_beside_a_new_rate` has the default. The tester's case with ldk-node was not run again.

@@ -29,5 +29,8 @@ considered, since our own payment gives it some. `our_largest_htlc_as_funder_lea
 
 **Its cost.** With default slots, a channel that we funded keeps back up to 12,900 sat for them, or 0.22% of one over 6,000,000 sat, at up to 10 sat/vB. At 1 sat/vB it is a fifth of that.
 
-**What stays.** The cap is too low at 10 sat/vB under 258,000 sat, or under 4,200,000 with 483 slots. Without it a small channel could send nothing.
+**Third step.** A new channel that we fund gives its peer only the slots that the cap covers: one for each 8,600 sat, and at least LND's minimum of 5. That also bounds our own HTLCs on it.
+The test is `a_small_channel_that_we_fund_has_only_slots_whose_fee_is_kept_back`.
+
+**What stays.** The cap is too low at 10 sat/vB under 43,000 sat, under 258,000 if 0.7.0 opened the channel, or under 4,200,000 with 483 slots. Without it a small channel could send nothing.
 The test that says `known bug resume 4` is expected to fail.

@@ -4,12 +4,12 @@ use bitcoin::Amount;
 use bitcoin::secp256k1::PublicKey;
 use serde::{Deserialize, Serialize};
 
-use crate::{Msat, NodeId, Terms};
+use crate::{Msat, NodeId, Side, Terms};
 
 /// BOLT 2's cap, which keeps a commitment's signatures in one message.
 pub(crate) const MAX_HTLCS: u16 = 483;
 /// LND takes no channel with fewer slots.
-const MIN_HTLCS: u16 = 5;
+pub(crate) const MIN_HTLCS: u16 = 5;
 /// The most that other nodes wait for a funding transaction to be buried, and so do we.
 pub(crate) const MAX_CONFIRMATIONS: u32 = 144;
 /// The longest contest delay that other nodes accept.
@@ -20,6 +20,9 @@ const MIN_CONTEST_DELAY: u16 = 144;
 pub(crate) const MIN_CAPACITY_SAT: u64 = 10_000;
 /// Beside more dust, Core Lightning as funder signs nothing once it wants another fee rate.
 const MAX_USUAL_DUST_SAT: u64 = 50_000;
+/// LDK force-closes on an `update_fee` that finds more dust than its limit, which in ldk-node is
+/// never under 27,500 sat. At other times it only fails the excess back.
+pub(crate) const DUST_BESIDE_UPDATE: Msat = Msat(25_000_000);
 /// The highest dust limit that LND takes.
 const USUAL_DUST_LIMIT: Amount = Amount::from_sat(1_062);
 /// The highest that Eclair and Core Lightning take.
@@ -178,7 +181,10 @@ impl Limits {
     /// goes to miners too, so a limit above the usual takes its excess from the same bound.
     pub fn dust_htlcs_for(&self, terms: &Terms) -> Msat {
         let excess = Msat::from(terms.remote.dust_limit).saturating_sub(USUAL_DUST_LIMIT.into());
-        self.dust_for(terms.capacity).saturating_sub(excess)
+        let most = self.dust_for(terms.capacity).saturating_sub(excess);
+        // Only the funder sends `update_fee`.
+        let is_capped = terms.funder == Side::Local && self.max_dust_sat.is_none();
+        if is_capped { most.min(DUST_BESIDE_UPDATE) } else { most }
     }
 
     /// The highest dust limit of a peer's that leaves room for one dust HTLC of any size.

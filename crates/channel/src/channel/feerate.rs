@@ -4,7 +4,8 @@ use bitcoin::Amount;
 
 use super::Channel;
 use crate::commitment::{funder_cost, weight};
-use crate::{Env, Feerate, Msat, Side, Terms};
+use crate::limits::{DUST_BESIDE_UPDATE, MIN_HTLCS};
+use crate::{Env, Feerate, Limits, Msat, Side, Terms};
 
 /// As in LND and Eclair. An anchor pays the rest, and only if the channel has to close.
 const USUAL_CAP: Feerate = Feerate(2_500);
@@ -21,10 +22,7 @@ const TAKEN_MULTIPLE: u32 = 10;
 const OPENING_FEE_DIVISOR: u64 = 10;
 /// At most this part of the capacity is kept back for the fee of the peer's free slots.
 const CROSSING_DIVISOR: u64 = 20;
-/// LDK force-closes on an `update_fee` that finds more dust than its limit, which in ldk-node is
-/// never under 27,500 sat. At other times it only fails the excess back.
-const DUST_BESIDE_UPDATE: Msat = Msat(25_000_000);
-/// It has done so by this many calls of [`Channel::age_held_feerate`].
+/// LDK has failed its excess dust back by this many calls of [`Channel::age_held_feerate`].
 const HELD_TICKS: u8 = 4;
 
 impl Env<'_> {
@@ -63,6 +61,16 @@ impl Env<'_> {
 /// leave the channel unusable in both directions.
 fn spike_cost(feerate: Feerate, outputs: usize) -> Amount {
     funder_cost(Feerate(feerate.0.saturating_mul(2)), outputs + 1)
+}
+
+impl Limits {
+    /// The slots of a channel that we fund. By default [`Terms::fee_buffer`] covers the fee of all.
+    pub(crate) fn htlcs_as_funder(&self, capacity: Amount) -> u16 {
+        let each = funder_cost(USUAL_CAP, 1) - funder_cost(USUAL_CAP, 0);
+        let covered =
+            ((capacity / CROSSING_DIVISOR).to_sat() / each.to_sat()).max(MIN_HTLCS.into());
+        self.max_htlcs.unwrap_or(covered.min(self.htlcs_for(capacity).into()) as u16)
+    }
 }
 
 impl Terms {

@@ -41,7 +41,10 @@ impl Opening {
             reserve: (capacity / 100).max(MIN_RESERVE),
             delay: limits.contest_delay_for(capacity),
             htlc_minimum: Msat(limits.min_htlc_msat),
-            max_accepted_htlcs: limits.htlcs_for(capacity),
+            max_accepted_htlcs: match funder {
+                Side::Local => limits.htlcs_as_funder(capacity),
+                Side::Remote => limits.htlcs_for(capacity),
+            },
             max_in_flight: limits.in_flight_for(capacity),
             upfront_script: None,
         };

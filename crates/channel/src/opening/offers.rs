@@ -158,7 +158,7 @@ impl Opening {
         effects: &mut Effects,
     ) -> Result<Opening, Violation> {
         let balance = proposal.capacity.to_sat().saturating_sub(proposal.push.0 / 1000);
-        let slots = env.limits.htlcs_for(proposal.capacity);
+        let slots = env.limits.htlcs_as_funder(proposal.capacity);
         let feerate = env.opening_feerate(slots, Amount::from_sat(balance));
         let mut opening = Opening::new(env, (key, peer), Side::Local, proposal, feerate)?;
         if proposal.zero_conf {

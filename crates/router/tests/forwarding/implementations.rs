@@ -378,6 +378,33 @@ fn our_largest_htlc_as_funder_leaves_the_fee_of_a_burst_that_crosses_it() {
     assert!(left_after_a_crossing(483, 253) >= 0);
 }
 
+/// The node funds a channel of this size, on its default limits.
+fn terms_as_funder(capacity_sat: u64) -> Terms {
+    let (mut node, capacity) = (with_payer_alone(), Amount::from_sat(capacity_sat));
+    node.propose(RECEIVER, Proposal { capacity, push: Msat::ZERO, ..halved() });
+    node.settle();
+    node.channel(RECEIVER).terms().clone()
+}
+
+#[test]
+fn a_small_channel_that_we_fund_has_only_slots_whose_fee_is_kept_back() {
+    for capacity_sat in [43_000, 100_000, 257_000, 258_000, 100_000_000] {
+        let (terms, rate) = (terms_as_funder(capacity_sat), Feerate(2_500));
+        let crossed =
+            commitment::funder_cost(rate, 1 + usize::from(terms.local.max_accepted_htlcs));
+        assert!(terms.fee_buffer(rate, 1, 0) >= crossed, "{capacity_sat} sat");
+    }
+}
+
+/// ldk-node closes over an `update_fee` beside more, if its estimate has fallen since it took them.
+#[test]
+fn a_channel_that_we_fund_forwards_no_more_dust_than_ldk_takes_beside_a_new_rate() {
+    let terms = terms_as_funder(16_000_000);
+    assert_eq!(Limits::default().dust_htlcs_for(&terms), Msat(25_000_000));
+    let theirs = Terms { funder: Side::Remote, ..terms };
+    assert_eq!(Limits::default().dust_htlcs_for(&theirs), Msat(40_000_000));
+}
+
 #[test]
 #[should_panic(expected = "known bug resume 4")]
 fn the_fee_of_a_crossing_burst_is_left_even_if_it_is_over_a_twentieth_of_the_channel() {
