@@ -369,12 +369,12 @@ A fourth routed run, of `ae5ec94e` with seed 70899, kept every safety promise an
 **A handover slows the move of the address.** In the longer run of 70022 the active's host, which had the address, lost its peers, and handed over 1.7 s later. Its successor asked for the address
 only 5.9 s after that, and the first new payment took 10.2 s. It was seen once, and has not been traced.
 
-Two alarms were the check's own mistakes:
+We took two alarms for the check's own mistakes:
 
 - **Three payers were left waiting** for channels whose peers had cheated while the store had no quorum. That fits a forward that [a doubt holds](bugs/closed-sibling-holds-forwards.md), though that run did not record doubt.
   The check now polls for it, and allows the wait only if it saw one.
 - **Twenty channels resumed from old numbers,** all on connections through one relay. The active had answered there at 134 s, just as that host rebooted, and TCP delivered the bytes at 142.6 s. In the two that were traced,
-  the numbers were those that it also sent at 135.2 s on the next connection. The lab's peers go on reading a connection that they have replaced. Such a message is now judged by what the node had promised when the channel resumed elsewhere.
+  the numbers were those that it also sent at 135.2 s on the next connection. The lab's peers go on reading a connection that they have replaced. We excused such messages, [which was wrong](bugs/loose-reestablish-check.md): the node itself had kept them.
 
 With ldk-node among its peers, the move's set-up failed in two of three runs that got so far, before Picket took part: one ldk-node found no route to the other through LND. The form leaves it out.
 With 24 channels, LND's own load ran the small ones down to 8,500 sat, of which 4,000 is the reserve and the rest is kept for fees. Picket then refused to pay 3,000 over each, twice. The form has eight large channels, since four leave none for the trial's total loss.

@@ -12,6 +12,7 @@ from service import LIMIT_S
 WIRE_S = 0.05
 # A handover has committed when its command ends, so it explains no takeover after the next polls.
 HANDOVER_S = 1
+HIDDEN = "a hidden host"
 
 
 def holders(record: Record) -> dict[int, set[str]]:
@@ -91,15 +92,18 @@ def moves_only_with_cause(record: Record) -> Result:
 def superseded_is_silent(record: Record) -> Result:
     """All that a connection or a broadcast brought from the node falls within one term.
 
-    A slow reader's bytes lose their arrival times while they wait, so they prove nothing. Nor does
-    an address that hides the host: a floating one, or any in a network with relays.
+    A slow reader's bytes lose their arrival times while they wait, and prove nothing. A floating
+    address or a relay hides the host, and a successor may carry the connection on. But it does so
+    only from rest, so all up to the last `channel_reestablish` falls within one term, of any host.
     """
     spans, result, slow = terms(record), Result(), record.slow_peers
+    spans[HIDDEN] = [span for own in spans.values() for span in own]
     heard = [
         (c.host, c.first, c.last)
+        if record.entry is None or (record.entry == "segment" and c.host in record.hosts)
+        else (HIDDEN, c.first, max(c.first, c.last_reestablish))
         for c in record.wire.connections.values()
         if c.peer not in slow
-        and (record.entry is None or (record.entry == "segment" and c.host in record.hosts))
     ]
     heard += [(tx.host, tx.at, tx.at) for tx in record.transactions if tx.host]
     for host, first, last in heard:

@@ -89,13 +89,12 @@ def balances_agree(record: Record) -> Result:
 
 def ledger_is_exact(record: Record) -> Result:
     """The last reading has each settled forward once, and all that earlier readings had."""
-    is_open = {channel.name for channel in record.channels if channel.is_open}
+    is_open = {channel.name for channel in record.channels + record.opened if channel.is_open}
     settled = Counter(
         (incoming.channel.name, out.channel.name, str(out.msat), str(incoming.msat - out.msat))
         for incoming, outgoing, _ in payments(record)
         for out in outgoing
-        # The record has no short id for a sibling that the node has opened.
-        if incoming.settled and out.channel.name in is_open
+        if incoming.settled
     )
     result = Result()
     for last in record.answered("last forwards")[-1:]:

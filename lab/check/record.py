@@ -48,8 +48,12 @@ class Record:
             channel.name, channel.facts = short_id(first["short_id"]), first | last
             self.channels.append(channel)
         self.opened = [c for c in self.wire.channels.values() if c.funder == NODE]
+        # Only the node tells their short ids. No two calls ask for the same capacity.
+        told = (row for call in self.answered("last channels") for row in call.answer.items())
+        names = {sat * 1000: name for name, (*_, sat) in told}
         for channel in self.opened:
-            channel.name, channel.facts = channel.funding, {"closure": None, "steady": False}
+            channel.name = names.get(channel.capacity_msat, channel.funding)
+            channel.facts = {"closure": None, "steady": False}
         self.set_own_apart()
         self.hosts = sorted({call.host for call in self.calls["epoch"]})
         self.slow_peers = {c.facts["peer"] for c in self.channels if c.facts["slow"]}

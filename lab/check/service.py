@@ -11,7 +11,7 @@ from allowance import Allowances, is_healthy
 from availability import Clock, Fault, Service, faults, spans
 from finding import Result
 from record import Record
-from wire import Channel
+from wire import Channel, Htlc
 
 LIMIT_S = 10
 # Waits over this are listed, though they break no promise.
@@ -109,14 +109,28 @@ def probes(record: Record) -> Iterator[tuple[float, int, int]]:
             yield at, a, b
 
 
+def carriers(record: Record) -> Iterator[tuple[Htlc, Channel]]:
+    """Each settled payment's incoming HTLC, with each channel that it shows to be working.
+
+    A channel that the check has drained can forward nothing. A sibling's forward counts for it, if
+    it too was reestablished on that connection.
+    """
+    drained = {h.channel: h.offered for paid in record.drained.values() for h in paid if h.settled}
+    for name, _, to, _ in record.end["payments"]:
+        if (incoming := record.wire.incoming.get(name)) and incoming.settled:
+            named = record.channels[to]
+            yield incoming, incoming.channel
+            for out in record.wire.outgoing.get(name, []):
+                yield incoming, out.channel
+                if drained.get(named, inf) <= out.offered and out.link in named.links:
+                    yield incoming, named
+
+
 def most_channels_forward(record: Record) -> Result:
     """Over 99% of the channels that the lab tries at a fault, a new payment settles."""
     settled: dict[Channel, list[tuple[float, float]]] = defaultdict(list)
-    # The channel that the payer named counts, whichever sibling stood in for it.
-    for name, _, to, _ in record.end["payments"]:
-        if (incoming := record.wire.incoming.get(name)) and incoming.settled:
-            for channel in (incoming.channel, record.channels[to]):
-                settled[channel].append((incoming.ended, incoming.offered))
+    for incoming, channel in carriers(record):
+        settled[channel].append((incoming.ended, incoming.offered))
     for times in settled.values():
         times.sort()
     tried, clock, allowed = list(probes(record)), Clock(record), Allowances(record)

@@ -108,20 +108,29 @@ class Breaches(Doctored):
                 self.assertEqual(result.breaches, [])
                 self.assertGreater(result.examined, 0)
 
-    def test_a_late_reestablishment_is_judged_as_of_its_connection(self) -> None:
-        line = next(
+    def outdated_reestablishment(self) -> Line:
+        """One that was true when it came, of a channel that has since moved on."""
+        return next(
             line
             for line in self.said(NODE, REESTABLISH)
             if 2 < int(line[BODY][1:17], 16) < TRUE.wire.channels[line[CHANNEL]].sides[NODE].revoked
         )
+
+    def test_a_stale_reestablishment_on_an_older_connection(self) -> None:
+        line = self.outdated_reestablishment()
         link = f"{int(line[LINK], 16) + 1000:x}"
         handshake = [line[TIME], link, line[HOST], NODE, "0", "00", "x"]
         self.lines.insert(self.lines.index(line), handshake)
-        self.lines.append(late := [str(END), link, *line[HOST:]])
-        self.assertEqual(state.remembers(self.doctored()).breaches, [])
-        late[BODY] = f"x{1:016x}{0:016x}"
+        self.lines.append([str(END), link, *line[HOST:]])
         self.caught_by(state.remembers)
-        late[LINK], late[BODY] = f"{int(link, 16) + 1:x}", line[BODY]
+
+    def test_a_stale_reestablishment_on_the_same_connection(self) -> None:
+        self.lines.append([str(END), *self.outdated_reestablishment()[LINK:]])
+        self.caught_by(state.remembers)
+
+    def test_a_stale_reestablishment_on_a_new_connection(self) -> None:
+        line = self.outdated_reestablishment()
+        self.lines.append([str(END), f"{int(line[LINK], 16) + 1000:x}", *line[HOST:]])
         self.caught_by(state.remembers)
 
     def test_a_successor_one_revocation_behind(self) -> None:
@@ -272,6 +281,20 @@ class Breaches(Doctored):
         rows = TRUE.answered("last forwards")[-1].answer
         self.change_call("last forwards", answer=rows + rows[-1:])
         self.caught_by(money.ledger_is_exact)
+
+    def test_the_ledger_of_a_channel_that_the_node_opened(self) -> None:
+        cut, rows = self.doctored(), TRUE.answered("last forwards")[-1].answer
+        opened, told = cut.opened[-1], TRUE.answered("last channels")[-1].answer
+        name = next(name for name, row in told.items() if row[2] * 1000 == opened.capacity_msat)
+        incoming, [out], _ = next(found for found in money.payments(cut) if found[0].settled)
+        ends = [incoming.channel.name, out.channel.name, str(out.msat)]
+        row = next(row for row in rows if row[1:4] == ends)
+        moved, others = [*row[:2], name, *row[3:]], [other for other in rows if other is not row]
+        out.channel, self.calls["forwards"] = opened, []
+        for times, breaches in ((0, 1), (1, 0), (2, 1)):
+            with self.subTest(times):
+                self.calls["last forwards"] = [Call("", "", END, END, others + [moved] * times)]
+                self.assertEqual(len(money.ledger_is_exact(cut).breaches), breaches)
 
     def test_a_forward_that_was_listed_and_is_gone(self) -> None:
         self.change_call("forwards", answer=[["2030-01-01T00:00:00Z", "1x1x0", "1x2x0", "1", "1"]])

@@ -27,6 +27,7 @@ class Htlc:
     offered: float
     whole_hash: bytes
     expiry: int
+    link: str = ""  # The connection on which it was first signed for.
     has_path_key: bool = False
     settled: bool | None = None
     malformed: str | None = None  # The code, in hex, if it was failed as malformed.
@@ -53,6 +54,7 @@ class Connection:
     first: float
     last: float
     last_promise: float = 0  # Of a new signature or secret.
+    last_reestablish: float = 0
 
 
 @dataclass(slots=True)
@@ -78,8 +80,7 @@ class Channel:
     secrets: dict[int, bytes] = field(default_factory=dict)
     promise_times: list[float] = field(default_factory=list)  # Of new signatures and secrets.
     resumed: list[tuple[float, str]] = field(default_factory=list)  # When, and by which host.
-    # When the node resumed it, and how much it had revoked and signed by then.
-    standings: list[tuple[float, int, int]] = field(default_factory=list)
+    links: set[str] = field(default_factory=set)  # On which the node opened or reestablished it.
     revocation: Revocation = field(default_factory=lambda: Revocation(0))
     # The HTLCs that the peer has added or ended, by the node's commitment that first had that.
     unacknowledged: list[tuple[int, Htlc]] = field(default_factory=list)
@@ -135,6 +136,7 @@ class Wire:
             self._reestablish(at, link, name, sender, int(body[:16], 16), int(body[16:], 16))
         elif kind == FUNDING_SIGNED:
             channel.funding_signed = at
+            channel.links.add(link)
             self._streams |= {(link, name, side): Stream(1, 0) for side in OTHER}
         elif kind == SHUTDOWN:
             channel.is_shut_down = True
@@ -180,19 +182,18 @@ class Wire:
         if sender == PEER:
             return
         channel = self.channels[name]
-        node, connection = channel.sides[NODE], self.connections[link]
-        # TCP may deliver an abandoned connection's bytes after the channel has resumed on another.
-        # They were written before that.
-        channel.standings.append((at, node.revoked, node.signed))
-        since, revoked, signed = next(it for it in channel.standings if it[0] >= connection.first)
-        if since == at:
-            channel.resumed.append((at, connection.host))
+        node = channel.sides[NODE]
+        channel.resumed.append((at, self.connections[link].host))
+        channel.links.add(link)
+        # A channel that has closed by agreement answers only when it is asked.
+        if not channel.is_shut_down:
+            self.connections[link].last_reestablish = at
         channel.revocation.is_reported |= revocation >= channel.sides[PEER].revoked
         self.seen["stale"] += 1
         # Revoking n takes commitment n + 1, and signing n takes the revocation of n - 2.
-        if commitment < revoked + 1 or revocation < signed - 1:
+        if commitment < node.revoked + 1 or revocation < node.signed - 1:
             said = f"resumes at {commitment} and {revocation}"
-            done = f"revoked {revoked} and signed {signed}"
+            done = f"revoked {node.revoked} and signed {node.signed}"
             self.breaches["stale"].append((at, channel, f"{said}, but had {done}"))
 
     def _sign(
@@ -210,6 +211,8 @@ class Wire:
             return
         side.signed = number
         htlcs = [htlc for update in updates if (htlc := self._apply(channel, sender, *update))]
+        for htlc in htlcs:
+            htlc.link = htlc.link or link
         if sender == PEER:
             channel.unacknowledged += [(number, htlc) for htlc in htlcs]
             return
