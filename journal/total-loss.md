@@ -40,6 +40,6 @@ that must never be broadcast.
 - raft-engine repairs and extends the files that it opens, so it gets a scratch copy of the log. The image and the history are read in place.
 - Entries that may not have committed are replayed too. A revocation in one was really received, and nothing is signed from the result.
 - A copy of a running host can have an image and a log that do not meet. The image alone is then a whole, older state.
-- An unusable copy is refused, since closing cannot be undone and the operator may have a better one.
+- An unusable copy was refused at first. It now stops no other, since a cheat's delay runs meanwhile, and a better copy can be given to a second run.
 - The history is read on a thread of its own, so the penalty on the peer's balance does not wait for it.
 - Claims pay their fees out of what they take, so that no wallet is needed. That leaves out HTLCs on a commitment of our own.

@@ -186,8 +186,13 @@ impl MemberConfig {
     /// What this member's disk must be a part of. Two of three and three of five need not meet, so
     /// an edit of the files must not change the count.
     pub fn store_name(&self) -> String {
-        let count = if self.founders() == Members::FIVE { " with arbiters" } else { "" };
-        format!("{}{count}", self.cluster_id)
+        let [of_three, of_five] = self.store_names();
+        if self.founders() == Members::FIVE { of_five } else { of_three }
+    }
+
+    /// That name on the machines whose files list no arbiters, and on the others.
+    pub fn store_names(&self) -> [String; 2] {
+        ["", " with arbiters"].map(|count| format!("{}{count}", self.cluster_id))
     }
 
     /// Where a member serves `service`.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::entry::Entry;
+use crate::entry::{self, Entry};
 use crate::run::Run;
 use crate::sealed::Sealed;
 use crate::segment::{SEGMENT_BYTES, Segment, Tip};
@@ -35,6 +35,20 @@ pub enum Change {
     Archived(u64),
     /// The operator has given up what cannot be read of the runs with these roots.
     RunsWrittenOff(Vec<[u8; 32]>),
+}
+
+impl Change {
+    /// Shows each retired HTLC that it carries, with its channel.
+    pub fn visit_retired_htlcs(&self, mut visit: impl FnMut(u64, &[u8])) {
+        match self {
+            Change::Add(Entry::RetiredHtlc { channel, htlc }) => visit(*channel, htlc),
+            Change::Image(image) | Change::FoldingImage(image, _) => {
+                let carried = image.unsaved.iter().map(Segment::entries).chain([&image.open[..]]);
+                carried.for_each(|entries| entry::visit_retired_htlcs(entries, &mut visit));
+            }
+            _ => {}
+        }
+    }
 }
 
 /// One step of folding.

@@ -10,13 +10,12 @@ use std::thread::{self, JoinHandle};
 
 use bitcoin::{Amount, OutPoint, Script, Transaction, TxOut};
 use picket_chain::{Breaches, Retired};
-use picket_channel::commitment::ANCHOR;
-use picket_channel::{Channel, ChannelKey, Effects, Height, Keys, Outcome, Preimage, Source};
+use picket_channel::{ChannelKey, Height, Keys};
 use picket_onchain::deadlines::{FINAL, is_buried};
-use picket_onchain::{
-    Bid, Claim, CloseKind, Enforcer, Feerates, Input, Market, Plan, Spend, Trail,
-};
+use picket_onchain::{Bid, Claim, Feerates, Market, Spend, Trail};
 
+use crate::ChannelList;
+use crate::case::{Case, Left, Preimages, Why};
 use crate::old_data::OldData;
 use crate::sweeper::{payout, weight};
 
@@ -24,18 +23,19 @@ use crate::sweeper::{payout, weight};
 const IN_THE_END: Height = Height(499_999_999);
 
 pub struct Claimer<'a> {
+    list: &'a ChannelList,
     old: &'a Arc<OldData>,
     keys: &'a Keys,
     to: &'a Script,
     /// A stranger's channel may name another's output.
-    open: HashMap<OutPoint, Vec<&'a Channel>>,
+    open: HashMap<OutPoint, Vec<ChannelKey>>,
     cases: BTreeMap<ChannelKey, Case>,
     /// Those of cases from before a reorganisation.
-    displaced: HashMap<ChannelKey, Enforcer>,
+    displaced: HashMap<ChannelKey, Case>,
     /// The unspent outputs of the closes, and of the HTLC transactions that spend those.
     watched: HashMap<OutPoint, ChannelKey>,
-    /// The incoming HTLCs whose forwards the old data or a block shows to be paid.
-    paid: BTreeMap<Source, Preimage>,
+    /// Those in the old data, and those that blocks show on any listed channel.
+    preimages: Preimages,
     /// The latest offer for each claim, by its first input.
     bids: HashMap<OutPoint, Bid>,
     /// The history may take hours to read, and no other claim waits for it.
@@ -44,25 +44,19 @@ pub struct Claimer<'a> {
     last_change: Height,
 }
 
-struct Case {
-    enforcer: Enforcer,
-    trail: Trail,
-    balance: Option<OutPoint>,
-}
-
 impl<'a> Claimer<'a> {
-    pub fn new(old: &'a Arc<OldData>, keys: &'a Keys, to: &'a Script) -> Self {
-        let mut paid = BTreeMap::new();
-        for channel in old.channels().into_values() {
-            for (outcome, _) in channel.outcomes() {
-                if let Outcome::Fulfilled(preimage) = outcome {
-                    paid.extend(paid_by(*preimage, channel));
-                }
-            }
-        }
+    /// `list` must have the channels of `old`.
+    pub fn new(
+        list: &'a ChannelList,
+        old: &'a Arc<OldData>,
+        keys: &'a Keys,
+        to: &'a Script,
+    ) -> Self {
+        let preimages = old.preimages().map(|preimage| (preimage.hash(), preimage)).collect();
         let (open, cases, displaced, watched, bids, lookup, claimed) = Default::default();
         let last_change = Height(0);
         let mut claimer = Claimer {
+            list,
             old,
             keys,
             to,
@@ -70,7 +64,7 @@ impl<'a> Claimer<'a> {
             cases,
             displaced,
             watched,
-            paid,
+            preimages,
             bids,
             lookup,
             claimed,
@@ -84,11 +78,10 @@ impl<'a> Claimer<'a> {
     pub fn forget_chain(&mut self) {
         (self.open, self.watched, self.claimed) = Default::default();
         self.last_change = Height(0);
-        for channel in self.old.channels().into_values() {
-            self.open.entry(channel.terms().funding).or_default().push(channel);
+        for (key, listed) in &self.list.channels {
+            self.open.entry(listed.terms.funding).or_default().push(*key);
         }
-        let cases = std::mem::take(&mut self.cases).into_iter();
-        self.displaced.extend(cases.map(|(key, case)| (key, case.enforcer)));
+        self.displaced.extend(std::mem::take(&mut self.cases));
     }
 
     /// Takes in a confirmed transaction. Returns whether it concerns one of the channels.
@@ -97,13 +90,16 @@ impl<'a> Claimer<'a> {
         let received = tx.output.iter().find(|output| *output.script_pubkey == *self.to);
         let mut is_claim = false;
         for (index, spent) in tx.input.iter().map(|it| it.previous_output).enumerate() {
-            let script = tx.input[index].witness.witness_script().map(Script::to_p2wsh);
-            let is_real = |it: &&Channel| Some(it.terms().funding_output().script_pubkey) == script;
-            if let Some(channel) = self.open.remove(&spent).into_iter().flatten().find(is_real) {
-                self.open_case(channel.clone(), Trail::new(tx.clone(), height));
+            if let Some(keys) = self.open.remove(&spent) {
+                keys.into_iter().for_each(|key| _ = self.open_case(key, tx, height));
             } else if let Some(key) = self.watched.remove(&spent) {
                 let spend = Spend::new(tx, tx.compute_txid(), index, height, received.is_some());
-                self.note_spend(key, spent, spend);
+                let case = self.cases.get_mut(&key).expect("it is watched");
+                self.preimages.extend(spend.preimage.map(|it| (it.hash(), it)));
+                self.watched.extend(case.note_spend(tx, index, spend).map(|next| (next, key)));
+                if case.is_in_a_copy() {
+                    self.last_change = height;
+                }
                 is_claim = true;
             }
         }
@@ -111,37 +107,28 @@ impl<'a> Claimer<'a> {
         is_close || is_claim
     }
 
-    fn open_case(&mut self, mut channel: Channel, trail: Trail) {
-        let (key, terms, tx) = (channel.key(), channel.terms(), &trail.tx);
-        let secrets = self.keys.channel(key);
-        if terms.commitment_number(tx).is_none() {
-            return;
-        }
-        let balance = Input::remote_balance(terms, &secrets, tx);
-        let balance = balance.or(Input::delayed(terms, &secrets, tx, tx).pop());
-        let balance = balance.map(|input| input.outpoint);
-        channel.closed_on_chain(&mut Effects::default());
-        let enforcer = self
-            .displaced
-            .remove(&key)
-            .unwrap_or_else(|| Enforcer::new(channel, self.keys.clone()));
-        let case = Case { enforcer, trail, balance };
+    fn open_case(&mut self, key: ChannelKey, tx: &Transaction, height: Height) -> Option<()> {
+        let script = tx.input[0].witness.witness_script()?.to_p2wsh();
+        let mut listed = self.list.versions(key).map(|listed| &listed.terms);
+        let terms = listed.find(|terms| terms.funding_output().script_pubkey == script)?;
+        let trail = Trail::new(tx.clone(), height);
+        let mut case = match self.displaced.remove(&key).filter(|it| it.trail.txid == trail.txid) {
+            Some(same) => same,
+            None => Case::new(
+                (terms, self.keys.channel(key)),
+                trail,
+                self.old.versions(key),
+                self.keys,
+            )?,
+        };
+        case.move_to(height);
         self.watched.extend(case.contested().map(|(outpoint, _)| (outpoint, key)));
         self.cases.insert(key, case);
+        Some(())
     }
 
-    fn note_spend(&mut self, key: ChannelKey, spent: OutPoint, spend: Spend) {
-        let Case { enforcer, trail, .. } = self.cases.get_mut(&key).expect("it is watched");
-        if let Some(preimage) = spend.preimage {
-            self.paid.extend(paid_by(preimage, enforcer.channel()));
-        }
-        if let Some((outpoint, output)) = spend.paired.as_ref().filter(|_| spent.txid == trail.txid)
-            && *output.script_pubkey != *self.to
-        {
-            self.watched.insert(*outpoint, key);
-        }
-        self.last_change = spend.height;
-        trail.spends.insert(spent, spend);
+    pub fn awaits_history(&self) -> bool {
+        self.lookup.is_some()
     }
 
     /// Takes in what the history says, once it has been read. Returns whether it has just been.
@@ -151,26 +138,21 @@ impl<'a> Claimer<'a> {
         };
         let mut retired = lookup.join().expect("a panic ends the process");
         for (key, number) in breaches {
-            let enforcer = self.cases.get_mut(&key).map(|case| &mut case.enforcer);
-            let enforcer = enforcer.or(self.displaced.get_mut(&key)).expect("it asked");
-            enforcer.learn_history(number, retired.remove(&key).unwrap_or_default(), false);
+            if let Some(case) = self.cases.get_mut(&key).or(self.displaced.get_mut(&key)) {
+                case.learn_history(number, retired.remove(&key).unwrap_or_default());
+            }
         }
         true
     }
 
     /// What the block after `tip` may hold. Each pays more for each block that has left it out.
     pub fn claims(&mut self, tip: Height, market: &Market) -> Vec<Transaction> {
-        for (source, preimage) in &self.paid {
-            if let Some(Case { enforcer, .. }) = self.cases.get_mut(&source.channel) {
-                let mut channel = enforcer.channel().clone();
-                channel.settle(source.htlc, Outcome::Fulfilled(*preimage), &mut Effects::default());
-                enforcer.update(channel);
-            }
-        }
-        let claims = Vec::from_iter(self.cases.values_mut().flat_map(|case| case.plan(tip).claims));
-        let needs = |(key, case): (&_, &Case)| Some((*key, case.enforcer.needs_history()?));
+        self.cases.values_mut().for_each(|case| case.learn_preimages(&self.preimages));
+        let mut claims = Vec::from_iter(self.cases.values_mut().flat_map(|case| case.claims(tip)));
+        claims.retain(|claim| !claim.needs_coin());
+        let needs = |(key, case): (&_, &Case)| Some((*key, case.needs_history()?));
         let breaches = Breaches::from_iter(self.cases.iter().filter_map(needs));
-        if self.lookup.is_none() && !breaches.is_empty() {
+        if !self.awaits_history() && !breaches.is_empty() {
             let (old, asked) = (self.old.clone(), breaches.clone());
             self.lookup = Some((breaches, thread::spawn(move || old.retired_htlcs(&asked))));
         }
@@ -188,33 +170,33 @@ impl<'a> Claimer<'a> {
 
     /// Where the claims stand, once [`Claimer::claims`] has been called for `tip`.
     pub fn progress(&mut self, tip: Height) -> Claims {
-        let (mut unclaimed, mut unknown) = (Amount::ZERO, Vec::new());
+        let mut all = Claims { claimed: self.claimed, ..Claims::default() };
         for (key, case) in &mut self.cases {
-            let Plan { claims, progress, .. } = case.plan(IN_THE_END);
-            let is_worth = |it: &&Claim| payout(&it.inputs, Feerates::LEAST, self.to).is_some();
-            unclaimed += claims.iter().filter(is_worth).map(|claim| claim.stake).sum();
-            let is_left = |(at, _): &(OutPoint, _)| {
-                let mut inputs = claims.iter().flat_map(|claim| &claim.inputs);
-                !case.trail.spends.contains_key(at) && inputs.all(|input| input.outpoint != *at)
-            };
-            let has_unknown = match progress.kind {
-                Some(CloseKind::Breach) => case.contested().any(|output| is_left(&output)),
-                // One output is the peer's balance.
-                Some(CloseKind::Unknown | CloseKind::LocalForce) => case.contested().count() > 1,
-                _ => false,
-            };
-            unknown.extend(has_unknown.then_some(*key));
+            let claims = case.claims(IN_THE_END);
+            let mut left = case.left(&claims);
+            for claim in claims {
+                let is_worth = payout(&claim.inputs, Feerates::LEAST, self.to).is_some();
+                let mut leave = |why| left.push(Left { why, value: claim.stake, until: None });
+                match is_worth {
+                    false => leave(Why::TooSmall),
+                    true if claim.needs_coin() => leave(Why::NeedsCoin),
+                    true => all.unclaimed += claim.stake,
+                }
+            }
+            for Left { why, value, until } in left {
+                if let Some(until) = until.filter(|until| tip <= *until) {
+                    let (sum, last) =
+                        all.awaited.entry((*key, why)).or_insert((Amount::ZERO, until));
+                    (*sum, *last) = (*sum + value, until.max(*last));
+                } else {
+                    *all.given_up.entry((*key, why)).or_default() += value;
+                }
+            }
         }
-        let is_final = self.cases.is_empty() || is_buried(self.last_change, FINAL, tip);
-        let is_done = unclaimed == Amount::ZERO && self.lookup.is_none() && is_final;
-        Claims { claimed: self.claimed, unclaimed, unknown, is_done }
+        let is_final = self.last_change == Height(0) || is_buried(self.last_change, FINAL, tip);
+        let is_idle = all.unclaimed == Amount::ZERO && all.awaited.is_empty();
+        Claims { is_done: is_idle && !self.awaits_history() && is_final, ..all }
     }
-}
-
-/// The sources of the forwards on `channel` that `preimage` pays.
-fn paid_by(preimage: Preimage, channel: &Channel) -> impl Iterator<Item = (Source, Preimage)> {
-    let hash = preimage.hash();
-    channel.outgoing().filter(move |htlc| htlc.hash == hash).map(move |it| (it.source, preimage))
 }
 
 /// How far the claims have come.
@@ -224,21 +206,9 @@ pub struct Claims {
     pub claimed: Amount,
     /// What is yet to confirm, or to expire.
     pub unclaimed: Amount,
-    /// The channels that closed with HTLCs which the old data gives no way to claim.
-    pub unknown: Vec<ChannelKey>,
+    /// What a block up to that height may yet make claimable.
+    pub awaited: BTreeMap<(ChannelKey, Why), (Amount, Height)>,
+    /// All else that may be ours, and was not got.
+    pub given_up: BTreeMap<(ChannelKey, Why), Amount>,
     pub is_done: bool,
-}
-
-impl Case {
-    /// With only the claims that have a deadline, and that can pay their own fee.
-    fn plan(&mut self, tip: Height) -> Plan {
-        let mut plan = self.enforcer.plan(&self.trail, tip, |_| None);
-        plan.claims.retain(|claim| claim.deadline.is_some() && !claim.needs_coin());
-        plan
-    }
-
-    /// The commitment's outputs, but for our balance and the anchors.
-    fn contested(&self) -> impl Iterator<Item = (OutPoint, &TxOut)> {
-        self.trail.outputs().filter(|(at, it)| Some(*at) != self.balance && it.value > ANCHOR)
-    }
 }

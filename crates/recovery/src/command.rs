@@ -12,11 +12,12 @@ use bitcoin::{Address, Amount, Network};
 use picket_config::{Config, ConfigArg, KeyArg, Service};
 use picket_log::Gate;
 
+use crate::case::Why;
 use crate::claimer::Claims;
 use crate::old_data::OldData;
 use crate::scan::{Scan, Standing};
 use crate::sweeper::Sweeper;
-use crate::{ChannelList, asker, guard};
+use crate::{ChannelList, Damaged, asker, guard};
 
 const POLL: Duration = Duration::from_millis(500);
 
@@ -50,7 +51,7 @@ struct CloseAll {
     /// Copies of <data_dir>/node/channels.json. Give all that you have
     #[arg(long, value_name = "FILE", required_unless_present = "old_data", num_args = 1..)]
     channels: Vec<PathBuf>,
-    /// Copies of any host's <data_dir>, of any age. They are only read, for penalties and for claims on
+    /// Copies of any machine's <data_dir>, of any age. They are only read, for penalties and for claims on
     /// the peers' commitments
     #[arg(long, value_name = "FOLDER", num_args = 1..)]
     old_data: Vec<PathBuf>,
@@ -91,8 +92,9 @@ fn close_all(config: &Config, network: Network, args: CloseAll) -> Result<()> {
     let old = Arc::new(OldData::read(config, &args.old_data)?);
     print!("{}", old.describe());
     let lists = Vec::from_iter(args.channels.into_iter().chain(old.lists()));
-    let (mut list, damaged) = ChannelList::from_copies(&lists, &config.cluster.id, &keys)?;
+    let (mut list, mut damaged) = ChannelList::from_copies(&lists, &config.cluster.id, &keys)?;
     old.complete(&mut list);
+    damaged.extend(old.unusable().map(Damaged::whole));
     damaged.iter().for_each(|entry| eprintln!("Warning: {}", entry.text));
     ensure!(!list.channels.is_empty(), "the lists hold no channel");
     guard::ensure_stopped(config, args.silent_hosts_are_off)?;
@@ -158,6 +160,14 @@ fn progress(list: &ChannelList, sweeper: &Sweeper, standing: &Standing, has_prox
         text +=
             &format!("  penalties and HTLCs: {unclaimed} sat to claim, {claimed} sat claimed\n");
     }
+    for ((key, why), (value, until)) in &standing.claims.awaited {
+        let (funding, sat) = (list.channels[key].terms.funding, value.to_sat());
+        let event =
+            if *why == Why::NoPreimage { "a preimage shows" } else { "the cheat moves them" };
+        text += &format!(
+            "  watching {sat} sat in HTLCs of {funding} until block {until}, in case {event}\n"
+        );
+    }
     let ends = |key| list.peers(key).into_iter().map(move |peer| (key, peer));
     for (key, peer) in sweeper.open_channels().flat_map(ends) {
         let mut addresses = list.addresses.get(&peer).into_iter().flatten();
@@ -190,11 +200,20 @@ pub(crate) fn last_words(
         let sat = claims.claimed.to_sat();
         text += &format!("Penalties and HTLCs brought it another {sat} sat.\n");
     }
-    for listed in claims.unknown.iter().map(|key| &list.channels[key]) {
-        text += &format!(
-            "{} with {} closed with HTLCs that the old data cannot claim.\n",
-            listed.terms.funding, listed.peer
-        );
+    for ((key, why), value) in &claims.given_up {
+        let (listed, sat) = (&list.channels[key], value.to_sat());
+        let what = match why {
+            Why::InNoCopy => "HTLCs that the old data cannot claim",
+            Why::InNoCopyWithBalance => {
+                "outputs that the old data cannot claim, of which one may be the peer's balance"
+            }
+            Why::NoPreimage => "HTLCs offered to us whose preimages did not show in time",
+            Why::NeedsCoin => "HTLCs on our own commitment, which the old data cannot claim",
+            Why::TooSmall => "outputs too small to pay for their claim",
+            Why::TooLate => "a revoked commitment, whose delay passed before the penalty",
+        };
+        let (funding, peer) = (listed.terms.funding, listed.peer);
+        text += &format!("{funding} with {peer} closed with {what}: {sat} sat given up.\n");
     }
     if progress.elsewhere > Amount::ZERO {
         text += &format!(

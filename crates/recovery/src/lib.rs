@@ -7,6 +7,7 @@
 //! recovery uses one only to spend the outputs of a commitment of the peer's that is in a block.
 
 mod asker;
+mod case;
 mod claimer;
 mod command;
 mod guard;

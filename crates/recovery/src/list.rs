@@ -68,6 +68,13 @@ pub struct Damaged {
     pub text: String,
 }
 
+impl Damaged {
+    /// A whole copy that cannot be used.
+    pub(crate) fn whole(text: String) -> Damaged {
+        Damaged { text, ..Damaged::default() }
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 struct File<R> {
     format: u32,
@@ -122,10 +129,7 @@ impl ChannelList {
             // A mistyped name is refused, before anything that cannot be undone.
             ensure!(path.exists(), "there is no file {}", path.display());
             let merged = list.merge_own(path, cluster, Some(keys));
-            damaged.extend(merged.unwrap_or_else(|why| {
-                let text = format!("{why:#}");
-                vec![Damaged { text, ..Damaged::default() }]
-            }));
+            damaged.extend(merged.unwrap_or_else(|why| vec![Damaged::whole(format!("{why:#}"))]));
         }
         damaged.retain(|entry| !list.makes_up_for(entry));
         for mut row in damaged.iter().map(|entry| entry.row.clone()) {

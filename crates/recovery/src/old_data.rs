@@ -1,30 +1,33 @@
-//! Reads old copies of hosts' data folders. It writes to none of them.
+//! Reads old copies of machines' data folders, and pools what they know. It writes to none of them.
 
-use std::collections::BTreeMap;
+use std::collections::HashSet;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Result, anyhow, ensure};
 use picket_chain::{Breaches, PartlyRetired, Retired};
-use picket_channel::{Channel, ChannelKey, Height};
+use picket_channel::{Channel, ChannelKey, Height, Outcome, Preimage, RetiredHtlc};
 use picket_config::Config;
-use picket_history::{Archive, History, OtherHosts};
+use picket_history::{Archive, Change, History, OtherHosts};
+use picket_log::Observed;
 use picket_log::protocol::WholeLog;
-use picket_log::{Epoch, Observed, Sequence};
+use picket_router::own::{InvoiceState, Payment};
 use picket_router::{Item, Record};
 use picket_store::Salvage;
 
 use crate::{ChannelList, FILE_NAME, Listed};
 
-/// The copies, the oldest first.
+/// The copies. None outranks another, since an old store that has run has the highest epoch.
 #[derive(Default)]
 pub struct OldData(Vec<Copy>);
 
+/// One disk of a store: the present one, or one that was set aside.
+#[derive(Default)]
 struct Copy {
     folder: PathBuf,
+    name: String,
     state: State,
-    head: Option<(Epoch, Sequence)>,
-    /// Why its newest part is missing.
+    /// Why its newest part is missing, or all of it.
     damage: Option<String>,
 }
 
@@ -33,6 +36,8 @@ struct State {
     router: picket_router::State,
     chain: picket_chain::State,
     history: Option<History>,
+    /// Every retired HTLC that the log has carried. The copy may lack the file that it went to.
+    retired: HashSet<(u64, Vec<u8>)>,
 }
 
 struct NoHosts;
@@ -44,21 +49,72 @@ impl OtherHosts for NoHosts {
 }
 
 impl OldData {
-    /// Fails if any of them is of no use at all.
+    /// Fails only for a name that looks mistyped, before anything that cannot be undone.
     pub fn read(config: &Config, folders: &[PathBuf]) -> Result<OldData> {
-        let read = |folder: &PathBuf| {
-            Copy::read(config, folder)
-                .with_context(|| format!("--old-data {} cannot be used", folder.display()))
-        };
-        let mut copies = folders.iter().map(read).collect::<Result<Vec<_>>>()?;
-        copies.sort_by_key(|copy| copy.head);
+        let mut copies = Vec::new();
+        for folder in folders {
+            let (name, store) = (folder.display(), folder.join("store"));
+            ensure!(
+                store.is_dir() || folder.join("node").is_dir(),
+                "--old-data {name} is no folder with `store` or `node` in it that this user can \
+                 read; name the unpacked copy of a machine's `data_dir`"
+            );
+            copies.push(Copy::read(config, folder, &store.join("raft"), name.to_string()));
+            for disk in picket_store::disks_set_aside(&store) {
+                copies.push(Copy::read(config, folder, &disk, disk.display().to_string()));
+            }
+        }
         Ok(OldData(copies))
     }
 
-    /// Each channel, from the newest copy that has it.
-    pub fn channels(&self) -> BTreeMap<ChannelKey, &Channel> {
-        let links = self.0.iter().flat_map(|copy| copy.state.router.links());
-        links.map(|link| (link.channel.key(), &link.channel)).collect()
+    /// Copies that hold nothing but these channels and this history.
+    #[cfg(test)]
+    pub fn of(copies: impl IntoIterator<Item = Vec<Item>>) -> OldData {
+        let copy = |items: Vec<Item>| {
+            let mut copy = Copy::default();
+            items.into_iter().for_each(|item| copy.state.apply(item).unwrap());
+            copy
+        };
+        OldData(copies.into_iter().map(copy).collect())
+    }
+
+    /// The channel as each copy has it.
+    pub fn versions(&self, key: ChannelKey) -> Vec<&Channel> {
+        self.0.iter().filter_map(|copy| Some(&copy.state.router.link(key)?.channel)).collect()
+    }
+
+    /// Those that the node had been given, or had given out.
+    pub fn preimages(&self) -> impl Iterator<Item = Preimage> {
+        self.0.iter().map(|copy| &copy.state.router).flat_map(|router| {
+            let outcomes = router.links().flat_map(|link| {
+                link.channel
+                    .outcomes()
+                    .map(|(outcome, _)| outcome)
+                    .chain(link.unacknowledged_outcomes())
+            });
+            let of_htlcs = outcomes.filter_map(|outcome| match outcome {
+                Outcome::Fulfilled(preimage) => Some(*preimage),
+                Outcome::Failed(_) => None,
+            });
+            let invoices = router.own().invoices.values();
+            let paid = invoices.filter(|it| matches!(it.state, InvoiceState::Paid(_)));
+            let of_payments = router.own().payments.values().filter_map(Payment::preimage);
+            of_htlcs.chain(paid.map(|invoice| invoice.preimage)).chain(of_payments)
+        })
+    }
+
+    /// What is wrong with each folder that has no store to give a channel.
+    pub fn unusable(&self) -> impl Iterator<Item = String> {
+        let folders = self.0.chunk_by(|one, next| one.folder == next.folder);
+        let empty =
+            folders.filter(|disks| disks.iter().all(|it| it.state.router.links().len() == 0));
+        empty.filter_map(|disks| {
+            Some(format!(
+                "--old-data {} cannot be used: {}",
+                disks[0].name,
+                disks[0].damage.as_ref()?
+            ))
+        })
     }
 
     /// The copies' own lists of channels.
@@ -68,15 +124,15 @@ impl OldData {
 
     /// Adds the channels and addresses that `list` lacks.
     pub fn complete(&self, list: &mut ChannelList) {
-        for State { router, chain, .. } in self.0.iter().rev().map(|copy| &copy.state) {
+        for State { router, chain, .. } in self.0.iter().map(|copy| &copy.state) {
             for channel in router.links().map(|link| &link.channel) {
                 list.add(channel.key(), Listed::of(channel, chain.tip().map(|(height, _)| height)));
             }
             for (id, peer) in router.peers() {
                 let known = list.addresses.entry(*id).or_default();
-                if known.is_empty() {
-                    *known = peer.addresses();
-                }
+                let mut more = peer.addresses();
+                more.retain(|address| !known.contains(address));
+                known.extend(more);
             }
         }
     }
@@ -84,12 +140,13 @@ impl OldData {
     /// A line on each copy, and one on each part that it lacks.
     pub fn describe(&self) -> String {
         let mut text = String::new();
-        for Copy { folder, state, damage, .. } in &self.0 {
-            let (name, channels) = (folder.display(), state.router.links().len());
+        for Copy { folder, name, state, damage } in &self.0 {
+            let channels = state.router.links().len();
             let height = state.chain.tip().map_or(Height(0), |(height, _)| height);
             text += &format!("{name} holds {channels} channels as of block {height}.\n");
             if let Some(damage) = damage {
-                text += &format!("Warning: only an older part of {name} is used: {damage}\n");
+                let part = if channels > 0 { "only an older part" } else { "no state" };
+                text += &format!("Warning: {part} of {name} is used: {damage}\n");
             }
             let has_sealed = state.history.as_ref().is_some_and(|it| it.saved_segments() > 0);
             if has_sealed && !history_in(folder).is_dir() {
@@ -113,6 +170,13 @@ impl OldData {
                 gap.downcast().map(|PartlyRetired(found, _)| found).unwrap_or_default()
             });
             found.into_iter().for_each(|(key, htlcs)| all.entry(key).or_default().extend(htlcs));
+            for (channel, htlc) in &state.retired {
+                let Some((key, number)) = breaches.get_key_value(&ChannelKey(*channel)) else {
+                    continue;
+                };
+                let htlc = postcard::from_bytes::<RetiredHtlc>(htlc).ok();
+                all.entry(*key).or_default().extend(htlc.filter(|htlc| htlc.is_in(*number)));
+            }
         }
         all
     }
@@ -123,25 +187,30 @@ fn history_in(folder: &Path) -> PathBuf {
 }
 
 impl Copy {
-    fn read(config: &Config, folder: &Path) -> Result<Copy> {
-        ensure!(folder.is_dir(), "it is no folder; name the unpacked copy of a host's `data_dir`");
-        let Salvage { mut pairs, damage } = picket_store::salvage(config, &folder.join("store"))?;
-        let (mut state, key) = (State::default(), config.seed()?.log_key());
-        let apply = |observed| state.take(observed).map_err(|why| format!("{why:#}"));
-        let log = WholeLog::read(&config.cluster.id, &key, &mut pairs, apply).map_err(|why| {
-            anyhow!("its log is another seed's, a later release's or damaged: {why}")
-        })?;
-        let why_empty = || damage.clone().unwrap_or("it holds no channel".into());
-        ensure!(state.router.links().len() > 0, why_empty());
-        let head = log.head().map(|head| (head.epoch, head.sequence));
-        Ok(Copy { folder: folder.into(), state, head, damage })
+    /// Takes all that comes before any damage. Even with no state, its history's files are searched.
+    fn read(config: &Config, folder: &Path, disk: &Path, name: String) -> Copy {
+        let mut state = State::default();
+        let damage = state.replay(config, disk).unwrap_or_else(|why| Some(format!("{why:#}")));
+        Copy { folder: folder.into(), name, state, damage }
     }
 }
 
 impl State {
+    fn replay(&mut self, config: &Config, disk: &Path) -> Result<Option<String>> {
+        let Salvage { mut pairs, damage } = picket_store::salvage(config, disk)?;
+        let key = config.seed()?.log_key();
+        let apply = |observed| self.take(observed).map_err(|why| format!("{why:#}"));
+        WholeLog::read(&config.cluster.id, &key, &mut pairs, apply).map_err(|why| {
+            anyhow!("its log is another seed's, a later release's or damaged: {why}")
+        })?;
+        Ok(damage)
+    }
+
     fn take(&mut self, observed: Observed) -> Result<()> {
         match observed {
-            Observed::Record { bytes, .. } => self.apply(&bytes)?,
+            Observed::Record { bytes, .. } => {
+                Record::decode(&bytes)?.into_iter().try_for_each(|item| self.apply(item))?
+            }
             Observed::Kept(bytes) => {
                 Record::decode(&bytes)?.into_iter().for_each(|item| self.router.apply_kept(item));
             }
@@ -150,14 +219,17 @@ impl State {
         Ok(())
     }
 
-    fn apply(&mut self, record: &[u8]) -> Result<()> {
-        for item in Record::decode(record)? {
-            match item {
-                Item::History(change) => History::apply(&mut self.history, change),
-                Item::Chain(bytes) => self.chain.apply(&bytes)?,
-                item => self.router.apply(item),
-            }
+    fn apply(&mut self, item: Item) -> Result<()> {
+        match item {
+            Item::History(change) => self.change_history(change),
+            Item::Chain(bytes) => self.chain.apply(&bytes)?,
+            item => self.router.apply(item),
         }
         Ok(())
+    }
+
+    fn change_history(&mut self, change: Change) {
+        change.visit_retired_htlcs(|channel, htlc| _ = self.retired.insert((channel, htlc.into())));
+        History::apply(&mut self.history, change);
     }
 }

@@ -65,7 +65,7 @@ impl<'a> Scan<'a> {
         let (sources, sweeper) =
             (endpoints.iter().map(source).collect(), Sweeper::new(list, keys, to));
         let (claimer, (read, found, swept_at, stuck_at)) =
-            (Claimer::new(old, keys, to), Default::default());
+            (Claimer::new(list, old, keys, to), Default::default());
         let scan = Scan {
             list,
             keys,

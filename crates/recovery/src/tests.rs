@@ -1,4 +1,6 @@
 mod closed;
+mod copies;
+mod histories;
 mod reorganisations;
 
 use bitcoin::absolute::LockTime;

@@ -39,12 +39,18 @@ pub struct Link {
 }
 
 impl Link {
+    /// How those forwards on this channel ended whose incoming channels have not logged it.
+    pub fn unacknowledged_outcomes(&self) -> impl Iterator<Item = &Outcome> {
+        self.outcomes.values()
+    }
+
     /// Whether the network has been told of the channel, and it is open.
     pub fn is_announced(&self) -> bool {
         self.update.is_some_and(|ours| ours.public) && !self.channel.is_closed()
     }
 
-    pub(crate) fn new(channel: Channel) -> Self {
+    /// A channel that has no policy yet.
+    pub fn new(channel: Channel) -> Self {
         Self {
             channel,
             policies: Policies::default(),

@@ -21,7 +21,7 @@ mod space;
 
 pub use command::{Args, run};
 pub use deposits::Deposits;
-pub use disk::{Salvage, check_cluster, found, init, is_founded, salvage};
+pub use disk::{Salvage, check_cluster, disks_set_aside, found, init, is_founded, salvage};
 pub use log_access::store_options;
 pub use mesh::{
     Wish, ask_for_change, can_dial, clock_of, hand_over_segment, report_at, report_of, reports,

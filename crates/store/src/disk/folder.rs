@@ -7,7 +7,7 @@ use std::{io, thread};
 use anyhow::{Context, Result, bail, ensure};
 use nix::fcntl::{AT_FDCWD, RenameFlags, renameat2};
 use nix::sys::statvfs::statvfs;
-use picket_config::{MemberConfig, MemberId};
+use picket_config::{MemberConfig, MemberId, Members};
 use picket_consensus::{Image, level_in};
 use picket_kv::Pair;
 
@@ -66,7 +66,7 @@ pub fn found(
 /// Fails if this host's folder holds another cluster's store, or a later release's.
 pub fn check_cluster(config: impl Into<MemberConfig>) -> Result<()> {
     let config = &config.into();
-    let is_of = |id| Folder::as_of(config, id).check_owner().is_ok();
+    let is_of = |id| Folder::as_of(config, &config.store_name(), id).check_owner().is_ok();
     if config.members().iter().any(is_of) { Ok(()) } else { Folder::of(config).check_owner() }
 }
 
@@ -78,22 +78,34 @@ pub fn is_founded(config: impl Into<MemberConfig>) -> bool {
 #[derive(Clone)]
 pub struct Folder {
     pub(super) store: PathBuf,
+    /// The member's disk, as a path from `store`.
+    pub(super) disk: PathBuf,
     /// The store and the member, which an image must name.
     pub(super) owner: String,
 }
 
 impl Folder {
     pub fn of(config: &MemberConfig) -> Self {
-        Self::as_of(config, config.id)
+        Self::as_of(config, &config.store_name(), config.id)
     }
 
-    pub(super) fn as_of(config: &MemberConfig, id: MemberId) -> Self {
-        let owner = format!("cluster {}, {id}", config.store_name());
-        Self { store: config.store_dir(), owner }
+    /// As each machine that the cluster can have had. One that joins lists the arbiters of that day.
+    pub(super) fn of_any_member(config: &MemberConfig) -> impl Iterator<Item = Self> {
+        let seats =
+            move |name: String| Members::FIVE.iter().map(move |id| Self::as_of(config, &name, id));
+        config.store_names().into_iter().flat_map(seats)
+    }
+
+    fn as_of(config: &MemberConfig, name: &str, id: MemberId) -> Self {
+        Self {
+            store: config.store_dir(),
+            disk: "raft".into(),
+            owner: format!("cluster {name}, {id}"),
+        }
     }
 
     pub(super) fn raft(&self) -> PathBuf {
-        self.store.join("raft")
+        self.store.join(&self.disk)
     }
 
     pub(super) fn image(&self) -> PathBuf {

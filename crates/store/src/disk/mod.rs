@@ -37,7 +37,7 @@ pub use self::folder::{Folder, check_cluster, found, init, is_founded};
 use self::image::Pace;
 use self::loading::{Tail, Unread};
 use self::log::{KINDS, Log};
-pub use self::salvage::{Salvage, salvage};
+pub use self::salvage::{Salvage, disks_set_aside, salvage};
 pub use self::threads::Threads;
 use self::view::View;
 use self::watch::{Pinned, Watch};

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use picket_config::Config;
@@ -23,11 +23,23 @@ pub struct Salvage {
     pub damage: Option<String>,
 }
 
-/// Reads `store`, which is a copy of that folder of any of this cluster's machines.
-pub fn salvage(config: &Config, store: &Path) -> Result<Salvage> {
+/// The disks that a copy of `store` has set aside. Releases up to 0.5.0 kept one, unnumbered.
+pub fn disks_set_aside(store: &Path) -> Vec<PathBuf> {
+    let damaged = store.join("damaged");
+    let numbered = fs::read_dir(&damaged).into_iter().flatten().flatten().map(|it| it.path());
+    let mut disks =
+        Vec::from_iter(numbered.chain([damaged]).filter(|it| it.join("image").exists()));
+    disks.sort();
+    disks
+}
+
+/// Reads `disk`, which is a copy of `store/raft` of any machine that this cluster has had.
+pub fn salvage(config: &Config, disk: &Path) -> Result<Salvage> {
     let config = config.member();
-    let as_of = |id| Folder { store: store.into(), ..Folder::as_of(&config, id) };
-    let folders = Vec::from_iter(config.members().iter().map(as_of));
+    let (store, disk) =
+        disk.parent().zip(disk.file_name()).context("it is no folder of a store")?;
+    let moved = |folder| Folder { store: store.into(), disk: disk.into(), ..folder };
+    let folders = Vec::from_iter(Folder::of_any_member(&config).map(moved));
     let path = folders[0].image();
     let exists = path.try_exists().with_context(|| format!("cannot read {}", path.display()))?;
     let is_etcds = !exists && store.join("etcd").exists();
@@ -98,6 +110,29 @@ mod tests {
 
     use super::*;
     use crate::disk::log::STATE;
+
+    #[test]
+    fn the_disk_of_any_seat_is_read_whether_or_not_its_file_listed_arbiters() {
+        let (root, hosts) =
+            (tempfile::tempdir().unwrap(), [1, 2, 3].map(|n| [127, 0, 0, n].into()));
+        let args = picket_config::init::Args::regtest(root.path(), hosts, "http://127.0.0.1:1");
+        let [config, ..] = picket_config::init::write(&args).unwrap();
+        let (id, store) = (&config.cluster.id, root.path().join("copy"));
+        for (name, is_ours) in [(format!("{id} with arbiters"), true), ("another".into(), false)] {
+            for seat in picket_config::Members::FIVE.iter() {
+                let owner = format!("cluster {name}, {seat}");
+                let folder = Folder { store: store.clone(), disk: "raft".into(), owner };
+                fs::create_dir_all(folder.raft()).unwrap();
+                let (empty, level) = (Image::founded(0, []), picket_format::Level::NEWEST);
+                image::write(&folder, &folder.image(), &empty, level, image::Pace::Hurried)
+                    .unwrap();
+                assert_eq!(salvage(&config, &folder.raft()).is_ok(), is_ours, "{}", folder.owner);
+                folder.set_aside("a test").unwrap();
+            }
+        }
+        let aside = disks_set_aside(&store);
+        assert_eq!(aside.iter().filter(|disk| salvage(&config, disk).is_ok()).count(), 5);
+    }
 
     #[test]
     fn a_flipped_bit_costs_only_the_writes_from_there_on() {

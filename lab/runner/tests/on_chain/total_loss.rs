@@ -171,7 +171,7 @@ fn a_copy_that_is_damaged_partial_or_another_nodes_is_named_before_any_channel_c
     with_peers(1, |stage| {
         let sound = back_up(stage);
         let refusal = |folder: &Path| {
-            let mut recover = command(stage, &[sound.path(), folder]);
+            let mut recover = command(stage, &[folder]);
             let mut running = recover.stderr(Stdio::piped()).spawn().unwrap();
             assert!(!stage.eventually("a refusal", || running.try_wait().unwrap()).success());
             String::from_utf8(running.wait_with_output().unwrap().stderr).unwrap()
@@ -179,6 +179,7 @@ fn a_copy_that_is_damaged_partial_or_another_nodes_is_named_before_any_channel_c
         let check = |damage: &dyn Fn(&Path), cause: &str| {
             let folder = copy(sound.path());
             damage(&folder.path().join("store/raft"));
+            fs::remove_file(folder.path().join("node/channels.json")).ok();
             let said = refusal(folder.path());
             assert!(
                 said.contains(cause) && said.contains(folder.path().to_str().unwrap()),
@@ -219,6 +220,14 @@ fn a_copy_that_is_damaged_partial_or_another_nodes_is_named_before_any_channel_c
         assert!(refusal(&other.data_dir).contains("another node's"));
         assert!(refusal(&sound.path().join("store/raft/image")).contains("no folder"));
         assert!(stage.is_open(0));
+
+        // Beside a sound copy it stops nothing, but the run cannot end as done.
+        let mut both = command(stage, &[&other.data_dir, sound.path()]);
+        let mut running = both.stdout(Stdio::piped()).spawn().unwrap();
+        stage.chain.set_mining(true).unwrap();
+        assert!(!stage.eventually("the recovery", || running.try_wait().unwrap()).success());
+        let said = String::from_utf8(running.wait_with_output().unwrap().stdout).unwrap();
+        assert!(said.contains("So far: ") && !stage.is_open(0), "{said}");
     });
 }
 
