@@ -1,6 +1,7 @@
 //! What `picket import` and the active say to each other. Both must be of one release.
 
 use bitcoin::OutPoint;
+use picket_channel::PaymentHash;
 use picket_router::moving::{Arrival, Attempt, Cursor, Move, Past, Payments, Progress};
 use serde::{Deserialize, Serialize};
 use tonic::Status;
@@ -42,6 +43,8 @@ pub struct Standing {
     pub cursors: Vec<Cursor>,
     /// Which payments it has.
     pub payments: Payments,
+    /// The last of them, after [`Request::Begin`] and [`Request::Remember`].
+    pub last_paid: Option<PaymentHash>,
     /// [`Move::refuted`].
     pub refuted: Option<OutPoint>,
 }
@@ -51,7 +54,7 @@ impl Standing {
     pub fn of(logged: &Move) -> Self {
         let cursors = logged.cursors().collect();
         let (payments, refuted) = (logged.payments(), logged.refuted());
-        Self { progress: logged.progress(), cursors, payments, refuted }
+        Self { progress: logged.progress(), cursors, payments, last_paid: None, refuted }
     }
 }
 

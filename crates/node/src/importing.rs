@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bitcoin::OutPoint;
+use parking_lot::MutexGuard;
 use picket_api::moving::{Request, Standing};
 use picket_api::proto::picket::{ImportStatus, ImportedChannel};
+use picket_history::{OwnKind, OwnPage};
 use picket_import::proto::Stage;
 use picket_import::{Problems, prove_funding, read_receipt};
 use picket_onchain::ToChain;
-use picket_router::moving::{Arrival, Attempt, Decision, Mark, Move, Phase, Refusal};
+use picket_router::moving::{Arrival, Attempt, Decision, Mark, Move, PaidHashes, Phase, Refusal};
 use picket_router::{Record, Shard, Testimony};
 
 use crate::active::Active;
@@ -21,6 +23,7 @@ use crate::moving::OTHER_KEYS;
 pub const KEYS_PATH: &str = "/imported-keys";
 /// With so many segments of history still in the store, no more is taken in.
 const MAX_UNSAVED_SEGMENTS: usize = 3;
+const PAYMENTS_PER_PAGE: usize = 10_000;
 const NO_MOVE: &str = "this cluster was not made by `picket init --moving-in`";
 
 pub struct Importer<'a> {
@@ -49,8 +52,14 @@ impl<'a> Importer<'a> {
         let _turn = keeper.turn.lock();
         match request {
             Request::Look => {}
-            Request::Begin => self.change(Move::begin)?,
-            Request::Remember(past) => self.change(|it| it.remember(past))?,
+            Request::Begin => {
+                self.change(Move::begin)?;
+                drop(self.paid_hashes()?);
+            }
+            Request::Remember(past) => {
+                let mut known = self.paid_hashes()?;
+                self.change(|it| it.remember(past, &known).inspect(|it| known.follow(it)))?;
+            }
             Request::Stage(arrivals) => self.change(|it| it.stage(arrivals))?,
             Request::Prove(attempt, staged) => self.prove(attempt, staged)?,
             Request::Try(receipt) => {
@@ -73,7 +82,31 @@ impl<'a> Importer<'a> {
                 self.change(|it| it.undo(seen, mark))?;
             }
         }
-        keeper.read(Standing::of).context(NO_MOVE)
+        let last_paid = keeper.paid.lock().last();
+        Ok(Standing { last_paid, ..keeper.read(Standing::of).context(NO_MOVE)? })
+    }
+
+    /// Those of all imported payments. After a takeover it reads them from the history.
+    fn paid_hashes(&self) -> Result<MutexGuard<'a, PaidHashes>> {
+        let Instance { moving, history, .. } = self.instance;
+        let count = moving.read(Move::payments).context(NO_MOVE)?.count;
+        let mut known = moving.paid.lock();
+        while known.count() < count && moving.unfinished().is_some() {
+            let page = OwnPage {
+                kind: OwnKind::Payment,
+                indices: known.count() + 1..=count,
+                created_unix_s: 0..=u64::MAX,
+                only_paid: false,
+                limit: PAYMENTS_PER_PAGE,
+                from_end: false,
+            };
+            let payments = history.archive.own_page(&history.snapshot(), &page)?;
+            if payments.is_empty() {
+                break;
+            }
+            payments.iter().for_each(|payment| known.add(payment));
+        }
+        Ok(known)
     }
 
     fn decide(&self, decide: impl FnOnce(&Move) -> Result<Decision, Refusal>) -> Result<Decision> {

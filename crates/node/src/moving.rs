@@ -6,7 +6,7 @@ use picket_config::{Config, Fees};
 use picket_format::Level;
 use picket_history::clock;
 use picket_onchain::ToChain;
-use picket_router::moving::{Arrival, Decision, Move, Phase, Progress, Step};
+use picket_router::moving::{Arrival, Decision, Move, PaidHashes, Phase, Progress, Step};
 use picket_router::{Item, Record, Replica};
 
 use crate::active::Active;
@@ -35,6 +35,8 @@ pub struct Keeper {
     is_expected: bool,
     /// As of the last record applied or appended.
     logged: Mutex<Option<Move>>,
+    /// As much as the active has read of the history.
+    pub paid: Mutex<PaidHashes>,
     /// Held from a decision until it has been carried out.
     pub turn: Mutex<()>,
 }
@@ -43,7 +45,8 @@ impl Keeper {
     pub fn new(config: &Config) -> Result<Self> {
         let keys = config.keys()?.imported_digest();
         let is_expected = config.cluster.moving_in;
-        Ok(Self { keys, is_expected, logged: Mutex::default(), turn: Mutex::default() })
+        let (logged, paid, turn) = Default::default();
+        Ok(Self { keys, is_expected, logged, paid, turn })
     }
 
     /// `None` unless the cluster was made for a move.

@@ -15,7 +15,7 @@ use bitcoin::hashes::{Hash, sha256};
 use picket_channel::{ChannelKey, CommitmentNumber};
 use picket_history::Entry;
 
-pub use self::past::{Paid, Past, Revoked};
+pub use self::past::{Paid, PaidHashes, Past, Revoked};
 pub use self::phases::{Mark, Refusal};
 pub use self::stored::{Arrival, Attempt, Cursor, Payments, Phase, Progress, Step};
 

@@ -1,11 +1,12 @@
 //! LND's revoked HTLCs and payments become ordinary entries of the history.
 //!
-//! The record that adds some also says how far they go, so a kill skips none.
+//! The record that adds some also says how far they go, so a kill skips none. LND may give its
+//! indices out again, so a payment is known by its hash.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use bitcoin::OutPoint;
-use picket_channel::{ChannelKey, CommitmentNumber, Msat, Preimage, RetiredHtlc};
+use picket_channel::{ChannelKey, CommitmentNumber, Msat, PaymentHash, Preimage, RetiredHtlc};
 use picket_history::{Entry, Own, OwnKind};
 use serde::{Deserialize, Serialize};
 
@@ -17,10 +18,44 @@ use crate::own::{Order, Payment, Status, encode};
 pub struct Past {
     /// Those of one channel ascend without a gap.
     pub revoked: Vec<Revoked>,
-    /// LND's index of the payment before these.
-    pub paid_after: u64,
+    /// The payment before these in the same export, if any.
+    pub paid_after: Option<PaymentHash>,
     /// In the order of LND's indices.
     pub paid: Vec<Paid>,
+}
+
+/// The hashes of the first so many payments in the history.
+#[derive(Debug, Default)]
+pub struct PaidHashes {
+    all: HashSet<PaymentHash>,
+    last: Option<(u64, PaymentHash)>,
+}
+
+impl PaidHashes {
+    /// Takes in the next payment.
+    pub fn add(&mut self, payment: &Own) {
+        self.all.insert(PaymentHash(payment.hash));
+        self.last = Some((payment.index, PaymentHash(payment.hash)));
+    }
+
+    /// Takes in those that `decision` adds.
+    pub fn follow(&mut self, decision: &Decision) {
+        for entry in &decision.entries {
+            if let Entry::Own(payment) = entry {
+                self.add(payment);
+            }
+        }
+    }
+
+    /// The node's own index of the last.
+    pub fn count(&self) -> u64 {
+        self.last.map_or(0, |(index, _)| index)
+    }
+
+    /// That of the last. LND gave it [`Payments::last_index`].
+    pub fn last(&self) -> Option<PaymentHash> {
+        self.last.map(|(_, hash)| hash)
+    }
 }
 
 /// Some commitments that a peer has revoked.
@@ -59,8 +94,8 @@ impl Move {
         self.cursors.get(&key).copied().unwrap_or(first)
     }
 
-    /// Adds what the history lacks of `past`, unless that would leave a gap.
-    pub fn remember(&self, past: Past) -> Result<Decision, Refusal> {
+    /// Adds what the history lacks of `past`, unless that would leave a gap. It has the payments `known`.
+    pub fn remember(&self, past: Past, known: &PaidHashes) -> Result<Decision, Refusal> {
         self.require(&[Phase::Awaiting])?;
         let (mut steps, mut entries, mut cursors) = (Vec::new(), Vec::new(), BTreeMap::new());
         for Revoked { key, from, to, htlcs } in past.revoked {
@@ -76,12 +111,15 @@ impl Move {
                 return Err(Refusal::Overtaken);
             }
         }
-        let mut payments = self.payments;
-        if past.paid_after > payments.last_index {
+        let (mut payments, mut added) = (self.payments, HashSet::new());
+        if past.paid_after.is_some_and(|hash| !known.all.contains(&hash)) {
             return Err(Refusal::Overtaken);
         }
         for paid in past.paid {
-            if paid.index > payments.last_index {
+            let hash = paid.order.hash;
+            if added.is_empty() && known.last() == Some(hash) {
+                payments.last_index = paid.index;
+            } else if !known.all.contains(&hash) && added.insert(hash) {
                 payments = Payments { last_index: paid.index, count: payments.count + 1 };
                 entries.push(Entry::Own(paid.entry(payments.count).into()));
             }

@@ -37,7 +37,7 @@ impl Logged {
     fn proved(arrivals: &[Arrival]) -> Self {
         let mut this = Self::default();
         for Arrival { channel, .. } in arrivals {
-            this.ask(|it| it.remember(revoked(channel, None))).unwrap();
+            this.ask(|it| it.remember(revoked(channel, None), &PaidHashes::default())).unwrap();
         }
         this.prove(arrivals).unwrap();
         this
@@ -169,11 +169,19 @@ fn a_refuted_move_can_only_be_undone_and_a_second_needs_only_the_newer_history()
     assert!(matches!(logged.prove(&new), Err(Refusal::History(..))));
     for (new, old) in new.iter().zip(&old) {
         let rest = revoked(&new.channel, Some(&old.channel));
-        assert_eq!(Logged::default().ask(|it| it.remember(rest.clone())), Err(Refusal::Overtaken));
+        assert_eq!(
+            Logged::default().ask(|it| it.remember(rest.clone(), &PaidHashes::default())),
+            Err(Refusal::Overtaken)
+        );
         let mut damaged = rest.clone();
         damaged.revoked[0].from.secrets[0] ^= 1;
-        assert!(matches!(logged.ask(|it| it.remember(damaged)), Err(Refusal::Secrets(_))));
-        (0..2).for_each(|_| logged.ask(|it| it.remember(rest.clone())).unwrap());
+        assert!(matches!(
+            logged.ask(|it| it.remember(damaged, &PaidHashes::default())),
+            Err(Refusal::Secrets(_))
+        ));
+        (0..2).for_each(|_| {
+            logged.ask(|it| it.remember(rest.clone(), &PaidHashes::default())).unwrap()
+        });
     }
     assert_eq!(logged.1.len(), 8, "each HTLC is remembered once");
     assert!(matches!(logged.prove(&old), Err(Refusal::History(..))));
@@ -184,26 +192,35 @@ fn a_refuted_move_can_only_be_undone_and_a_second_needs_only_the_newer_history()
 
 #[test]
 fn each_payment_of_lnd_is_remembered_once_as_paid() {
-    let paid = |index| {
-        let preimage = Preimage([index as u8; 32]);
+    let paid = |(index, name)| {
+        let preimage = Preimage([name; 32]);
         let order = Order { hash: preimage.hash(), amount: Msat(7), request: String::new() };
         Paid { index, order, preimage, fee: Msat(1), created_unix_ms: 0, settled_unix_ms: 0 }
     };
-    let mut logged = Logged::default();
-    let mut remember = |paid_after, indices: &[u64]| {
-        let paid = indices.iter().copied().map(paid).collect();
-        logged.ask(|it| it.remember(Past { revoked: Vec::new(), paid_after, paid }))
+    let (mut logged, mut known) = (Logged::default(), PaidHashes::default());
+    let mut remember = |after: Option<u8>, payments: &[(u64, u8)]| {
+        let paid_after = after.map(|name| Preimage([name; 32]).hash());
+        let past = Past {
+            revoked: Vec::new(),
+            paid_after,
+            paid: payments.iter().copied().map(paid).collect(),
+        };
+        let outcome = logged.ask(|it| it.remember(past, &known).inspect(|it| known.follow(it)));
+        outcome.map(|()| logged.0.payments().last_index)
     };
-    remember(0, &[3, 5]).unwrap();
-    assert_eq!(remember(9, &[10]), Err(Refusal::Overtaken));
-    remember(3, &[5, 9]).unwrap();
+    assert_eq!(remember(None, &[(3, 3), (5, 5)]), Ok(5));
+    assert_eq!(remember(Some(9), &[(10, 10)]), Err(Refusal::Overtaken));
+    assert_eq!(remember(Some(3), &[(5, 5), (9, 9)]), Ok(9));
+    // LND numbers them anew, and then gives old indices to new payments.
+    assert_eq!(remember(None, &[(1, 3), (2, 5), (3, 9)]), Ok(3));
+    assert_eq!(remember(None, &[(1, 20), (12, 9)]), Ok(1));
     let read = |entry| {
         let Entry::Own(own) = entry else { panic!("{entry:?}") };
         let payment = own::Payment::from(*own);
         assert_eq!(payment.fee(), Msat(1));
         (payment.index, payment.preimage().unwrap().0[0])
     };
-    assert_eq!(Vec::from_iter(logged.1.into_iter().map(read)), [(1, 3), (2, 5), (3, 9)]);
+    assert_eq!(Vec::from_iter(logged.1.into_iter().map(read)), [(1, 3), (2, 5), (3, 9), (4, 20)]);
 }
 
 #[test]

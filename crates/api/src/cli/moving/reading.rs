@@ -6,6 +6,7 @@ use std::mem;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use picket_channel::PaymentHash;
 use picket_config::Fees;
 use picket_history::clock;
 use picket_import::{self as import, Census, Export, Proved, ProvedChannel, proto};
@@ -25,13 +26,21 @@ const OTHER_BYTES: usize = 150;
 const CHANNELS_PER_CALL: usize = 128;
 
 pub async fn keys(session: &mut Session, exporter: &Exporter, printer: Printer<'_>) -> Result<()> {
-    let phase = take(session, Request::Look).await?.progress.phase;
-    ensure!(phase == Phase::Awaiting, Refusal::Phase(phase));
+    let Standing { progress, cursors, payments, .. } = take(session, Request::Look).await?;
+    ensure!(progress.phase == Phase::Awaiting, Refusal::Phase(progress.phase));
     let config = &session.config;
     let path = &config.files.imported_keys;
     let folder = path.parent().expect("a file has a folder");
     let draft = exporter.run(config, "keys", Default::default(), folder)?;
     let keys = config.keys_with(draft.path())?;
+    if let Ok(earlier) = config.keys_with(path).map(|it| it.node_id()) {
+        ensure!(
+            earlier == keys.node_id() || cursors.is_empty() && payments.count == 0,
+            "these are the keys of node {}, but the cluster has the history of {earlier}; point \
+             the exporter at that node, or make a new cluster for this one",
+            keys.node_id()
+        );
+    }
     picket_config::init::take_owner(draft.path(), path)?;
     draft.as_file().sync_all()?;
     draft.persist(path)?;
@@ -42,8 +51,9 @@ pub async fn keys(session: &mut Session, exporter: &Exporter, printer: Printer<'
 
 pub async fn history(session: &mut Session, exporter: &Exporter) -> Result<()> {
     let standing = take(session, Request::Remember(Past::default())).await?;
-    let (export, _file) = read(session, exporter, "history", lacking(&standing))?;
-    remember(session, &export, standing.payments.last_index).await
+    let request = lacking(&standing);
+    let (export, _file) = read(session, exporter, "history", request.clone())?;
+    remember_all(session, &export, &standing, (exporter, "history", request)).await
 }
 
 #[derive(clap::Args)]
@@ -60,10 +70,10 @@ impl Prove {
         let census = Census::read(&self.census)?;
         let standing = take(session, Request::Begin).await?;
         let request = proto::Request { token: census.token().into(), ..lacking(&standing) };
-        let (export, _file) = read(session, &self.exporter, "state", request)?;
+        let (export, _file) = read(session, &self.exporter, "state", request.clone())?;
         let proved = export.prove(&census, (clock::own_unix_ms() / 1000).try_into()?);
         let arrivals = arrivals(proved.map_err(|problems| anyhow!("{problems}"))?);
-        remember(session, &export, standing.payments.last_index).await?;
+        remember_all(session, &export, &standing, (&self.exporter, "state", request)).await?;
         for some in arrivals.chunks(CHANNELS_PER_CALL) {
             take(session, Request::Stage(some.to_vec())).await?;
         }
@@ -76,7 +86,9 @@ impl Prove {
 fn lacking(standing: &Standing) -> proto::Request {
     let cursor = |it: &Cursor| proto::Cursor { funding: Some(it.funding.into()), next: it.next.0 };
     let cursors = standing.cursors.iter().map(cursor).collect();
-    proto::Request { cursors, paid_index: standing.payments.last_index, ..Default::default() }
+    // The last payment is read again, to see that its index still names it.
+    let paid_index = standing.payments.last_index.saturating_sub(1);
+    proto::Request { cursors, paid_index, ..Default::default() }
 }
 
 fn read(
@@ -89,8 +101,32 @@ fn read(
     Ok((Export::open(file.path(), &config.destination()?, &config.keys()?)?, file))
 }
 
-async fn remember(session: &mut Session, export: &Export, paid_after: u64) -> Result<()> {
-    let (mut part, mut bytes) = (Past { paid_after, ..Past::default() }, 0);
+/// Takes in `export`. If LND has numbered its payments anew, it asks `again` for all of them.
+async fn remember_all(
+    session: &mut Session,
+    export: &Export,
+    standing: &Standing,
+    again: (&Exporter, &str, proto::Request),
+) -> Result<()> {
+    let first = Some((standing.payments.last_index, standing.last_paid)).filter(|it| it.0 > 1);
+    if !remember(session, export, first).await? {
+        eprintln!("LND's payments were deleted or numbered anew, so all of them are read again.");
+        let standing = take(session, Request::Look).await?;
+        let (exporter, verb, proto::Request { token, .. }) = again;
+        let request = proto::Request { token, paid_index: 0, ..lacking(&standing) };
+        let (export, _file) = read(session, exporter, verb, request)?;
+        remember(session, &export, None).await?;
+    }
+    Ok(())
+}
+
+/// Takes no payment unless the `first` has that index and hash. Returns whether it does.
+async fn remember(
+    session: &mut Session,
+    export: &Export,
+    mut first: Option<(u64, Option<PaymentHash>)>,
+) -> Result<bool> {
+    let (mut part, mut bytes) = (Past::default(), 0);
     for past in export.history() {
         match past? {
             import::Past::Revoked(import::Revoked {
@@ -115,8 +151,11 @@ async fn remember(session: &mut Session, export: &Export, paid_after: u64) -> Re
                 part.revoked.push(revoked);
             }
             import::Past::Paid(paid) => {
-                bytes += OTHER_BYTES + paid.payment_request.len();
-                part.paid.push(payment(paid));
+                first.take_if(|first| *first == (paid.index, Some(paid.hash)));
+                if first.is_none() {
+                    bytes += OTHER_BYTES + paid.payment_request.len();
+                    part.paid.push(payment(paid));
+                }
             }
         }
         if bytes >= PART_BYTES {
@@ -124,11 +163,11 @@ async fn remember(session: &mut Session, export: &Export, paid_after: u64) -> Re
             bytes = 0;
         }
     }
-    send(session, &mut part).await
+    send(session, &mut part).await.map(|()| first.is_none())
 }
 
 async fn send(session: &mut Session, part: &mut Past) -> Result<()> {
-    let paid_after = part.paid.last().map_or(part.paid_after, |paid| paid.index);
+    let paid_after = part.paid.last().map(|paid| paid.order.hash).or(part.paid_after);
     let full = mem::replace(part, Past { paid_after, ..Past::default() });
     take(session, Request::Remember(full)).await.map(drop)
 }
