@@ -2,6 +2,7 @@
 //!
 //! A [`Config`] that exists has been checked: loading names the key and the cause of any problem.
 
+mod author;
 mod callers;
 mod certificates;
 pub mod certify;

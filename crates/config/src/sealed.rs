@@ -15,10 +15,10 @@ use age::{DecryptError, Encryptor};
 use anyhow::{Context, Result, anyhow, ensure};
 use bitcoin::hashes::{Hash, sha256};
 use nix::sys::signal::{Signal, killpg};
-use nix::unistd::Pid;
+use nix::unistd::{Pid, setsid};
 
 use crate::init::write_private;
-use crate::{Files, Seed};
+use crate::{Config, Seed, author};
 
 /// The name of the systemd credential that holds the hosts' key.
 pub const CREDENTIAL: &str = "picket.unseal";
@@ -116,9 +116,11 @@ pub(crate) fn read_public_key(path: &Path) -> Result<Recipient> {
 }
 
 /// The key that this host is given.
-pub(crate) fn hosts_key(files: &Files) -> Result<Identity> {
-    if let [program, arguments @ ..] = &files.unseal_command[..] {
-        let output = run(Command::new(program).args(arguments), COMMAND_WITHIN);
+pub(crate) fn hosts_key(config: &Config) -> Result<Identity> {
+    if let [program, arguments @ ..] = &config.files.unseal_command[..] {
+        let mut command = Command::new(program);
+        author::demote(&mut command, &config.path).context("cannot run `files.unseal_command`")?;
+        let output = run(command.args(arguments), COMMAND_WITHIN);
         let output = output.context("`files.unseal_command` failed")?;
         return parse_key(&output, "the output of `files.unseal_command`");
     }
@@ -129,7 +131,10 @@ pub(crate) fn hosts_key(files: &Files) -> Result<Identity> {
 }
 
 fn run(command: &mut Command, within: Duration) -> Result<String> {
-    let mut child = command.stdin(Stdio::null()).stdout(Stdio::piped()).process_group(0).spawn()?;
+    // In a session of its own, it cannot type into the caller's terminal.
+    // SAFETY: it makes one system call.
+    unsafe { command.pre_exec(|| Ok(setsid().map(drop)?)) };
+    let mut child = command.stdin(Stdio::null()).stdout(Stdio::piped()).spawn()?;
     let (group, (report, reports)) = (Pid::from_raw(child.id().try_into()?), mpsc::channel());
     thread::spawn(move || {
         let output = read_short(child.stdout.take().expect("it is piped"));

@@ -27,7 +27,7 @@ impl Config {
         if !sealed::is_sealed(&text) {
             return self.adopt_seed(&text);
         }
-        let opened = sealed::hosts_key(&self.files).and_then(|key| sealed::open(&text, &key));
+        let opened = sealed::hosts_key(self).and_then(|key| sealed::open(&text, &key));
         self.adopt_seed(&opened.context(Sealed)?)
     }
 
@@ -54,7 +54,7 @@ impl Config {
     /// Replaces the seed's file with one that this host's key and the recovery key open.
     pub fn seal(&self, recovery_public_key: &Path) -> Result<()> {
         let (recovery, seed) = (sealed::read_public_key(recovery_public_key)?, self.seed()?);
-        let hosts = sealed::hosts_key(&self.files)?.to_public();
+        let hosts = sealed::hosts_key(self)?.to_public();
         let path = fs::canonicalize(&self.files.seed)?;
         let draft = path.with_added_extension("new");
         fs::remove_file(&draft).ok();
@@ -63,7 +63,7 @@ impl Config {
         // The key is fetched again, since a command might give another each time.
         let read_back = || {
             let text = read_private("files.seed", &draft)?;
-            self.parse_seed(&sealed::open(&text, &sealed::hosts_key(&self.files)?)?)
+            self.parse_seed(&sealed::open(&text, &sealed::hosts_key(self)?)?)
         };
         read_back()
             .inspect_err(|_| _ = fs::remove_file(&draft))

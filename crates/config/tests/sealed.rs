@@ -56,6 +56,21 @@ fn the_key_is_fetched_once_and_may_have_been_saved_on_windows() {
 }
 
 #[test]
+fn root_runs_the_command_as_the_user_who_can_change_the_settings() {
+    const NOBODY: u32 = 65534;
+    let own = nix::unistd::geteuid();
+    let owner = if own.is_root() { NOBODY } else { own.as_raw() };
+    for owned in ["host-1/picket.toml", "host-1"] {
+        let cluster = Cluster::new(|args| args.seal = true);
+        std::os::unix::fs::chown(cluster.path(owned), Some(owner), None).unwrap();
+        let (mut host, key) = (cluster.host(""), fs::read_to_string(cluster.path("unseal.key")));
+        let script = format!("[ $(id -u) = {owner} ] && echo {}", key.unwrap());
+        host.files.unseal_command[2] = script;
+        host.seed().unwrap();
+    }
+}
+
+#[test]
 fn a_failure_to_unseal_names_its_cause_and_no_key() {
     let cluster = Cluster::new(|args| args.seal = true);
     write_seal_keys(&cluster.path("other")).unwrap();

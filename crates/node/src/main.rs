@@ -6,6 +6,7 @@ mod active;
 mod api;
 mod background;
 mod chain;
+mod core_dumps;
 mod duties;
 mod entry;
 mod errands;
@@ -75,6 +76,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    core_dumps::forbid();
     let command = Command::parse();
     logging::start(matches!(command, Command::Recover(_)));
     if matches!(&command, Command::Node(_))
