@@ -1,18 +1,19 @@
 //! Asks peers to close the listed channels, for as long as the process runs.
 
 use std::collections::{HashMap, HashSet, VecDeque};
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bitcoin::Network;
 use bitcoin::constants::ChainHash;
 use bitcoin::secp256k1::PublicKey;
 use lightning::ln::msgs::ChannelReestablish;
 use picket_channel::{ChannelId, ChannelKey, Keys, Side, encode, error};
+use picket_config::{Config, Service};
 use picket_log::{Gate, Held, Position};
 use picket_transport::{Endpoint, Event, Limits, Options};
 
@@ -91,6 +92,21 @@ impl Turns {
         (self.asked_on_this_connection, self.due) = (asked + 1, Some(now + PAUSE));
         Some(request)
     }
+}
+
+/// Where to listen. Dials come from there too, so it must be this machine's, which may be a new one.
+pub fn address(given: Option<SocketAddr>, config: &Config) -> Result<SocketAddr> {
+    let is_here = |at: &SocketAddr| TcpListener::bind((at.ip(), 0)).is_ok();
+    if let Some(given) = given {
+        ensure!(
+            is_here(&given),
+            "--listen: {} is no address of this machine; add it first",
+            given.ip()
+        );
+        return Ok(given);
+    }
+    let own = config.member().listen(Service::Peers).ok().filter(is_here);
+    Ok(own.unwrap_or((Ipv4Addr::UNSPECIFIED, config.ports.of(Service::Peers)).into()))
 }
 
 /// Accepts the peers that dial `listen`. It dials and asks those of the channels that it was last
@@ -199,6 +215,18 @@ fn serve(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn it_listens_and_dials_at_an_address_that_this_machine_has() {
+        let (folder, hosts) =
+            (tempfile::tempdir().unwrap(), [1, 2, 3].map(|n| [203, 0, 113, n].into()));
+        let args = picket_config::init::Args::regtest(folder.path(), hosts, "http://127.0.0.1:1");
+        let [lost, ..] = picket_config::init::write(&args).unwrap();
+        assert_eq!(address(None, &lost).unwrap().to_string(), "0.0.0.0:9735");
+        assert!(address(Some((hosts[0], 9735).into()), &lost).is_err());
+        let here = ([127, 0, 0, 1], 1).into();
+        assert_eq!(address(Some(here), &lost).unwrap(), here);
+    }
 
     #[test]
     fn each_request_goes_alone_and_a_hang_up_does_not_start_the_list_again() {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bitcoin::address::NetworkUnchecked;
 use bitcoin::{Address, Amount, Network};
-use picket_config::{Config, ConfigArg, KeyArg, Service};
+use picket_config::{Config, ConfigArg, KeyArg};
 use picket_log::Gate;
 
 use crate::case::Why;
@@ -58,7 +58,7 @@ struct CloseAll {
     /// The address that receives the money
     #[arg(long, value_name = "ADDRESS")]
     to: Address<NetworkUnchecked>,
-    /// Where peers dial [default: this host's own address]
+    /// Where peers dial [default: this host's own address, or every address on another machine]
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
     /// Declare that the node does not run on the hosts that give no answer
@@ -103,8 +103,7 @@ fn close_all(config: &Config, network: Network, args: CloseAll) -> Result<()> {
     let (gate, _keeper) = Gate::detached();
     let mut scan = Scan::new((&list, &old, &keys, &to), &config.chain, network, gate.clone())?;
     scan.try_calls().iter().for_each(|fault| eprintln!("Warning: a chain source fails: {fault}"));
-    let (listen, proxy) =
-        (args.listen.unwrap_or(config.listen(Service::Peers)), config.node.tor_proxy);
+    let (listen, proxy) = (asker::address(args.listen, config)?, config.node.tor_proxy);
     let asker = asker::start(&list, &keys, network, (listen, proxy), gate)?;
     println!(
         "Reading the chain for {} channels, to ask their peers to close.",
