@@ -138,6 +138,11 @@ impl ShortChannelId {
         self.0 >= crate::keys::FIRST_ALIAS
     }
 
+    /// Whether it is an alias as LND gives them, counting up from the start of that range.
+    pub const fn is_counted_alias(self) -> bool {
+        self.0 >> 40 == crate::keys::FIRST_ALIAS >> 40
+    }
+
     /// The block that holds the funding transaction.
     pub const fn block(self) -> crate::Height {
         crate::Height((self.0 >> 40) as u32)

@@ -90,7 +90,7 @@ fn node(config: &Config) -> Result<()> {
 impl Fees {
     /// Names the first value that is not allowed, in the file or for any channel.
     pub fn check(&self) -> Result<()> {
-        within("fees.rate_ppm", self.rate_ppm.into(), 0..=1_000_000)?;
+        within("fees.rate_ppm", self.rate_ppm.into(), 0..=Self::MAX_RATE_PPM.into())?;
         Self::expiry_delta(self.expiry_delta.into())?;
         ensure!(
             self.max_expiry > self.expiry_delta,
@@ -103,7 +103,11 @@ impl Fees {
 
     /// `blocks`, if that is allowed as an expiry delta.
     pub fn expiry_delta(blocks: u32) -> Result<u16> {
-        within("fees.expiry_delta", blocks.into(), Self::MIN_EXPIRY_DELTA.into()..=2016)?;
+        within(
+            "fees.expiry_delta",
+            blocks.into(),
+            Self::MIN_EXPIRY_DELTA.into()..=Self::MAX_EXPIRY_DELTA.into(),
+        )?;
         Ok(blocks.try_into()?)
     }
 }

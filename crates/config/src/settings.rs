@@ -276,6 +276,10 @@ pub struct Fees {
 impl Fees {
     /// The least expiry delta that leaves time to claim both sides of a forward on chain.
     pub const MIN_EXPIRY_DELTA: u16 = 40;
+    /// Payers take no route that locks their money for longer.
+    pub const MAX_EXPIRY_DELTA: u16 = 2016;
+    /// The whole amount.
+    pub const MAX_RATE_PPM: u32 = 1_000_000;
 }
 
 impl Default for Fees {

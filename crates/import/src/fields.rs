@@ -74,8 +74,7 @@ pub(crate) fn terms(field: &Option<proto::Terms>) -> Result<Terms> {
         pushed: Msat(terms.pushed_msat),
         public: terms.public,
         alias_only: terms.alias_only,
-        // A zero-conf channel has confirmed by now, and goes on as an ordinary one.
-        minimum_depth: terms.minimum_depth.max(1),
+        minimum_depth: terms.minimum_depth,
         local: party(present(&terms.local, "local")?)?,
         remote: party(present(&terms.remote, "remote")?)?,
     })

@@ -35,7 +35,6 @@ pub(crate) struct State {
     pub channels: BTreeMap<OutPoint, proto::Channel>,
     pub obstacles: Vec<proto::Obstacle>,
     pub peers: Vec<proto::Peer>,
-    pub node: Option<proto::Node>,
 }
 
 impl Export {
@@ -74,7 +73,6 @@ impl State {
                 }
                 Record::Obstacle(obstacle) => state.obstacles.push(obstacle),
                 Record::Peer(peer) => state.peers.push(peer),
-                Record::Node(node) => state.node = Some(node),
                 _ => continue,
             }
             kept += bytes;

@@ -2,9 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result, ensure};
-use picket_channel::{NodeId, PeerAddress, Point, read};
-use picket_gossip::PeerProfile;
+use anyhow::{Result, ensure};
+use picket_channel::{NodeId, PeerAddress, Point};
 use rayon::iter::Either;
 use rayon::prelude::*;
 
@@ -21,8 +20,6 @@ pub struct Proved {
     pub channels: Vec<ProvedChannel>,
     /// Where their peers can be dialled, as far as LND knew.
     pub peers: Vec<(NodeId, Vec<PeerAddress>)>,
-    /// What the node last announced about itself.
-    pub announced: Option<PeerProfile>,
 }
 
 impl Export {
@@ -56,9 +53,7 @@ impl Export {
             return Err(Problems(problems));
         }
         let peers = self.peers(&channels).map_err(|error| alone("the peers", error))?;
-        let announced =
-            self.announced().map_err(|error| alone("the node's announcement", error))?;
-        Ok(Proved { channels, peers, announced })
+        Ok(Proved { channels, peers })
     }
 
     fn peers(&self, channels: &[ProvedChannel]) -> Result<Vec<(NodeId, Vec<PeerAddress>)>> {
@@ -71,12 +66,6 @@ impl Export {
             Ok((id, usable.take(MAX_ADDRESSES).collect()))
         });
         peers.collect()
-    }
-
-    fn announced(&self) -> Result<Option<PeerProfile>> {
-        let Some(node) = &self.state.node else { return Ok(None) };
-        let profile = PeerProfile::verify(&read(&node.announcement)?, self.keys.node_id(), 0);
-        Ok(Some(profile.context("the node did not sign it")?))
     }
 }
 

@@ -31,7 +31,7 @@ fn both_ends_of_each_channel_prove_and_mirror_each_other() {
         let census = Census::read(&fixture::path(&format!("{node}.census"))).unwrap();
         export.prove(&census, u32::MAX).unwrap()
     });
-    assert!(hub.announced.is_some() && hub.peers.iter().all(|it| !it.1.is_empty()));
+    assert!(hub.peers.iter().all(|it| !it.1.is_empty()));
     for proved in &hub.channels {
         let mut others = a.channels.iter().chain(&b.channels).map(|it| &it.channel);
         let (ours, terms) = (&proved.channel, proved.channel.terms());
@@ -41,6 +41,22 @@ fn both_ends_of_each_channel_prove_and_mirror_each_other() {
         assert_eq!(ours.counters().incoming_htlcs, theirs.counters().outgoing_htlcs);
         assert_eq!(ours.announcement().is_some(), terms.public);
         assert!(proved.update.is_some());
+    }
+}
+
+/// LND's SQL tables give its addresses back by type, and not as they were signed.
+#[test]
+fn the_nodes_own_announcement_need_not_verify_and_a_zero_conf_channel_stays_one() {
+    let mut hub = Move::of_hub();
+    for record in &mut hub.state {
+        match record {
+            fixture::Record::Node(node) => *node.announcement.last_mut().unwrap() ^= 1,
+            fixture::Record::Channel(channel) => channel.terms.as_mut().unwrap().minimum_depth = 0,
+            _ => {}
+        }
+    }
+    for channel in hub.prove().unwrap().0.channels.iter().map(|it| &it.channel) {
+        assert!(channel.terms().is_zero_conf() && channel.on_trust().to_sat() == 0);
     }
 }
 

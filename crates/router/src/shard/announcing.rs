@@ -173,7 +173,11 @@ impl Shard {
     fn current_update(&self, link: &Link) -> Option<Update> {
         let (channel, terms, unix_s) = (&link.channel, link.channel.terms(), self.gossip_time());
         // The peer chooses it, and could pass off an update under another channel's id as that one's.
-        let is_free = |id: &_| self.directory.bearer(*id).is_none_or(|key| key == channel.key());
+        // But every LND counts its aliases from the same number, as did the one that moved in.
+        let is_free = |id: &ShortChannelId| {
+            id.is_counted_alias()
+                || self.directory.bearer(*id).is_none_or(|key| key == channel.key())
+        };
         let alias = || channel.peer_alias().filter(is_free);
         // LND knows a private zero-conf channel by its alias for good.
         let scid = match (terms.alias_only, terms.is_zero_conf() && !terms.public) {

@@ -288,6 +288,36 @@ fn an_adopted_channel_is_named_only_to_a_peer_that_has_agreed() {
     assert!(link(&node, PAYER).is_in_doubt());
 }
 
+#[test]
+fn a_peer_is_told_our_fees_under_an_alias_that_the_old_lnd_gave_another_channel() {
+    const FIRST: u64 = 16_000_000 << 40;
+    let mut node = Fixture::new();
+    let [mut arrival, _] = export(&node);
+    let [own, lnds] =
+        [arrival.channel.alias().0, FIRST].map(|it| postcard::to_stdvec(&it).unwrap());
+    let mut stored = postcard::to_stdvec(&arrival.channel).unwrap();
+    let at = stored.windows(own.len()).position(|it| it == own).unwrap();
+    stored.splice(at..at + own.len(), lnds);
+    arrival.channel = postcard::from_bytes(&stored).unwrap();
+
+    let mut node = Fixture::unopened();
+    node.open_as_usual(PAYER);
+    node.open_alias_only(RECEIVER);
+    let [_, wallets] = export(&node);
+    go_live(&mut node, &[arrival, wallets]);
+    node.connect(RECEIVER);
+    node.settle();
+    let ready = lightning::ln::msgs::ChannelReady {
+        channel_id: node.channel(RECEIVER).id().into(),
+        next_per_commitment_point: node.node_id().key(),
+        short_channel_id_alias: Some(FIRST),
+    };
+    node.send_raw(RECEIVER, encode(&ready));
+    node.settle();
+    node.wait(3600);
+    assert_eq!(link(&node, RECEIVER).update().map(|it| it.scid.0), Some(FIRST));
+}
+
 /// Has the payer offer an HTLC with a number that the node does not expect.
 fn skip_a_number(node: &mut Fixture) {
     node.pay(Payment::new(6));

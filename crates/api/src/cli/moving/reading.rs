@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, anyhow, ensure};
 use picket_channel::PaymentHash;
 use picket_config::Fees;
+use picket_gossip::Update;
 use picket_history::clock;
 use picket_import::{self as import, Census, Export, Proved, ProvedChannel, proto};
 use picket_router::moving::{
@@ -185,13 +186,11 @@ fn payment(paid: import::Paid) -> Paid {
 
 /// Also tells the operator what will differ from LND.
 fn arrivals(proved: Proved) -> Vec<Arrival> {
-    let (addresses, least) = (HashMap::<_, _>::from_iter(proved.peers), Fees::MIN_EXPIRY_DELTA);
-    let arrival = |ProvedChannel { channel, further_aliases, update, peer_update }| {
+    let addresses = HashMap::<_, _>::from_iter(proved.peers);
+    let arrival = |ProvedChannel { channel, further_aliases, mut update, peer_update }| {
         let note = |text: &str| eprintln!("Channel {}: {text}.", channel.terms().funding);
         let addresses = addresses.get(&channel.peer()).cloned().unwrap_or_default();
-        if update.is_some_and(|it| it.expiry_delta < least) {
-            note(&format!("its expiry delta will rise to {least} blocks"));
-        }
+        update.iter_mut().flat_map(bring_into_range).for_each(|change| note(&change));
         if !further_aliases.is_empty() {
             note(&format!("of its aliases, only {} will work", channel.alias()));
         }
@@ -199,4 +198,49 @@ fn arrivals(proved: Proved) -> Vec<Arrival> {
         Arrival { channel, update, inbound_fee, peer_update, addresses }
     };
     proved.channels.into_iter().map(arrival).collect()
+}
+
+/// Makes LND's terms such as an operator could set here, and says what that changes.
+fn bring_into_range(update: &mut Update) -> Vec<String> {
+    let Update { expiry_delta, rate_ppm, inbound, .. } = *update;
+    update.expiry_delta = expiry_delta.clamp(Fees::MIN_EXPIRY_DELTA, Fees::MAX_EXPIRY_DELTA);
+    update.rate_ppm = rate_ppm.min(Fees::MAX_RATE_PPM);
+    update.inbound = (inbound.0.min(0), inbound.1.clamp(-Fees::MAX_RATE_PPM.cast_signed(), 0));
+    let Update { expiry_delta: blocks, rate_ppm: ppm, inbound: (base, rate), .. } = *update;
+    let changes = [
+        (blocks != expiry_delta).then(|| format!("its expiry delta will be {blocks} blocks")),
+        (ppm != rate_ppm).then(|| format!("its fee rate will be {ppm} ppm")),
+        ((base, rate) != inbound)
+            .then(|| format!("its inbound fee will be {base} msat and {rate} ppm")),
+    ];
+    changes.into_iter().flatten().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use picket_channel::{Msat, ShortChannelId};
+
+    use super::*;
+
+    #[test]
+    fn terms_that_no_operator_could_set_are_brought_into_range_and_named() {
+        let mut update = Update {
+            scid: ShortChannelId(1),
+            timestamp: 1,
+            public: true,
+            disabled: false,
+            expiry_delta: 5000,
+            htlc_minimum: Msat(1),
+            htlc_maximum: Msat(2),
+            base_msat: 1,
+            rate_ppm: 2_000_000,
+            inbound: (5000, -7),
+        };
+        assert_eq!(bring_into_range(&mut update).len(), 3);
+        assert_eq!(
+            (update.expiry_delta, update.rate_ppm, update.inbound),
+            (2016, 1_000_000, (0, -7))
+        );
+        assert!(bring_into_range(&mut update).is_empty());
+    }
 }

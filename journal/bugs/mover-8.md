@@ -1,0 +1,11 @@
+# mover 8: an imported inbound surcharge was charged
+
+Rank 3. Fixed for moves from now on.
+
+**Found** by a tester, a model, on 0.7.0. A forward cost 96,100 msat in place of 1,100, and `picket fees` then refused changes for values that the operator had not given.
+
+**Cause.** LND's terms were taken as they came.
+
+**Fix.** `prove` brings the inbound fee, the rate and the expiry delta into Picket's ranges, and names each change.
+
+**Test.** `terms_that_no_operator_could_set_are_brought_into_range_and_named`.
