@@ -229,6 +229,7 @@ impl<'a> Importer<'a> {
         let keeper = &self.instance.moving;
         let Standing { progress, cursors, payments, .. } =
             keeper.read(Standing::of).context(NO_MOVE)?;
+        let refuted = keeper.read(Move::refuted_arrival).flatten();
         let mut revoked_states = cursors.iter().map(|it| it.next.0).sum();
         let channels = match progress.phase {
             Phase::Awaiting => Vec::new(),
@@ -244,7 +245,7 @@ impl<'a> Importer<'a> {
                     let funding = channel.terms().funding;
                     match testimonies.remove(&funding).unwrap_or(Testimony::Unheard) {
                         _ if spent.contains(&funding) => row(channel, "closed"),
-                        _ if progress.phase == Phase::Refuted(funding) => row(channel, "refuted"),
+                        _ if refuted == Some(funding) => row(channel, "refuted"),
                         Testimony::Unheard => row(channel, "unheard"),
                         Testimony::Agrees => row(channel, "agreed"),
                         Testimony::Refutes => row(channel, "refuted"),
@@ -258,7 +259,7 @@ impl<'a> Importer<'a> {
         };
         Ok(ImportStatus {
             phase: progress.phase.name().into(),
-            advice: progress.phase.advice(),
+            advice: refuted.map_or(progress.phase, Phase::Refuted).advice(),
             revoked_states,
             payments: payments.count,
             channels,

@@ -145,10 +145,12 @@ impl Keeper {
 
     /// Whether the node may connect to peers under LND's id.
     pub fn is_listening(&self) -> bool {
-        self.read(Move::progress).is_some_and(|progress| {
-            matches!(progress.phase, Phase::Trial | Phase::Committing | Phase::Committed)
-                && self.has_keys_for(progress)
-        })
+        let may_listen = |it: &Move| {
+            matches!(it.progress().phase, Phase::Trial | Phase::Committing | Phase::Committed)
+                && self.has_keys_for(it.progress())
+                && it.refuted_arrival().is_none()
+        };
+        self.read(may_listen).unwrap_or(false)
     }
 
     pub fn instruct_shards(&self, active: &Active) {

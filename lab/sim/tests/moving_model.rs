@@ -1,7 +1,7 @@
 //! A model check of moving in from LND: every interleaving of two operators' commands, each of which
 //! may be killed at any step, with LND starting whenever it can, and a store that is put back.
 //! A second world has one operator, who may give any command a copy of LND's database, and a peer that
-//! may prove any state old.
+//! may prove any state old. In a third, that peer races both operators.
 //!
 //! This is a model of the design and shares no code with the node. All channels are one number, which
 //! each update raises, and which also serves as the digest.
@@ -14,6 +14,7 @@ const VOID_FIRST: &str = "Picket dials no peer while LND can start";
 const ONE_CAN: &str = "commands can always bring one of the two into service";
 const ONE_COMMAND: &str = "one command does, unless the store was put back";
 const NEVER_AGAIN: &str = "a refuted state is never proved again";
+const NO_PERMIT: &str = "no commit that begins after a refutation makes the mark final";
 const GOOD_ADVICE: &str = "an undo advises starting LND only if it can start, and is not refuted";
 
 /// One rule of the design, left out.
@@ -35,12 +36,16 @@ enum Flaw {
     UndoesOnACopy,
     ProvesWhatWasRefuted,
     AdvisesByThePhase,
+    PermitsWhatWasRefuted,
+    VoidsALateRefutationFirst,
+    RefusesARefutedFinalMark,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum World {
     Races,
     Copies,
+    Refutations,
 }
 
 type Attempt = u8;
@@ -76,6 +81,12 @@ struct Log {
     refuted: Option<Digest>,
 }
 
+impl Log {
+    fn is_refuted(&self) -> bool {
+        self.phase >= Phase::Trial && self.refuted >= Some(self.digest)
+    }
+}
+
 type Receipt = (Mark, Digest);
 
 /// What a command does next, with what it remembers. Each is one call to Picket, or one transaction of LND's.
@@ -90,6 +101,7 @@ enum Step {
     ShowMark(Receipt),
 
     Commit,
+    Permit,
     Finish(Attempt),
     ShowFinal(Receipt),
 
@@ -120,6 +132,7 @@ struct State {
     is_given_the_copy: bool,
     has_seen_refuted: bool,
     was_misled: bool,
+    has_permitted_refuted: bool,
 }
 
 impl State {
@@ -208,7 +221,16 @@ impl Moving {
                     state.log.phase = Phase::Trial;
                 }
             }
-            (Step::Commit, Phase::Trial | Phase::Committing) => {
+            (Step::Commit, Phase::Committing)
+                if is_final(mark) && !self.has(Flaw::RefusesARefutedFinalMark) =>
+            {
+                return Some(Step::ShowFinal(state.receipt()));
+            }
+            (Step::Commit, Phase::Trial | Phase::Committing) => return Some(Step::Permit),
+            (Step::Permit, Phase::Trial | Phase::Committing)
+                if !log.is_refuted() || self.has(Flaw::PermitsWhatWasRefuted) =>
+            {
+                state.has_permitted_refuted |= log.is_refuted();
                 let is_hasty = self.has(Flaw::GoesLiveBeforeTheMarkIsFinal);
                 state.log.phase = if is_hasty { Phase::Live } else { Phase::Committing };
                 return Some(Step::Finish(log.attempt));
@@ -266,6 +288,12 @@ impl Moving {
     fn void(self, state: &mut State, seen: Log, (mark, digest): Receipt) -> Option<Step> {
         let log = state.log;
         let may_finish = log.phase == Phase::Committing && mark == Mark::Marked(log.attempt);
+        // A permit may be under way, so LND's database decides first, and the next undo voids.
+        let is_late = may_finish && log.is_refuted() && seen == log;
+        if is_late && !self.has(Flaw::VoidsALateRefutationFirst) {
+            return Some(Step::BeginUnmark(log.attempt));
+        }
+        let may_finish = may_finish && !is_late;
         let can_commit = digest == log.digest || self.has(Flaw::KeepsAnyAttemptUnderAFinalMark);
         if matches!(mark, Mark::Final(_)) && can_commit
             || may_finish && !self.has(Flaw::VoidsWhileCommitting)
@@ -307,13 +335,15 @@ impl Model for Moving {
     }
 
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
-        for operator in 0..if self.1 == World::Races { 2 } else { 1 } {
+        for operator in 0..if self.1 == World::Copies { 1 } else { 2 } {
             actions.extend(COMMANDS.map(|command| Action::Run(operator, command)));
             actions.push(Action::Continue(operator));
         }
         actions.push(Action::LndUpdates);
         if self.1 == World::Races {
             actions.extend([Action::BackUpStore, Action::PutBackStore]);
+        } else if self.1 == World::Refutations {
+            actions.push(Action::PeerRefutes);
         } else {
             actions.extend([Action::CopyDatabase, Action::PeerRefutes]);
             actions.extend(COMMANDS.map(Action::RunOnTheCopy));
@@ -345,6 +375,9 @@ impl Model for Moving {
             Action::PeerRefutes if state.log.phase == Phase::Trial => {
                 (state.log.phase, state.log.refuted) = (Phase::Refuted, Some(state.log.digest));
             }
+            Action::PeerRefutes if state.log.phase == Phase::Committing => {
+                state.log.refuted = Some(state.log.digest);
+            }
             _ => return None,
         }
         state.has_signed |= state.log.phase == Phase::Live;
@@ -361,7 +394,9 @@ impl Model for Moving {
                 state.log.phase != Phase::Live || state.log.digest == state.channels
             }),
             Property::always(VOID_FIRST, |_, state: &State| {
-                state.was_put_back || state.log.phase < Phase::Trial || state.mark != Mark::Absent
+                let dials = state.log.phase == Phase::Live
+                    || state.log.phase >= Phase::Trial && !state.log.is_refuted();
+                state.was_put_back || !dials || state.mark != Mark::Absent
             }),
             Property::always(ONE_CAN, |model: &Self, state| model.is_within(4, state)),
             Property::always(ONE_COMMAND, |model: &Self, state: &State| {
@@ -371,6 +406,7 @@ impl Model for Moving {
                 state.log.phase != Phase::Proved || state.log.refuted < Some(state.log.digest)
             }),
             Property::always(GOOD_ADVICE, |_, state: &State| !state.was_misled),
+            Property::always(NO_PERMIT, |_, state: &State| !state.has_permitted_refuted),
             Property::sometimes("a second import goes live", |_, state: &State| {
                 state.log == Log { phase: Phase::Live, attempt: 2, digest: 1, ..state.log }
             }),
@@ -380,7 +416,7 @@ impl Model for Moving {
 
 #[test]
 fn never_two_act_and_one_always_can() {
-    for world in [World::Races, World::Copies] {
+    for world in [World::Races, World::Copies, World::Refutations] {
         let checker = Moving(None, world).checker().spawn_bfs().join();
         println!("{world:?}: {} states", checker.unique_state_count());
         checker.assert_properties();
@@ -409,7 +445,13 @@ fn each_rule_is_needed() {
         (Flaw::ProvesWhatWasRefuted, NEVER_AGAIN),
         (Flaw::AdvisesByThePhase, GOOD_ADVICE),
     ];
+    let refutations = [
+        (Flaw::PermitsWhatWasRefuted, NO_PERMIT),
+        (Flaw::VoidsALateRefutationFirst, ONE_CAN),
+        (Flaw::RefusesARefutedFinalMark, ONE_CAN),
+    ];
     let races = races.map(|it| (World::Races, it)).into_iter();
+    let races = races.chain(refutations.map(|it| (World::Refutations, it)));
     for (world, (flaw, broken)) in races.chain(copies.map(|it| (World::Copies, it))) {
         let checker = Moving(Some(flaw), world).checker();
         let checker =

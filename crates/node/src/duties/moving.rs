@@ -40,7 +40,7 @@ pub fn keep(instance: &Arc<Instance>) {
                         return signal_hook::low_level::raise(SIGTERM).expect("it is a signal");
                     }
                 }
-                if active.is_some() && phase == Phase::Trial {
+                if active.is_some() && matches!(phase, Phase::Trial | Phase::Committing) {
                     let _turn = keeper.turn.lock();
                     Importer::new(instance).refute_if_proved_old();
                 }

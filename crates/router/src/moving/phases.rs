@@ -130,10 +130,9 @@ impl Move {
                 return Err(Refusal::History(funding, channel.remote_number(), next));
             } else if secrets != channel.revocations_digest() {
                 return Err(Refusal::Secrets(funding));
-            } else if self.refuted.get(&funding) >= Some(&channel.local_number()) {
-                return Err(Refusal::Refuted(funding));
             }
         }
+        self.refuted_arrival().map_or(Ok(()), |channel| Err(Refusal::Refuted(channel)))?;
         Ok(Progress { phase: Phase::Proved, attempt: Some(attempt) }.into())
     }
 
@@ -150,10 +149,23 @@ impl Move {
         }
     }
 
-    /// A peer has proved that the state of `channel` is old.
+    /// A channel of this attempt whose peer has proved its state to be old.
+    pub fn refuted_arrival(&self) -> Option<OutPoint> {
+        let channels =
+            self.arrivals().map(|it| (it.channel.terms().funding, it.channel.local_number()));
+        let mut old =
+            channels.filter(|(funding, number)| self.refuted.get(funding) >= Some(number));
+        old.next().map(|(funding, _)| funding)
+    }
+
+    /// A peer has proved that the state of `channel` is old. While committing the phase stays, since
+    /// the mark may be final already.
     pub fn refute(&self, channel: OutPoint) -> Answer {
-        self.require(&[Phase::Trial])?;
-        let mut decision = self.go(Phase::Refuted(channel))?;
+        self.require(&[Phase::Trial, Phase::Committing])?;
+        let mut decision = match self.progress.phase {
+            Phase::Trial => self.go(Phase::Refuted(channel))?,
+            _ => Decision::default(),
+        };
         let old = self.arrivals().find(|it| it.channel.terms().funding == channel);
         decision.steps.extend(old.map(|it| Step::Refuted(channel, it.channel.local_number())));
         Ok(decision)
@@ -165,7 +177,10 @@ impl Move {
             return Ok(Decision::default());
         }
         self.require(&[Phase::Trial, Phase::Committing])?;
-        self.go(Phase::Committing)
+        match self.refuted_arrival() {
+            Some(channel) => Err(Refusal::Phase(Phase::Refuted(channel))),
+            None => self.go(Phase::Committing),
+        }
     }
 
     /// Lets the next takeover adopt the channels, if LND is held at the proved state for ever.
@@ -183,6 +198,9 @@ impl Move {
 
     /// Voids the attempt that was `seen` before `mark` was read. Once this has committed, the mark
     /// may be removed. The history stays, since it stays true.
+    ///
+    /// An attempt that was refuted while committing is voided only once its mark is gone, because a
+    /// permit to make that final may be under way.
     pub fn undo(&self, seen: Progress, mark: Mark) -> Answer {
         let phase = self.progress.phase;
         match mark {
@@ -192,7 +210,7 @@ impl Move {
             // With another digest, this store was put back to an earlier attempt.
             Mark::Final { digest } if self.is_proved(digest) => Err(Refusal::PastUndoing),
             Mark::Marked { attempt, .. } if phase == Phase::Committing && self.is_ours(attempt) => {
-                Err(Refusal::PastUndoing)
+                self.refuted_arrival().map(|_| Decision::default()).ok_or(Refusal::PastUndoing)
             }
             _ => self.go(Phase::Awaiting),
         }

@@ -153,6 +153,28 @@ fn only_a_mark_on_the_proved_state_begins_the_trial_and_only_a_final_one_ends_it
 }
 
 #[test]
+fn a_refutation_while_committing_gives_no_more_permits_and_leaves_the_rest_to_the_mark() {
+    let arrivals = export(&used());
+    let funding = arrivals[0].channel.terms().funding;
+    for is_final in [false, true] {
+        let mut logged = Logged::proved(&arrivals);
+        logged.ask(|it| it.begin_trial(MARKED)).unwrap();
+        logged.ask(Move::commit).unwrap();
+        logged.ask(|it| it.refute(funding)).unwrap();
+        assert_eq!(logged.ask(Move::commit), Err(Refusal::Phase(Phase::Refuted(funding))));
+        logged.undo(MARKED).unwrap();
+        assert_eq!(logged.0.progress().phase, Phase::Committing);
+        if is_final {
+            assert_eq!(logged.undo(FINAL), Err(Refusal::PastUndoing));
+            logged.ask(|it| it.finish(FINAL)).unwrap();
+        } else {
+            logged.undo(Mark::Incomplete).unwrap();
+            assert_eq!(logged.prove(&arrivals), Err(Refusal::Refuted(funding)));
+        }
+    }
+}
+
+#[test]
 fn a_refuted_move_can_only_be_undone_and_a_second_needs_only_the_newer_history() {
     let mut node = used();
     let old = export(&node);

@@ -22,6 +22,11 @@ use crate::site::{Site, eventually, prove, recorded, start_chain};
 const KILLED_BEFORE: &str = "kill -9 $PPID";
 const KILLED_AFTER: &str = "\"$@\" && kill -9 $PPID";
 
+/// A commit first gets a receipt, which changes nothing.
+fn at_finish(script: &str) -> String {
+    format!("case \"$*\" in *finish) {script};; *) \"$@\";; esac")
+}
+
 fn text(value: &Value) -> &str {
     value.as_str().unwrap()
 }
@@ -53,7 +58,8 @@ fn start_peer(name: &str, hub: &Site, chain: &Client) -> (Site, Vec<String>) {
 #[track_caller]
 fn through_kills(hub: &Site, line: &str, lnd: &[String]) {
     for script in [KILLED_BEFORE, KILLED_AFTER] {
-        hub.attempt(line, &within(script, lnd)).unwrap_err();
+        let script = if line == "import commit" { at_finish(script) } else { script.into() };
+        hub.attempt(line, &within(&script, lnd)).unwrap_err();
         hub.kill_active();
     }
     hub.insist(line, lnd);
@@ -205,7 +211,7 @@ fn a_lost_store_can_neither_strand_lnd_nor_free_it_and_a_host_needs_the_keys() {
 
         hub.prove("hub", lnd);
         hub.ask("import try --wait 0", lnd);
-        hub.attempt("import commit", &within(KILLED_AFTER, lnd)).unwrap_err();
+        hub.attempt("import commit", &within(&at_finish(KILLED_AFTER), lnd)).unwrap_err();
         hub.refuses("import undo", lnd, "past undoing");
         hub.start_empty();
         hub.refuses("import undo", lnd, "mark is final");

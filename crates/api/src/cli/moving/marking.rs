@@ -1,4 +1,4 @@
-//! The steps that change the mark in LND's database. Picket's log always moves first.
+//! The steps that change the mark in LND's database. Picket's log always allows that first.
 
 use std::time::{Duration, Instant};
 
@@ -10,7 +10,7 @@ use picket_router::moving::{Phase, Progress, Refusal};
 use tokio::time::sleep;
 
 use super::{Exporter, LOOK_AGAIN_AFTER, PATIENCE, Session, status, take};
-use crate::moving::Request;
+use crate::moving::{Request, Standing};
 
 const FINISH: &str = "finish";
 const UNDO: &str = "undo";
@@ -84,6 +84,14 @@ fn unless_final(
 }
 
 pub async fn commit(session: &mut Session, exporter: &Exporter) -> Result<()> {
+    let phase = take(session, Request::Look).await?.progress.phase;
+    if matches!(phase, Phase::Trial | Phase::Committing) {
+        // An exporter that cannot be reached must not leave the move past undoing.
+        let (receipt, mark) = exporter.receipt(&session.config, "receipt", Default::default())?;
+        if phase == Phase::Committing && mark.stage() == Stage::Final {
+            take(session, Request::Finish(receipt)).await?;
+        }
+    }
     let progress = take(session, Request::Commit).await?.progress;
     if let Progress { phase: Phase::Committing, attempt: Some(attempt) } = progress {
         let request = permit(&session.config, FINISH, &attempt.id)?;
@@ -104,12 +112,15 @@ pub async fn commit(session: &mut Session, exporter: &Exporter) -> Result<()> {
 pub async fn undo(session: &mut Session, exporter: &Exporter) -> Result<()> {
     let seen = take(session, Request::Look).await?.progress;
     let (bytes, mark) = exporter.receipt(&session.config, "receipt", Default::default())?;
-    let refuted = take(session, Request::Undo(seen, bytes)).await?.refuted;
+    let Standing { progress, refuted, .. } = take(session, Request::Undo(seen, bytes)).await?;
     ensure!(mark.stage() != Stage::Final, ALREADY_FINAL);
     if mark.stage() != Stage::Unmarked {
         let request = permit(&session.config, UNDO, &mark.attempt)?;
-        let (_, after) = exporter.receipt(&session.config, UNDO, request)?;
+        let (bytes, after) = exporter.receipt(&session.config, UNDO, request)?;
         ensure!(after.stage() == Stage::Unmarked, "the mark is still there; run this again");
+        if progress.phase == Phase::Committing {
+            take(session, Request::Undo(progress, bytes)).await?;
+        }
     }
     if let Some(channel) = refuted {
         eprintln!(
