@@ -97,6 +97,9 @@ impl Shard {
         if sabotaged("close_on_reconnect") && is_reestablish {
             self.force_close(key, "the peer reconnected");
         }
+        if is_reestablish {
+            self.show_refuted_state(peer, key);
+        }
         let is_withheld = self.state.link(key).is_some_and(Link::is_close_withheld);
         let handled = self.decide(key, |channel, env, effects| {
             if let (Message::Reestablish(theirs), true) = (&message, is_withheld) {
@@ -135,7 +138,7 @@ impl Shard {
                 self.decide(key, |channel, _, effects| channel.stop(effects));
             }
             proof @ Violation::ProvenBehind { revoked, .. } => {
-                let reason = format!("on channel {id}, {proof}");
+                let reason = format!("on channel {id}, {proof}{}", self.give_up_if_refuted(key));
                 self.turn.output.halt =
                     Some(Stale { channel: key, reached: revoked.next(), reason });
             }

@@ -3,7 +3,7 @@
 //! No signature covers its limits or the number of its next HTLC, so until then a broken rule may be
 //! the import's fault, and closes nothing. An HTLC's deadline still does, and so can the operator.
 
-use picket_channel::{ChannelKey, Message, Violation};
+use picket_channel::{ChannelKey, Closure, Message, NodeId, Violation, encode};
 
 use super::Shard;
 use crate::Link;
@@ -17,11 +17,38 @@ impl Link {
 
     /// Whether the peer must name the channel first. It would close on hearing of an old state.
     pub(super) fn hears_peer_first(&self) -> bool {
-        self.in_doubt && self.is_on_probation() && self.channel.is_unnamed()
+        self.may_have_come_old() && self.channel.is_unnamed()
+    }
+
+    fn may_have_come_old(&self) -> bool {
+        self.in_doubt && self.is_on_probation()
     }
 }
 
 impl Shard {
+    /// Leaves it to the peer to close a channel whose imported state it has proved old, so that the
+    /// same proof halts the node only once. Returns what to add to that halt's reason.
+    pub(super) fn give_up_if_refuted(&mut self, key: ChannelKey) -> &'static str {
+        if !self.state.link(key).is_some_and(|it| it.may_have_come_old() && !it.channel.is_closed())
+        {
+            return "";
+        }
+        // Unlike a stop, this is never undone, and nothing broadcasts our commitment after it.
+        self.decide(key, |channel, _, effects| channel.closed_on_chain(effects));
+        self.turn.output.halts_after_commit = true;
+        ". This channel was moved in, so it may be LND that lost them. Its peer will be asked to \
+         close it. If the store was not put back, run `picket clear-halt --store-is-current`"
+    }
+
+    /// LND closes on hearing of an old state, and not on an error.
+    pub(super) fn show_refuted_state(&mut self, peer: NodeId, key: ChannelKey) {
+        if let Some(link) = self.state.link(key).filter(|link| link.may_have_come_old())
+            && link.channel.closure() == Some(&Closure::OnChain)
+        {
+            self.send_all(peer, vec![encode(&link.channel.reestablish())]);
+        }
+    }
+
     /// Checks a message on such a channel. Says whether the channel may now take it.
     pub(super) fn hear_first(&self, key: ChannelKey, message: &Message) -> Result<bool, Violation> {
         let Some(link) = self.state.link(key).filter(|link| link.hears_peer_first()) else {

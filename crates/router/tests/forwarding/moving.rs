@@ -311,10 +311,33 @@ fn an_adopted_channel_is_named_only_to_a_peer_that_has_agreed() {
 }
 
 #[test]
+fn a_channel_that_came_old_halts_the_node_once_and_is_then_its_peers_to_close() {
+    let mut node = used();
+    let [old, _] = export(&node);
+    forward(&mut node, 4);
+    let [_, latest] = export(&node);
+    go_live(&mut node, &[old, latest]);
+    node.connect(PAYER);
+    let (proof, peer, key) = (node.take_raw(PAYER), node.channel(PAYER).peer(), node.key(PAYER));
+    node.shards[PAYER].handle_message(peer, &proof);
+    let output = node.finish_turn(PAYER);
+    assert!(output.halt.is_some() && output.halts_after_commit);
+
+    node.take_over();
+    node.connect(PAYER);
+    node.shards[PAYER].handle_message(peer, &proof);
+    let output = node.finish_turn(PAYER);
+    let is_shown = output.messages.iter().any(|(_, it)| it.starts_with(&REESTABLISH.to_be_bytes()));
+    assert!(output.halt.is_none() && is_shown);
+    node.turn(PAYER, |shard| shard.vouch(key));
+    node.turn(PAYER, |shard| shard.force_close(key, "the operator insists"));
+    assert_eq!(node.channel(PAYER).closure(), Some(&picket_channel::Closure::OnChain));
+}
+
+#[test]
 fn a_peer_is_told_our_fees_under_an_alias_that_the_old_lnd_gave_another_channel() {
     const FIRST: u64 = 16_000_000 << 40;
-    let mut node = Fixture::new();
-    let [mut arrival, _] = export(&node);
+    let [mut arrival, _] = export(&Fixture::new());
     let [own, lnds] =
         [arrival.channel.alias().0, FIRST].map(|it| postcard::to_stdvec(&it).unwrap());
     let mut stored = postcard::to_stdvec(&arrival.channel).unwrap();
@@ -322,7 +345,7 @@ fn a_peer_is_told_our_fees_under_an_alias_that_the_old_lnd_gave_another_channel(
     stored.splice(at..at + own.len(), lnds);
     arrival.channel = postcard::from_bytes(&stored).unwrap();
 
-    let mut node = Fixture::unopened();
+    let mut node = Fixture::without_channels([usual_limits(), usual_limits()], |_| ());
     node.open_as_usual(PAYER);
     node.open_alias_only(RECEIVER);
     let [_, wallets] = export(&node);

@@ -16,6 +16,8 @@ const FINISH: &str = "finish";
 const UNDO: &str = "undo";
 const ALREADY_FINAL: &str = "LND's mark is final, so this store has forgotten a commit. If the node \
     has ever been live, only `picket recover` is safe. If not, prove, try and commit again";
+const EARLIER_COINS: &str = "If the store was made anew, its wallet does not show the coins from before. \
+    They are still the seed's: keep that, and get them with `picket recover wallet`";
 
 /// What lets the exporter do `verb` to this attempt's mark, so that nobody does it by hand.
 fn permit(config: &Config, verb: &str, attempt: &[u8]) -> Result<proto::Request> {
@@ -78,7 +80,7 @@ fn unless_final(
     let receipt = exporter.receipt(config, verb, request).or_else(|error| {
         let found = exporter.receipt(config, "receipt", Default::default()).ok();
         let found = found.filter(|(_, receipt)| receipt.stage() == Stage::Final);
-        found.inspect(|_| eprintln!("{ALREADY_FINAL}.")).ok_or(error)
+        found.inspect(|_| eprintln!("{ALREADY_FINAL}. {EARLIER_COINS}.")).ok_or(error)
     });
     Ok(receipt?.0)
 }
@@ -129,6 +131,9 @@ pub async fn undo(session: &mut Session, exporter: &Exporter) -> Result<()> {
         );
     } else {
         eprintln!("Start LND now, and give it back its reserve with `picket wallet send`.");
+    }
+    if seen.attempt.is_none() {
+        eprintln!("{EARLIER_COINS}.");
     }
     Ok(())
 }
