@@ -17,18 +17,10 @@ import (
 
 const callTimeout = 5 * time.Minute
 
-func dial(o *options) (net.Conn, error) {
+func dial(address string) (net.Conn, error) {
 	limited, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	return lncfg.ClientAddressDialer(defaultRPCPort)(limited, o.RPCServer)
-}
-
-func apiAnswers(o *options) bool {
-	connection, err := dial(o)
-	if err == nil {
-		connection.Close()
-	}
-	return err == nil
+	return lncfg.ClientAddressDialer(defaultRPCPort)(limited, address)
 }
 
 // Connects to a running LND. `macaroon` is the least of LND's own that will do.
@@ -55,5 +47,5 @@ func connect(o *options, macaroon string) (*grpc.ClientConn, error) {
 		return nil
 	}
 	return grpc.NewClient("passthrough:///localhost", grpc.WithTransportCredentials(tls), grpc.WithUnaryInterceptor(call),
-		grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) { return dial(o) }))
+		grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) { return dial(o.RPCServer) }))
 }

@@ -52,8 +52,8 @@ func openBackend(config *lncfg.DB, at place, writes bool) (kvdb.Backend, error) 
 		}
 		return kvdb.Open(kvdb.PostgresBackendName, ctx, lncfg.GetPostgresConfigKVDB(config.Postgres), at.namespace)
 	case lncfg.EtcdBackend:
-		if _, err := etcdCluster(config.Etcd); err != nil {
-			return nil, fmt.Errorf("reaching etcd at %q: %w", config.Etcd.Host, err)
+		if _, err := askEtcd(config.Etcd, at.namespace); err != nil {
+			return nil, err
 		}
 		return kvdb.Open(kvdb.EtcdBackendName, ctx, config.Etcd.CloneWithSubNamespace(at.namespace))
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lightningnetwork/lnd/kvdb/etcd"
 	"github.com/lightningnetwork/lnd/lncfg"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sys/unix"
 )
 
@@ -65,25 +66,24 @@ func identifyPostgres(o *options) (string, error) {
 
 // A copy of a member's folder keeps the cluster's id, so the way to it counts too.
 func identifyEtcd(o *options) (string, error) {
-	cluster, err := etcdCluster(o.DB.Etcd)
+	answer, err := askEtcd(o.DB.Etcd, lncfg.NSChannelDB)
 	if err != nil {
 		return "", err
 	}
-	return thisBoot(cluster, o.DB.Etcd.Host, o.DB.Etcd.Namespace)
+	return thisBoot(answer.Header.ClusterId, o.DB.Etcd.Host, o.DB.Etcd.Namespace)
 }
 
-// Returns its id. Where it does not answer, LND's driver would wait for ever.
-func etcdCluster(config *etcd.Config) (uint64, error) {
+// Where etcd does not answer, LND's driver would wait for ever.
+func askEtcd(config *etcd.Config, key string, how ...clientv3.OpOption) (answer *clientv3.GetResponse, err error) {
 	limited, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	client, _, _, err := etcd.NewEtcdClient(limited, *config)
-	if err != nil {
-		return 0, err
+	if err == nil {
+		defer client.Close()
+		answer, err = client.Get(limited, key, how...)
 	}
-	defer client.Close()
-	answer, err := client.Get(limited, lncfg.NSChannelDB)
 	if err != nil {
-		return 0, err
+		return nil, fmt.Errorf("reaching etcd at %q: %w", config.Host, err)
 	}
-	return answer.Header.ClusterId, nil
+	return answer, nil
 }

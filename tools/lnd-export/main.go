@@ -78,8 +78,10 @@ func run(arguments []string, in io.Reader, out io.Writer) (err error) {
 	if err != nil {
 		return err
 	}
-	if verb.leadsToMark && apiAnswers(options) {
-		return fmt.Errorf("LND answers at %s; stop it and its standbys, and keep them from restarting", options.RPCServer)
+	if verb.leadsToMark {
+		if err := requireStopped(options); err != nil {
+			return err
+		}
 	}
 	node, err := openNode(options, verb.writes)
 	if err != nil {

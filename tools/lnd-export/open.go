@@ -39,7 +39,7 @@ type node struct {
 	graph    graphdb.Store
 	payments paymentsdb.DB
 	invoices invoices.InvoiceDB
-	// The channel database again, for the mark alone.
+	// The channel database again, for the mark and the stamp's probe alone.
 	writable kvdb.Backend
 
 	opened []io.Closer

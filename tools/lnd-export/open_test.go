@@ -3,10 +3,13 @@ package main
 import (
 	"net"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/lightningnetwork/lnd/channeldb"
 	"github.com/lightningnetwork/lnd/kvdb"
+	"github.com/lightningnetwork/lnd/kvdb/etcd"
+	"github.com/lightningnetwork/lnd/lncfg"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
@@ -86,5 +89,29 @@ func TestARunningLndIsNeitherExportedNorMarked(t *testing.T) {
 	defer api.Close()
 	h.arguments = append(h.arguments, "--rpcserver", api.Addr().String())
 	h.refuses("state", "LND answers")
+	h.refuses("mark", "LND answers")
+}
+
+func TestTheDatabaseShowsAnLndWhoseApiIsElsewhere(t *testing.T) {
+	onEachBackend(t, func(h *hub) {
+		if o := h.options(); o.DB.Backend == lncfg.EtcdBackend {
+			client, _, _, err := etcd.NewEtcdClient(ctx, *o.DB.Etcd)
+			require.NoError(h, err)
+			defer client.Close()
+			must(client.Put(ctx, lncfg.DefaultEtcdElectionPrefix+"/1", "standby"))
+		}
+		require.NoError(h, h.asLnd(func(*channeldb.DB, *channeldb.OpenChannel) error {
+			h.refuses("mark", "is in use")
+			return nil
+		}))
+	})
+}
+
+func TestTheStampRemembersWhereLndAnswers(t *testing.T) {
+	h := newHub(t)
+	given, socket := *h, h.folder+"/api"
+	given.arguments = append(slices.Clone(h.arguments), "--rpcserver", "unix://"+socket)
+	require.NoError(t, h.stamp(&given))
+	defer must(net.Listen("unix", socket)).Close()
 	h.refuses("mark", "LND answers")
 }

@@ -36,6 +36,9 @@ type options struct {
 		Signet   bool `long:"signet"`
 		Regtest  bool `long:"regtest"`
 	} `group:"Bitcoin" namespace:"bitcoin"`
+	Cluster struct {
+		ElectionPrefix string `long:"etcd-election-prefix" description:"Where in etcd LND and its standbys elect their leader"`
+	} `group:"cluster" namespace:"cluster"`
 	DB *lncfg.DB `group:"db" namespace:"db"`
 
 	network *chaincfg.Params
@@ -44,6 +47,7 @@ type options struct {
 // Also returns the verb.
 func parseOptions(arguments []string) (*options, string, error) {
 	o := &options{LndDir: btcutil.AppDataDir("lnd", false), DB: lncfg.DefaultDB()}
+	o.Cluster.ElectionPrefix = lncfg.DefaultEtcdElectionPrefix
 	parser := flags.NewParser(o, flags.HelpFlag)
 	parser.Usage = usage
 	rest, err := parser.ParseArgs(arguments)

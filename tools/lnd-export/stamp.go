@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/btcsuite/btcd/chaincfg"
+	"github.com/lightningnetwork/lnd/channeldb"
 	"github.com/lightningnetwork/lnd/invoices"
 	"github.com/lightningnetwork/lnd/lncfg"
 	"github.com/lightningnetwork/lnd/lnrpc"
@@ -21,14 +22,18 @@ import (
 const (
 	// The older a stamp is, the likelier that LND has gone on elsewhere.
 	stampLife = time.Hour
-	// The database's identity follows.
+	// The database's identity follows, and then the address of LND's API.
 	stampMemo = "Moving to Picket from "
+	stampAPI  = " at "
+	probeMemo = "Checking for Picket"
 	// The stamp must be among so many of the latest invoices.
 	latestInvoices = 100
 	stampAgain     = "start LND, run `census` and `stamp`, and stop it again"
 )
 
 var errNotRunning = errors.New("LND does not run on this database; give the --lnddir, --datadir and --db options that it runs with")
+
+var errReplica = errors.New("this database follows the one that LND runs on, as a replica or a mirror does; give the --db options that LND runs with")
 
 // The stamp is an invoice whose preimage is the census's token, and whose memo names the database that
 // LND has open. Nobody is given it to pay.
@@ -48,7 +53,7 @@ func runStamp(o *options, out io.Writer) error {
 		_, err := lnrpc.NewLightningClient(connection).AddInvoice(ctx, invoice)
 		return err
 	})
-	if err != nil && strings.Contains(err.Error(), invoices.ErrDuplicateInvoice.Error()) {
+	if isDuplicate(err) {
 		return errors.New("LND has this census's stamp already; for a fresh stamp, take a new census")
 	} else if err != nil {
 		return err
@@ -68,14 +73,15 @@ func stamp(o *options, token []byte, add invoicer) error {
 	if err != nil {
 		return err
 	}
-	return add(stampMemo+identity, token)
+	return add(stampMemo+identity+stampAPI+o.RPCServer, token)
 }
 
-// LND holds bbolt's lock. On the other backends, an invoice that it adds must show.
+// LND holds bbolt's lock. On the other backends, an invoice that it adds must show, and LND must see that
+// it was deleted here.
 func requireInUse(o *options, add invoicer) error {
 	n := &node{network: o.network}
 	defer n.close()
-	err := n.openChannels(o, false)
+	err := n.openChannels(o, o.DB.Backend != lncfg.BoltBackend)
 	switch {
 	case errors.Is(err, errInUse):
 		return nil
@@ -86,11 +92,33 @@ func requireInUse(o *options, add invoicer) error {
 	}
 	probe := make([]byte, sha256.Size)
 	rand.Read(probe)
-	if err := errors.Join(n.openStores(o), add("Checking for Picket", probe)); err != nil {
+	if err := errors.Join(n.openStores(o), add(probeMemo, probe)); err != nil {
 		return err
 	}
-	_, err = n.invoice(probe, errNotRunning)
+	if err := n.deleteInvoice(o, probe); err != nil {
+		return err
+	}
+	if err = add(probeMemo, probe); isDuplicate(err) {
+		return errReplica
+	}
 	return err
+}
+
+func isDuplicate(err error) bool {
+	return err != nil && strings.Contains(err.Error(), invoices.ErrDuplicateInvoice.Error())
+}
+
+func (n *node) deleteInvoice(o *options, preimage []byte) error {
+	invoice, err := n.invoice(preimage, errNotRunning)
+	store := n.invoices
+	if err == nil && !o.DB.UseNativeSQL {
+		store, err = channeldb.CreateWithBackend(n.writable, channeldb.OptionNoMigration(true))
+	}
+	if err != nil {
+		return err
+	}
+	named := invoices.InvoiceDeleteRef{PayHash: sha256.Sum256(preimage), PayAddr: &invoice.Terms.PaymentAddr, AddIndex: invoice.AddIndex}
+	return store.DeleteInvoice(ctx, []invoices.InvoiceDeleteRef{named})
 }
 
 func (n *node) invoice(preimage []byte, ifAbsent error) (invoices.Invoice, error) {
@@ -133,7 +161,11 @@ func (n *node) requireOriginal(o *options, leadsToMark bool) error {
 		return err
 	}
 	for _, invoice := range slices.Backward(latest.Invoices) {
-		if stamped, isStamp := strings.CutPrefix(string(invoice.Memo), stampMemo); stamped == identity && isStamp {
+		rest, isStamp := strings.CutPrefix(string(invoice.Memo), stampMemo)
+		if stamped, api, hasAPI := strings.Cut(rest, stampAPI); stamped == identity && isStamp {
+			if hasAPI && leadsToMark {
+				return requireSilent(api)
+			}
 			return nil
 		} else if isStamp {
 			break

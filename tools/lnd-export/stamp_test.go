@@ -120,3 +120,19 @@ func TestAStateNeedsAFreshStamp(t *testing.T) {
 		require.NoError(t, n.requireStamp(old[:], true))
 	})
 }
+
+func TestAReplicaThatKeepsUpIsNotStamped(t *testing.T) {
+	h := newHub(t)
+	h.moveTo(lncfg.SqliteBackend)
+	replica, token := h.copy(), newToken()
+	err := stamp(replica.options(), token[:], func(memo string, preimage []byte) error {
+		add := func(db *channeldb.DB, _ *channeldb.OpenChannel) error {
+			return addInvoice(db, memo, lntypes.Preimage(preimage), 0)
+		}
+		if err := h.asLnd(add); err != nil {
+			return err
+		}
+		return replica.asLnd(add)
+	})
+	require.ErrorContains(t, err, "as a replica or a mirror does")
+}
