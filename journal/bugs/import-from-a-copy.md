@@ -20,3 +20,7 @@ The model then showed a fifth: `commit` on a copy of the *marked* database went 
 
 **Test.** The world `Copies` in `lab/sim/tests/moving_model.rs`, where each of the five is a flaw that breaks a property. `tools/lnd-export/stamp_test.go` on bbolt, SQLite and etcd, the router's test of a refuted move,
 and the trial `moving` of `lab/interop`. Each was seen to fail.
+
+**A replica that keeps up** still passed in 0.7.0, since the invoice that LND added showed there too. The stamp now deletes that invoice in the database that it was given,
+and has LND add it again, which LND refuses unless it saw the deletion. `TestAReplicaThatKeepsUpIsNotStamped` covers it. A refused replica is left without that invoice.
+Replication in both directions would still pass, and would then carry the mark too.

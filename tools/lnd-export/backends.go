@@ -5,8 +5,10 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/lightningnetwork/lnd/kvdb"
@@ -50,7 +52,14 @@ func openBackend(config *lncfg.DB, at place, writes bool) (kvdb.Backend, error) 
 		if err := requireTable(config.Postgres.Dsn, at.namespace+"_kv"); err != nil {
 			return nil, err
 		}
-		return kvdb.Open(kvdb.PostgresBackendName, ctx, lncfg.GetPostgresConfigKVDB(config.Postgres), at.namespace)
+		settings := lncfg.GetPostgresConfigKVDB(config.Postgres)
+		if writes {
+			var err error
+			if settings.Dsn, err = durable(settings.Dsn); err != nil {
+				return nil, err
+			}
+		}
+		return kvdb.Open(kvdb.PostgresBackendName, ctx, settings, at.namespace)
 	case lncfg.EtcdBackend:
 		if _, err := askEtcd(config.Etcd, at.namespace); err != nil {
 			return nil, err
@@ -105,6 +114,27 @@ func requireFile(path string) error {
 		return missing(fmt.Errorf("%s is empty", path))
 	}
 	return nil
+}
+
+// The mark must be on the disk before its receipt leaves, and on any synchronous standby's.
+func durable(dsn string) (string, error) {
+	var level string
+	err := askPostgres(dsn, "SELECT current_setting($1)", "synchronous_commit", &level)
+	// A pooler may refuse the parameter, so it is given only where it is needed.
+	if err != nil || level == "on" || level == "remote_apply" {
+		return dsn, err
+	}
+	return withSetting(dsn, "synchronous_commit", "on"), nil
+}
+
+func withSetting(dsn, name, value string) string {
+	if address, err := url.Parse(dsn); err == nil && strings.HasPrefix(address.Scheme, "postgres") {
+		query := address.Query()
+		query.Set(name, value)
+		address.RawQuery = query.Encode()
+		return address.String()
+	}
+	return fmt.Sprintf("%s %s=%s", dsn, name, value)
 }
 
 func requireTable(dsn, table string) error {

@@ -78,6 +78,13 @@ func run(arguments []string, in io.Reader, out io.Writer) (err error) {
 	if err != nil {
 		return err
 	}
+	if !verb.takesACopy {
+		turn, err := takeTurn(options)
+		if err != nil {
+			return err
+		}
+		defer turn.Close()
+	}
 	if verb.leadsToMark {
 		if err := requireStopped(options); err != nil {
 			return err

@@ -115,3 +115,21 @@ func TestTheStampRemembersWhereLndAnswers(t *testing.T) {
 	defer must(net.Listen("unix", socket)).Close()
 	h.refuses("mark", "LND answers")
 }
+
+func TestNoReceiptIsGivenBesideAnExporterThatMayYetMark(t *testing.T) {
+	h := newHub(t)
+	turn := must(takeTurn(h.options()))
+	h.refuses("receipt", "still runs")
+	turn.Close()
+	h.receipt("receipt")
+}
+
+func TestASettingOverridesEitherFormOfDsn(t *testing.T) {
+	for dsn, expected := range map[string]string{
+		"postgres://u@h/d?sslmode=disable&synchronous_commit=off": "postgres://u@h/d?sslmode=disable&synchronous_commit=on",
+		"postgresql:///d": "postgresql:///d?synchronous_commit=on",
+		"host=h dbname=d": "host=h dbname=d synchronous_commit=on",
+	} {
+		require.Equal(t, expected, withSetting(dsn, "synchronous_commit", "on"))
+	}
+}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -79,4 +80,24 @@ func requireNoCandidate(o *options) error {
 	}
 	return fmt.Errorf("LND's database %w: %q stands in its election; %s. If it was killed, wait for its cluster.leader-session-ttl",
 		errInUse, answer.Kvs[0].Value, stopLnd)
+}
+
+// An exporter outlives a `picket import` that is cut off, as under ssh. No receipt may call the database
+// unmarked while that one may yet mark it.
+func takeTurn(o *options) (*os.File, error) {
+	turn, err := os.Open(o.LndDir)
+	if err != nil {
+		turn, err = os.Open("/proc/self/exe")
+	}
+	if err != nil {
+		return nil, err
+	}
+	for began := time.Now(); time.Since(began) < lockTimeout; time.Sleep(lockTimeout / 20) {
+		// A file system that has no such locks must not keep a move from ending.
+		if unix.Flock(int(turn.Fd()), unix.LOCK_EX|unix.LOCK_NB) != unix.EWOULDBLOCK {
+			return turn, nil
+		}
+	}
+	turn.Close()
+	return nil, errors.New("another picket-lnd-export still runs on this machine; wait for it or end it, and do not start LND meanwhile")
 }
