@@ -1,6 +1,6 @@
 # `picket fund` commits channels to a transaction that no mempool takes
 
-Rank 3. Partly fixed.
+Rank 3. Fixed for a signed transaction.
 
 **Found** by a tester, a model, on a real bitcoind. The command said `opening`, and a better transaction was then refused.
 
@@ -11,5 +11,6 @@ Rank 3. Partly fixed.
 
 **Test.** `what_no_mempool_takes_is_refused_unless_the_peers_have_signed`, seen to fail.
 
-**Open.** A rival in the mempool and a relative lock still pass, as does an immature coinbase, by reading. The node keeps sending the
-transaction, and no money is lost.
+**The rest.** A rival in the mempool, a relative lock and an immature coinbase still passed in 0.7.0. A signed transaction now goes to `testmempoolaccept` first,
+and is refused if every source that answers refuses it. An unsigned one cannot be tried. One that the node broadcasts in vain raises [the alert](sweep-3.md).
+The test is `a_funding_is_refused_if_no_mempool_takes_it_or_signing_would_change_its_id`.

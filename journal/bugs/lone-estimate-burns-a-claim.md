@@ -17,4 +17,9 @@ as it does when the other source disagrees. That claim now costs 157,630 sat. Th
 so a commitment may be paid for whose HTLCs then cost too much to claim. A second source ends both.
 
 **Test.** `nor_while_the_sound_source_gives_no_estimate` and `nor_on_a_node_that_has_no_other_source` in `crates/chain`, both seen to fail. `a_spike_is_met_near_a_deadline_while_the_other_source_is_down` bounds the cost.
-`that_claim_costs_only_what_blocks_need` is expected to fail.
+
+**Since 0.7.0.** On a lone figure that raises the alert, a claim first offers what the last blocks paid, or twice the mempool's minimum. After one miss it jumps to
+the estimate. That claim now costs under 2,000 sat, in `that_claim_costs_only_what_blocks_need`.
+
+**Open.** A wrong lone estimate of up to 400 sat/vB is still paid, up to 200. It looks like a true spike, in which each trial would cost one of eight blocks.
+`so_does_one_on_a_wrong_estimate_that_could_be_true` is expected to fail.

@@ -48,6 +48,11 @@ pub(crate) fn check_coins(tx: &Transaction, spent: &[TxOut]) -> Result<()> {
             Some(inner) => is_version_0(inner) && *script_pubkey == inner.to_p2sh(),
             None => is_version_0(script_pubkey) || script_pubkey.is_p2tr(),
         };
+        let signed = input.script_sig.redeem_script().and_then(pushing).unwrap_or_default();
+        ensure!(
+            !is_segwit || input.script_sig == signed,
+            "input {index} has a script that signing would replace, and the transaction's id with it"
+        );
         ensure!(
             is_segwit,
             "input {index} is not segwit, so the transaction's id could change and its channels' \

@@ -18,6 +18,8 @@ use crate::source::{Mempools, NEAR, News, Reading, Source, another_chain};
 /// How long the view stays trusted after it was last known to be near the tip. It rides out a
 /// dropped connection, and is a small part of one block, let alone of an expiry gap.
 pub(crate) const GRACE: Duration = Duration::from_secs(10);
+/// For so long a source that is silent, as after its restart or a takeover, may still be on our branch.
+const AWAITED: Duration = Duration::from_secs(60);
 /// A view further behind than this gets no grace.
 const FAR: u32 = 12;
 /// Blocks are fetched in batches that double while they stay below these limits.
@@ -99,10 +101,20 @@ impl Follower {
     fn deserter(&self, recent: &Recent) -> Option<(&Source, Reading)> {
         let (ranked, &(_, tip)) = (self.ranked(), recent.back()?);
         let (source, best) = ranked.first()?;
+        if self
+            .sources
+            .iter()
+            .any(|it| it.reading().is_none() && it.last_good().elapsed() < AWAITED)
+        {
+            return None;
+        }
         let is_on = |hash, it: &Reading| it.info.bestblockhash == hash;
         let is_elsewhere = !ranked.iter().any(|(_, it)| is_on(tip, it))
             && !recent.iter().any(|(_, hash)| is_on(*hash, best));
-        (is_elsewhere && is_settled(best) && source.rpc.is_stale(tip).unwrap_or(false))
+        let has_left = |(source, it): &(&Source, _)| {
+            is_settled(it) && source.rpc.is_stale(tip).unwrap_or(false)
+        };
+        (is_elsewhere && is_settled(best) && ranked.iter().any(has_left))
             .then(|| (*source, best.clone()))
     }
 
@@ -119,7 +131,14 @@ impl Follower {
         better.sort_by_cached_key(|(source, _)| source.rpc.block_fault().is_some());
         for (source, reading) in better {
             let best = reading.info.blocks;
-            outcome = outcome.or_else(|_| self.branch_of(source, best, recent, &mut fetches));
+            outcome = outcome.or_else(|earlier| {
+                let branch = self.branch_of(source, best, recent, &mut fetches)?;
+                if branch.fork.0 < tip && self.leads_past(recent, best) {
+                    Err(earlier)
+                } else {
+                    Ok(branch)
+                }
+            });
         }
         if outcome.is_err() {
             self.fetches = fetches;
@@ -129,6 +148,17 @@ impl Follower {
         self.batch =
             if outcome.as_ref().is_ok_and(is_small) { (self.batch * 2).min(MAX_BATCH) } else { 1 };
         outcome
+    }
+
+    /// Whether `recent` is the start of a chain of more than so many `blocks`, at a source that gives
+    /// blocks, however slowly.
+    fn leads_past(&self, recent: &Recent, blocks: u32) -> bool {
+        let (Height(tip), hash) = recent[recent.len() - 1];
+        self.ranked().iter().any(|(Source { rpc, .. }, reading)| {
+            reading.info.blocks > blocks
+                && rpc.lasting_block_fault().is_none()
+                && rpc.hashes([tip, blocks + 1].into_iter()).is_ok_and(|theirs| theirs[0] == hash)
+        })
     }
 
     /// A source may have changed chains since it was last polled, so nothing is taken on trust.

@@ -189,11 +189,16 @@ impl Funding {
         match (known, state.fundings.get(&key).copied()) {
             (None, Some(_)) => Standing::Sound,
             (None, None) => {
-                let ours =
-                    state.attempts.get(&outpoint.txid).map(|it| state.waiting_since(it.tx()));
+                let ours = state.attempts.get(&outpoint.txid);
+                // A rival has confirmed, or a reorganisation has taken one of its coins.
+                let is_beaten = ours.is_some_and(|it| {
+                    it.ended.is_some()
+                        || it.inputs().any(|coin| state.undone.contains_key(&coin.txid))
+                });
+                let ours = ours.map(|it| state.waiting_since(it.tx()));
                 let since = ours.into_iter().chain(state.awaited.get(&key).copied()).min();
                 let is_late = since.is_some_and(|since| since.plus(LATE) <= height);
-                if is_late { Standing::Missing } else { Standing::Sound }
+                if is_late || is_beaten { Standing::Missing } else { Standing::Sound }
             }
             (Some(_), None) => Standing::Missing,
             (known, found) if known == found && self.standing == Standing::Sound => Standing::Sound,

@@ -58,6 +58,13 @@ pub(crate) enum Change {
     Dropped(Txid),
 }
 
+impl Handed {
+    /// Whether peers may still be signing for it, as none is two blocks later.
+    pub(crate) fn is_new(&self, state: &crate::State) -> bool {
+        state.tip().is_some_and(|(tip, _)| tip < self.since.plus(2))
+    }
+}
+
 impl Outside {
     /// The offer of that name.
     pub fn offer(&self, ticket: &Ticket) -> Option<&Offer> {

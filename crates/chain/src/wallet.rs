@@ -160,9 +160,9 @@ impl Wallet {
         Address::from_script(&output.script_pubkey, self.bdk.network()).ok()
     }
 
-    /// The first output of `tx` that pays the wallet.
-    pub fn coin_in(&self, tx: &Transaction) -> Option<Input> {
-        (0..).zip(&tx.output).find_map(|(vout, output)| {
+    /// The outputs of `tx` that pay the wallet.
+    pub fn coins_in(&self, tx: &Transaction) -> impl Iterator<Item = Input> {
+        (0..).zip(&tx.output).filter_map(|(vout, output)| {
             let (key, public) =
                 self.derive(self.bdk.derivation_of_spk(output.script_pubkey.clone())?);
             Some(Input::coin(OutPoint::new(tx.compute_txid(), vout), output.value, key, public))

@@ -26,20 +26,21 @@ pub struct Bid {
 }
 
 /// What it is worth paying to have `locked` now, when waiting for lower fees loses nothing.
-pub(crate) fn price_of_patience(locked: Amount) -> Amount {
+pub fn price_of_patience(locked: Amount) -> Amount {
     (locked / 2).min((locked / 100).max(Amount::from_sat(50_000)))
 }
 
 impl Claim {
     /// What the market asks of it, after a block has left out the rate that has `failed`.
     fn estimate(&self, height: Height, failed: Option<FeeRate>, market: &Market) -> FeeRate {
+        let most = market.trial.filter(|_| failed.is_none()).unwrap_or(FeeRate::MAX);
         match self.deadline {
             // No block can be spared to learn which source is right.
             Some(by) if by <= height.plus(CONFIRM / 2) => {
                 market.near_deadline(failed.or(Some(FeeRate::ZERO)))
             }
-            Some(by) if by < height.plus(URGENT_WITHIN) => market.near_deadline(failed),
-            _ => market.within_reason().normal,
+            Some(by) if by < height.plus(URGENT_WITHIN) => market.near_deadline(failed).min(most),
+            _ => market.within_reason().normal.min(most),
         }
     }
 

@@ -19,7 +19,7 @@ mod pending;
 pub mod reserve;
 mod trail;
 
-pub use bid::Bid;
+pub use bid::{Bid, price_of_patience};
 pub use claim::{Claim, Input, Parent};
 pub use enforcer::{Enforcer, Evidence, Plan, Settlement};
 pub use holdings::Holdings;

@@ -128,7 +128,7 @@ pub enum Standing {
     /// It is where the channel's short id says, or on its way to its first confirmations.
     #[default]
     Sound,
-    /// It is in no block: it is [late](crate::deadlines::LATE), or a reorganisation took it out.
+    /// It is in no block: it is [late](crate::deadlines::LATE) or cannot confirm, or a reorganisation took it out.
     Missing,
     /// It is back in a block, and not deep enough yet.
     Shallow,
@@ -229,7 +229,7 @@ pub struct Progress {
     pub kind: Option<CloseKind>,
     /// Ours to claim, and not yet in the wallet.
     pub limbo: Amount,
-    /// Paid or swept to the wallet, before the fees of doing so.
+    /// Paid to us or swept to the wallet, before the fees of doing so.
     pub recovered: Amount,
     /// When the last timelock on `limbo` ends.
     pub matures: Option<Height>,

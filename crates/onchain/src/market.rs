@@ -9,6 +9,8 @@ use crate::Feerates;
 
 /// The most that is paid on one source's word alone. The wallet's reserve is sized for it.
 pub(crate) const ON_ONE_WORD: FeeRate = FeeRate::from_sat_per_kwu(200 * 250);
+/// Below this, honest estimates can differ manyfold.
+const NOISE: FeeRate = FeeRate::from_sat_per_kwu(10 * 250);
 
 /// What one source says.
 #[derive(Clone, Copy, Debug)]
@@ -28,6 +30,8 @@ pub struct Market {
     pub is_corroborated: bool,
     /// The most that any asks for the next blocks.
     pub highest: FeeRate,
+    /// What a claim tries first, if the only estimate is past all likelihood.
+    pub trial: Option<FeeRate>,
 }
 
 impl Market {
@@ -50,26 +54,30 @@ impl Market {
         // Mempools differ in size, so one minimum is enough if the estimates bear it out.
         let floor = voters.iter().map(|it| it.floor).filter(|floor| *floor <= urgent).max()?;
         let rates = Feerates { floor: floor.min(normal), normal, urgent };
-        Some(Market { rates, is_corroborated: voters.len() > 1, highest })
+        Some(Market { rates, is_corroborated: voters.len() > 1, highest, trial: None })
     }
 
     /// What is known of a market whose `rates` were logged.
     pub fn logged(rates: Feerates) -> Market {
-        Market { rates, is_corroborated: false, highest: rates.urgent }
+        Market { rates, is_corroborated: false, highest: rates.urgent, trial: None }
     }
 
     /// Limits one source's word, where that is past all likelihood, to what blocks have `borne_out`.
-    pub fn limited(mut self, borne_out: FeeRate) -> Market {
+    /// Claims then start from what those `paid`.
+    pub fn limited(mut self, borne_out: FeeRate, paid: FeeRate) -> Market {
         if !self.is_corroborated {
             let most = ON_ONE_WORD.max(borne_out);
             self.rates = self.rates.at_most(Feerates { floor: most, normal: most, urgent: most });
+            let least = self.rates.floor.checked_mul(2);
+            self.trial = self.unfounded(borne_out).and(least).map(|least| least.max(paid));
         }
         self
     }
 
-    /// A figure past all likelihood that one source gives, and neither the others nor blocks bear out.
+    /// A figure that one source gives, and neither the others nor blocks bear out.
     pub fn unfounded(&self, borne_out: FeeRate) -> Option<FeeRate> {
-        let believed = ON_ONE_WORD.max(borne_out).max(self.rates.urgent);
+        let least = if self.is_corroborated { NOISE } else { ON_ONE_WORD };
+        let believed = least.max(borne_out).max(self.rates.urgent);
         (self.highest.checked_div(2) > Some(believed)).then_some(self.highest)
     }
 

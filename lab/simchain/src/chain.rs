@@ -84,6 +84,14 @@ impl Chain {
         verdicts
     }
 
+    /// What the mempool would say to `tx`.
+    pub fn try_out(&mut self, tx: &Transaction) -> Verdict {
+        let before = self.mempool.clone();
+        let verdict = self.admit(&[tx], true);
+        self.mempool = before;
+        verdict
+    }
+
     fn admit(&mut self, txs: &[&Transaction], sent_alone: bool) -> Verdict {
         let new = txs.iter().copied().filter(|tx| self.mempool.get(&tx.compute_txid()).is_none());
         let entries = self.check(new, &self.mempool)?;

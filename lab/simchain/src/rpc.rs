@@ -157,6 +157,11 @@ impl Session<'_> {
                 Ok(json!(decode(&param::<String>(params, 0)?)?.compute_txid()))
             }
             "sendrawtransaction" => self.send(decode(&param::<String>(params, 0)?)?),
+            "testmempoolaccept" => {
+                let [text]: [String; 1] = param(params, 0)?;
+                let reason = self.chain.try_out(&decode(&text)?).err().map(|why| why.to_string());
+                Ok(json!([{ "allowed": reason.is_none(), "reject-reason": reason }]))
+            }
             "submitpackage" => {
                 let package: Vec<String> = param(params, 0)?;
                 self.send_package(package.iter().map(|tx| decode(tx)).collect::<Result<_, _>>()?)

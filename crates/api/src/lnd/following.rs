@@ -12,7 +12,7 @@ use tonic::Status;
 
 use super::{Lnd, signed};
 use crate::Failure;
-use crate::close::close;
+use crate::close::{close, locate};
 use crate::instance::Instance;
 use crate::model::{Progress, Stage};
 use crate::proto::lnrpc::close_status_update::Update as Close;
@@ -123,7 +123,12 @@ impl Lnd {
         }
         let funding = super::policy::parse_point(&request.channel_point.unwrap_or_default())?;
         let rates = [signed(request.sat_per_vbyte), request.sat_per_byte];
-        let rate = self.rate(request.target_conf.into(), rates).await?;
+        let mut rate = self.rate(request.target_conf.into(), rates).await?;
+        if request.target_conf != 0 && !request.force {
+            // The estimate may have moved since this close began.
+            let (_, stage) = locate(self.0.active()?, &funding.to_string()).await?;
+            rate = rate.filter(|_| !matches!(stage, Stage::ShuttingDown | Stage::Closed));
+        }
         let address = Some(&*request.delivery_address).filter(|it| !it.is_empty());
         let key = close(&self.0, &funding.to_string(), request.force, address, rate).await?;
 

@@ -152,3 +152,14 @@ fn a_peer_that_is_not_in_the_graph_has_the_features_that_it_offered() {
     let node = cluster.wait(cluster.lnd(0).get_node_info(request)).unwrap().node.unwrap();
     assert_eq!(node.features, peers[0].features);
 }
+
+#[test]
+fn a_target_sets_no_rate_for_a_close_that_has_begun() {
+    let (cluster, request) =
+        (start(Stage::Closed), CloseChannelRequest { target_conf: 6, ..closing() });
+    cluster
+        .wait(cluster.lnd(0).close_channel(CloseChannelRequest { no_wait: true, ..request }))
+        .unwrap();
+    let ordered = Closing::ByAgreement(CloseOrder { script: None, feerate: None });
+    assert_eq!(cluster.world.lock().last_closing, Some(ordered));
+}

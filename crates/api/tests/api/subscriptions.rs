@@ -252,3 +252,16 @@ fn only_a_few_unread_streams_hold_a_large_batch_of_invoices() {
     eventually(|| cluster.world.lock().till.pages.len() >= 30);
     assert!(cluster.world.lock().till.pages.iter().filter(|limit| **limit > 16).count() <= 16);
 }
+
+#[test]
+fn the_event_of_a_close_counts_a_balance_that_is_not_swept_yet() {
+    use picket_api::proto::lnrpc::channel_event_update::Channel::ClosedChannel;
+    let cluster = Cluster::start(&[Stage::Closed]);
+    let mut lnd = cluster.lnd(0);
+    let mut stream =
+        cluster.wait(lnd.subscribe_channel_events(ChannelEventSubscription {})).unwrap();
+    let close = confirmed_close(0, CloseKind::RemoteForce, false);
+    cluster.world.lock().closes.insert(ChannelKey(0), close);
+    let event = next(&cluster, &mut stream).unwrap().channel;
+    assert!(matches!(&event, Some(ClosedChannel(it)) if it.settled_balance == 100), "{event:?}");
+}

@@ -47,7 +47,7 @@ impl<'a> Bidder<'a> {
     ) -> Option<Built> {
         let siblings = self.purse.siblings(claim);
         let mut at_hand: Vec<_> = (self.purse.coins_of(own).chain(self.purse.coins_of(&siblings)))
-            .chain(self.purse.free().take(MAX_COINS))
+            .chain(self.purse.free_for(claim).take(MAX_COINS))
             .collect();
         let rate_of = |plan: &Plan| self.rate_paid(claim, plan.fee, plan.coins.len(), 1);
         let mut plan = self.plan(claim, rate, own, &at_hand);

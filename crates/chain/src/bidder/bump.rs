@@ -20,7 +20,7 @@ impl Bidder<'_> {
         spare: Amount,
         fundings: &Fundings,
     ) -> Result<Txid> {
-        let mut payments = self.payments(fundings).into_iter();
+        let mut payments = self.payments(spare, fundings).into_iter();
         let mut child = payments.find(|it| it.claim.inputs[0].outpoint.txid == txid).context(
             "that is not an unconfirmed opening or withdrawal of this node's, with change to spend",
         )?;
@@ -53,7 +53,7 @@ impl Bidder<'_> {
         // The budget is rounded down to a rate again.
         claim.budget += Amount::ONE_SAT;
         let rates = Feerates { normal: rate, urgent: rate, ..self.market.rates };
-        self.market = Market { rates, is_corroborated: true, highest: rate };
+        self.market = Market { rates, is_corroborated: true, highest: rate, trial: None };
         self.pursue(&child);
         let own = self.purse.attempts_for(&child.claim);
         own.first().copied().context("the transaction pays that rate already")

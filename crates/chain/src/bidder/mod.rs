@@ -8,10 +8,10 @@ mod round;
 mod spent;
 mod vetting;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 
 use bitcoin::transaction::{InputWeightPrediction, predict_weight};
-use bitcoin::{FeeRate, ScriptBuf, Txid, Weight};
+use bitcoin::{FeeRate, OutPoint, ScriptBuf, Txid, Weight};
 use picket_channel::{ChannelKey, Height};
 use picket_onchain::deadlines::CONFIRM;
 use picket_onchain::{Bid, Claim, Market};
@@ -67,6 +67,7 @@ impl<'a> Bidder<'a> {
     pub fn new(
         journal: &'a Journal,
         wallet: &'a mut Wallet,
+        leased: HashSet<OutPoint>,
         mempools: &'a Mempools,
         height: Height,
         market: Market,
@@ -75,7 +76,8 @@ impl<'a> Bidder<'a> {
         let lineage = Lineage::of(&journal.state());
         lineage.drop_rivals(journal);
         let urgent = market.within_reason().urgent;
-        let purse = Purse::new(&journal.state(), &lineage, wallet.coins(), mempools, urgent);
+        let purse =
+            Purse::new(&journal.state(), &lineage, wallet.coins(), leased, mempools, urgent);
         Bidder {
             journal,
             wallet,

@@ -1,7 +1,7 @@
 //! Which of the wallet's coins each unconfirmed transaction of ours holds, during one pass.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use bitcoin::{Amount, FeeRate, OutPoint, Transaction, Txid, Weight};
 use picket_onchain::{Bid, Claim, Input};
@@ -15,8 +15,8 @@ use crate::state::Attempt;
 const SMALLEST_PIECE: Amount = Amount::from_sat(25_000);
 const PIECE_PAYS_FOR: Weight = Weight::from_wu(4_400);
 
-/// Largest first.
-type Coins<'a> = BTreeMap<(Reverse<Amount>, OutPoint), &'a Input>;
+/// Largest first, but those that are leased last.
+type Coins<'a> = BTreeMap<(bool, Reverse<Amount>, OutPoint), &'a Input>;
 
 /// A parent's first input, which its rivals share, and its id. A split has a null one.
 type ParentId = (OutPoint, Option<Txid>);
@@ -45,6 +45,7 @@ pub(super) struct Live {
 pub(super) struct Purse<'a> {
     coins: HashMap<OutPoint, &'a Input>,
     free: Coins<'a>,
+    leased: HashSet<OutPoint>,
     /// Those of attempts that the pass has not come to yet, the least urgent first. Taking any other
     /// would send its claim to take the next one's, and so on down the line.
     held: BTreeMap<(Reverse<usize>, OutPoint), &'a Input>,
@@ -70,12 +71,14 @@ impl<'a> Purse<'a> {
         state: &State,
         lineage: &Lineage,
         coins: &'a [Input],
+        leased: HashSet<OutPoint>,
         mempools: &Mempools,
         rate: FeeRate,
     ) -> Self {
         let mut purse = Purse {
             coins: coins.iter().map(|coin| (coin.outpoint, coin)).collect(),
-            free: coins.iter().map(|coin| (place(coin), coin)).collect(),
+            free: coins.iter().map(|coin| (place(coin, &leased), coin)).collect(),
+            leased,
             held: BTreeMap::new(),
             turns: HashMap::new(),
             live: HashMap::new(),
@@ -136,13 +139,13 @@ impl<'a> Purse<'a> {
     /// Files a coin as free, as held or as neither, by all the attempts that spend it now.
     fn file(&mut self, outpoint: OutPoint) {
         let Some(&coin) = self.coins.get(&outpoint) else { return };
-        self.free.remove(&place(coin));
+        self.free.remove(&place(coin, &self.leased));
         self.turns.remove(&outpoint).map(|turn| self.held.remove(&(Reverse(turn), outpoint)));
         let holders = || self.spenders(&outpoint).map(|txid| &self.live[&txid]);
         let may_be_taken = holders().all(|live| live.is_replaceable && !live.is_protected);
         let turn = holders().map(|live| live.turn).min();
         match turn {
-            None => _ = self.free.insert(place(coin), coin),
+            None => _ = self.free.insert(place(coin, &self.leased), coin),
             Some(turn) if may_be_taken => {
                 self.turns.insert(outpoint, turn);
                 self.held.insert((Reverse(turn), outpoint), coin);
@@ -262,6 +265,15 @@ impl<'a> Purse<'a> {
         self.free.values().copied()
     }
 
+    /// Those that `claim` may take. A lease yields to a channel's claim or a deadline, and not to a
+    /// split or the child of a payment.
+    pub fn free_for(&self, claim: &Claim) -> impl Iterator<Item = &'a Input> {
+        let is_change =
+            |it: &Input| self.live.get(&it.outpoint.txid).is_some_and(|it| it.bid.is_none());
+        let may_take = claim.deadline.is_some() || !claim.inputs.iter().all(is_change);
+        self.free().filter(move |coin| may_take || !self.leased.contains(&coin.outpoint))
+    }
+
     pub fn held(&self) -> impl Iterator<Item = &'a Input> {
         self.held.values().copied()
     }
@@ -291,6 +303,6 @@ fn smallest_piece(rate: FeeRate) -> Amount {
     SMALLEST_PIECE.max(rate * PIECE_PAYS_FOR)
 }
 
-fn place(coin: &Input) -> (Reverse<Amount>, OutPoint) {
-    (Reverse(coin.value), coin.outpoint)
+fn place(coin: &Input, leased: &HashSet<OutPoint>) -> (bool, Reverse<Amount>, OutPoint) {
+    (leased.contains(&coin.outpoint), Reverse(coin.value), coin.outpoint)
 }

@@ -6,10 +6,12 @@ use std::collections::{HashMap, HashSet};
 use bitcoin::{Amount, FeeRate, Transaction, Txid, Weight};
 use picket_channel::Height;
 use picket_onchain::deadlines::{CONFIRM, COOPERATIVE};
-use picket_onchain::{Claim, Parent};
+use picket_onchain::{Claim, Parent, price_of_patience};
 
 use super::build::FEW_PIECES;
 use super::{Bidder, Outcome, Wanted, is_oversize};
+use crate::books::total;
+use crate::closes::Review;
 use crate::fundings::Fundings;
 
 /// Our claims would bid against each other if more were out than a block can hold. It also bounds
@@ -48,12 +50,17 @@ struct Rank {
 }
 
 impl Bidder<'_> {
-    /// Makes or raises `claims`, and the payments that have waited long enough.
-    pub fn run(mut self, claims: Vec<Wanted>, fundings: &Fundings) -> Round {
-        let mut claims = self.keep_batches_whole(claims);
-        let payments = self.payments(fundings);
-        let is_slow = |payment: &&Wanted| payment.since.plus(COOPERATIVE) <= self.height;
-        claims.extend(payments.iter().filter(is_slow).cloned());
+    /// Makes or raises the claims of `review`, and the payments that have waited long enough. The wallet has
+    /// so much to `spare` above its reserve.
+    pub fn run(mut self, review: &Review, spare: Amount, fundings: &Fundings) -> Round {
+        let mut claims = self.keep_batches_whole(review.claims.clone());
+        let payments = self.payments(spare, fundings);
+        claims.extend(payments.iter().cloned().filter_map(|it| {
+            match it.key.and_then(|key| review.hurried.get(&key)) {
+                Some(&(by, stake)) => Some(Wanted { claim: it.claim.due_by(by, stake), ..it }),
+                None => (it.since.plus(COOPERATIVE) <= self.height).then_some(it),
+            }
+        }));
         let mut ranked: Vec<_> = claims.iter().map(|each| (self.rank(&each.claim), each)).collect();
         ranked.sort_by(|(one, _), (other, _)| one.cmp(other));
         for (turn, (_, each)) in ranked.iter().enumerate() {
@@ -143,21 +150,27 @@ impl Bidder<'_> {
     }
 
     /// For each unconfirmed funding or withdrawal, the child that can raise it out of its change.
-    pub(super) fn payments(&self, fundings: &Fundings) -> Vec<Wanted> {
+    /// A funding's may also use other coins, as far as the wallet can `spare` them.
+    pub(super) fn payments(&self, spare: Amount, fundings: &Fundings) -> Vec<Wanted> {
         let state = self.journal.state();
         let payments = state.live_attempts().map(|(_, attempt)| attempt);
         let payments = payments.filter(|attempt| attempt.bid.is_none() && attempt.is_due(fundings));
         payments
             .filter(|payment| !is_oversize(payment.tx()))
             .filter_map(|payment| {
-                let (tx, change) = (payment.tx(), self.wallet.coin_in(payment.tx())?);
+                // It may also pay the wallet a little. One that has a child keeps to that one's output.
+                let has_child =
+                    |at| self.purse.spenders(&at).any(|it| state.attempts[&it].bid.is_some());
+                let (tx, own) = (payment.tx(), self.wallet.coins_in(payment.tx()));
+                let change = own.max_by_key(|coin| (has_child(coin.outpoint), coin.value))?;
                 let (parent, locked) = (Parent { tx: tx.clone(), fee: payment.fee }, change.value);
                 let since = state.waiting_since(tx);
-                Some(Wanted {
-                    key: payment.key,
-                    claim: Claim::child_of(parent, change, locked),
-                    since,
-                })
+                let mut claim = Claim::child_of(parent, change, locked);
+                if payment.key.is_some() {
+                    let channels = total(tx.output.iter().filter(|it| !self.wallet.owns(it)));
+                    claim.budget = claim.budget.max(price_of_patience(channels).min(spare));
+                }
+                Some(Wanted { key: payment.key, claim, since })
             })
             .filter(|child| !self.would_evict(&child.claim))
             .collect()

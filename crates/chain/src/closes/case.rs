@@ -10,6 +10,7 @@ use tracing::{error, info};
 
 use super::Review;
 use crate::Close;
+use crate::books::total;
 use crate::node::Journal;
 use crate::source::Mempools;
 use crate::state::Record;
@@ -113,7 +114,11 @@ impl Case {
             }),
             None if is_abandoned => self.enforcer.abandon(),
             // A stranger may have named any output, so its spends mean nothing here.
-            None if !state.is_funded(key) => self.enforcer.wait(Vec::new()),
+            None if !state.is_funded(key) => {
+                let due = self.enforcer.funding_due(review.rates.normal);
+                review.hurried.extend(due.map(|due| (key, due)));
+                self.enforcer.wait(Vec::new())
+            }
             None => {
                 let (displaced, is_slow) =
                     (state.displaced.get(&key), since.plus(COOPERATIVE) <= height);
@@ -133,6 +138,7 @@ impl Case {
                 );
                 let funding = self.enforcer.channel().terms().funding;
                 review.watched.insert(funding);
+                review.unconfirmed.extend(tx.as_ref().map(|_| funding));
                 review.has_new_close |= self.sent_at.is_none() && tx.is_some();
                 let sent_at = tx.as_ref().map(|_| height);
                 let is_new_tip = std::mem::replace(&mut self.sent_at, sent_at) != sent_at;
@@ -149,7 +155,10 @@ impl Case {
             journal.node.report(key, Finding::Ahead(number));
             (plan.outcomes, plan.is_resolved) = (Vec::new(), false);
         }
-        plan.progress.recovered += trail.map_or(Amount::ZERO, |trail| wallet.received(&trail.tx));
+        let delivery = self.enforcer.channel().delivery_script();
+        let paid = trail.iter().flat_map(|trail| &trail.tx.output);
+        plan.progress.recovered +=
+            total(paid.filter(|it| wallet.owns(it) || Some(&*it.script_pubkey) == delivery));
         let claimed = trail.map_or(Vec::new(), |_| self.claimed_beside(&plan.claims));
         let evidence = trail.map(|trail| self.enforcer.evidence(trail, height));
         let close = self.summary(trail, &plan, since);
@@ -236,7 +245,7 @@ impl Case {
         let is_kept_out = rivals.len() >= mempools.count.max(1) && !self.is_pinned;
         let child = own.as_ref().filter(|_| !is_kept_out).and_then(|tx| {
             let raised = self.enforcer.raise(tx, rate);
-            let child = || self.enforcer.raise_agreed(tx, wallet.coin_in(tx)?.clone(), rate);
+            let child = || self.enforcer.raise_agreed(tx, wallet.coins_in(tx).next()?, rate);
             raised.or_else(|| child().filter(|child| is_slow || child.deadline.is_some()))
         });
         (own, child.into_iter().chain(BTreeMap::from_iter(rivals).into_values()).collect())

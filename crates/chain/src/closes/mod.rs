@@ -7,7 +7,7 @@ use std::fmt::Display;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use bitcoin::{OutPoint, Transaction, Txid};
+use bitcoin::{Amount, OutPoint, Transaction, Txid};
 use picket_channel::{Channel, ChannelKey, Height, Keys, Preimage};
 use picket_onchain::{Enforcer, Feerates, Finding};
 use tracing::error;
@@ -47,6 +47,10 @@ pub(crate) struct Review {
     pub rates: Feerates,
     /// The outputs whose unconfirmed spenders matter.
     pub watched: HashSet<OutPoint>,
+    /// The funding outputs for which a closing transaction is out.
+    pub unconfirmed: Vec<OutPoint>,
+    /// When each unconfirmed funding that HTLCs wait for should confirm, and their value.
+    pub hurried: HashMap<ChannelKey, (Height, Amount)>,
     /// The outputs that have lost their unconfirmed spender since the last review.
     pub vacated: HashSet<OutPoint>,
     /// Whether all that is unconfirmed goes out again, as it does at a new tip.

@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use bitcoin::{Amount, FeeRate, OutPoint, Psbt, Transaction, TxOut};
+use bitcoin::{Amount, FeeRate, OutPoint, Psbt, Transaction, TxOut, Txid};
 use picket_channel::ChannelKey;
 use picket_history::clock::unix_ms;
 use tracing::warn;
@@ -22,6 +22,8 @@ const LEASE: Duration = Duration::from_secs(600);
 const MAX_DRAFTS: usize = 100;
 const UNKNOWN: &str = "the wallet's coins go only into what `FundPsbt` has made, unchanged, within \
     ten minutes and since the last takeover";
+const HELD_BACK: &str = "the peers have signed, but the funding has not gone out, and does so only \
+    if the wallet can pay for it again";
 
 /// A coin that no other payment takes for now.
 #[derive(Clone, Debug)]
@@ -58,6 +60,24 @@ impl Handle {
                 input.final_script_witness = Some(signed.witness.clone());
             }
             Ok(psbt)
+        })
+    }
+
+    /// Whether every channel of the handed transaction `txid` is watched. Fails if it should then go
+    /// out of the wallet, and cannot.
+    pub fn is_taken_up(&self, txid: Txid) -> Result<bool> {
+        self.on_service(move |service| {
+            let state = service.journal.state();
+            let handed =
+                state.outside.handed(&txid).filter(|it| it.ended.is_none() && it.publishes);
+            if handed.is_some_and(|it| service.committed(it) < it.channels.len()) {
+                return Ok(false);
+            }
+            drop(state);
+            match service.adopt_drafts().remove(&txid) {
+                Some(why) => Err(why.context(HELD_BACK)),
+                None => Ok(true),
+            }
         })
     }
 
@@ -107,6 +127,14 @@ impl Running {
         Ok((psbt, leases))
     }
 
+    /// The coins of drafts, also of one whose lease lapses while peers sign.
+    pub(super) fn leased(&self) -> HashSet<OutPoint> {
+        let state = self.journal.state();
+        let signing =
+            state.outside.live().filter(|(_, it)| it.is_new(&state)).map(|(_, it)| &it.tx);
+        self.drafts().map(|draft| &draft.tx).chain(signing).flat_map(spent_by).collect()
+    }
+
     pub(super) fn spends_wallet(&self, tx: &Transaction) -> bool {
         spent_by(tx).iter().any(|coin| self.wallet.value_of(coin).is_some())
     }
@@ -126,20 +154,23 @@ impl Running {
         self.check_reserve_after(tx, &[], channels)
     }
 
-    /// Logs the drafts that are due as payments of the wallet's.
-    pub(super) fn adopt_drafts(&mut self) {
+    /// Logs the drafts that are due as payments of the wallet's. Returns why any is held back.
+    pub(super) fn adopt_drafts(&mut self) -> HashMap<Txid, anyhow::Error> {
         let state = self.journal.state();
         let due = self.due_handed(&state).into_iter();
         let due = due
             .filter(|(txid, it)| !state.attempts.contains_key(*txid) && self.spends_wallet(&it.tx));
         let due = Vec::from_iter(due.map(|(txid, it)| (*txid, it.tx.clone())));
         drop(state);
+        let mut held_back = HashMap::new();
         for (txid, tx) in due {
             if let Err(why) = self.adopt(tx) {
                 warn!(%txid, "a funding by PSBT is held back: {why}");
+                held_back.insert(txid, why);
             }
             self.drafts.retain(|draft| draft.tx.compute_txid() != txid);
         }
+        held_back
     }
 
     fn adopt(&self, tx: Transaction) -> Result<()> {

@@ -46,4 +46,9 @@ impl Evidence {
     pub fn rate(&self) -> FeeRate {
         self.rates.iter().copied().max().expect("it is never empty")
     }
+
+    /// The mean rate of the dearest block.
+    pub fn paid(&self) -> FeeRate {
+        FeeRate::from_sat_per_kwu(self.rate().to_sat_per_kwu() / HEADROOM)
+    }
 }

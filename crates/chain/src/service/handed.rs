@@ -39,8 +39,22 @@ impl Handle {
         if is_signed {
             fixed_id::check_signatures(tx, &spent)?;
         }
-        let tx = tx.clone();
-        self.on_service(move |service| service.examine(&tx, fee))
+        let copy = tx.clone();
+        let deposit = self.on_service(move |service| service.examine(&copy, fee))?;
+        if is_signed && self.with_state(|it| it.outside.handed(&tx.compute_txid()).is_none()) {
+            self.try_mempools(tx)?;
+        }
+        Ok(deposit)
+    }
+
+    /// Fails if each source that lets it be tried would refuse `tx`.
+    fn try_mempools(&self, tx: &Transaction) -> Result<()> {
+        let sources = self.on_service(|service| Ok(service.follower.answering()))?;
+        let refusals: Option<Vec<_>> = sources.iter().flat_map(|it| it.refusal_of(tx)).collect();
+        match refusals.unwrap_or_default().first() {
+            Some(why) => Err(anyhow!("no mempool takes the transaction: bitcoind says {why}")),
+            None => Ok(()),
+        }
     }
 
     /// Logs a transaction that has been examined, before any peer is asked to sign for it.
@@ -162,15 +176,14 @@ impl Running {
     }
 
     /// How many of its channels have a commitment that spends this very transaction.
-    fn committed(&self, handed: &Handed) -> usize {
+    pub(super) fn committed(&self, handed: &Handed) -> usize {
         let place = |key| self.fundings.get(key).map(|watch| watch.outpoint);
         handed.channels.iter().filter(|(key, at)| place(*key) == Some(*at)).count()
     }
 
-    /// How many channels may come of it. No peer is still signing two blocks later.
+    /// How many channels may come of it.
     pub(super) fn expected_of(&self, handed: &Handed, state: &State) -> usize {
-        let is_new = state.tip().is_some_and(|(tip, _)| tip < handed.since.plus(2));
-        if is_new { handed.channels.len() } else { self.committed(handed) }
+        if handed.is_new(state) { handed.channels.len() } else { self.committed(handed) }
     }
 
     /// Those that are ours to broadcast, and whose channels all have commitments.

@@ -371,11 +371,15 @@ impl Running {
         let rates = self.market.within_reason();
         let mut review = Review { vacated, resends, rates, ..Review::default() };
         self.closes.review(&self.fundings, &self.wallet, &mempools, height, &mut review);
-        let bidder = Bidder::new(&self.journal, &mut self.wallet, &mempools, height, self.market);
-        let round = bidder.run(review.claims.clone(), &self.fundings);
+        let (leased, reserve) = (self.leased(), self.needs.lock().reserve);
+        let spare = reserve.and_then(|it| self.funds.checked_sub(it)).unwrap_or_default();
+        let bidder =
+            Bidder::new(&self.journal, &mut self.wallet, leased, &mempools, height, self.market);
+        let round = bidder.run(&review, spare, &self.fundings);
         // A commitment that went out ahead of its child would give the peer time to take its place.
         review.broadcasts.splice(..0, round.raised);
         self.spent = round.spent;
+        self.stuck.closes = std::mem::take(&mut review.unconfirmed);
         self.add_live_attempts(&mut review, hash);
         self.follower.watch_mempools(&review.watched);
         if review.awaits_mempools {
@@ -418,7 +422,9 @@ impl Running {
         self.follower.retract(&(&before - &self.offered));
         for (txid, handed) in self.due_handed(&state) {
             let is_own = state.attempts.contains_key(txid) || self.spends_wallet(&handed.tx);
-            if !is_own && (sends_all || unsent.contains(txid)) {
+            let first = handed.tx.input[0].previous_output;
+            review.watched.insert(first);
+            if !is_own && (sends_all || review.vacated.contains(&first) || unsent.contains(txid)) {
                 review.broadcasts.push(vec![handed.tx.clone()]);
             }
         }

@@ -24,18 +24,22 @@ pub(super) struct Awaited {
     rise: Option<(Feerates, u32)>,
     /// When the rates fell, if the dearest source has not moved since.
     fall: Option<Instant>,
+    /// Since when one has asked for far more than they do.
+    outlier: Option<Instant>,
 }
 
 impl Running {
-    /// Takes the word of the sources that are near `best`, the longest chain's height.
-    pub(super) fn read_market(&mut self, best: u32) {
+    /// Takes the word of the sources that are not behind. A `claimed` height counts only once its blocks
+    /// have come, or a false one would silence the others.
+    pub(super) fn read_market(&mut self, claimed: u32) {
+        let best = self.tip().map_or(claimed, |(tip, _)| claimed.min(tip.0));
         let readings = self.follower.readings();
         let current = readings.iter().flatten().filter(|it| it.info.blocks + NEAR >= best);
         let quotes =
             current.map(|it| Quote { rates: it.feerates, has_estimates: it.has_estimates });
         let quotes = Vec::from_iter(quotes);
         let Some(market) = Market::of(&quotes) else { return };
-        let mut market = market.limited(self.evidence.rate());
+        let mut market = market.limited(self.evidence.rate(), self.evidence.paid());
         if market.is_corroborated || quotes.len() == readings.len() || self.tip().is_none() {
             self.awaited.rise = None;
         } else {
@@ -54,7 +58,11 @@ impl Running {
             return;
         }
 
-        self.needs.lock().unfounded_estimate = market.unfounded(self.evidence.rate());
+        let unfounded = market.unfounded(self.evidence.rate());
+        self.awaited.outlier = unfounded.map(|_| self.awaited.outlier.unwrap_or_else(Instant::now));
+        let has_lasted = self.awaited.outlier.is_some_and(|at| at.elapsed() >= ALL_ASKED_WITHIN);
+        self.needs.lock().unfounded_estimate =
+            unfounded.filter(|_| has_lasted || !market.is_corroborated);
         let before = std::mem::replace(&mut self.market, market);
         if before != market {
             self.reviewed = None;

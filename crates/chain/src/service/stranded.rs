@@ -12,13 +12,15 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use bitcoin::{Amount, Block, OutPoint, Txid};
+use bitcoin::{Amount, Block, OutPoint, Transaction, Txid};
 use picket_channel::Height;
 use tracing::{debug, error, warn};
 
 use self::orphans::Orphans;
 use super::Running;
+use crate::State;
 use crate::bidder::{Allowance, Lineage, Payment, is_oversize};
+use crate::source::Mempools;
 use crate::state::Attempt;
 
 /// A day. A displaced deposit usually confirms again at once.
@@ -34,6 +36,8 @@ pub(super) struct Stuck {
     /// For each that no mempool holds, the tip at which that began, and when the next came. They go
     /// by their first input, which a replacement keeps.
     missing: HashMap<OutPoint, (Height, Instant)>,
+    /// The funding outputs whose closing transactions were out at the last review.
+    pub closes: Vec<OutPoint>,
     pub orphans: Orphans,
 }
 
@@ -114,18 +118,29 @@ impl Running {
         orphans
     }
 
+    /// The first input of each transaction that we have out and that no mempool holds: attempts,
+    /// fundings that were handed to us, and closes.
+    fn missing(&self, state: &State, mempools: &Mempools) -> HashSet<OutPoint> {
+        let due = state.live_attempts().map(|(_, it)| it).filter(|it| it.is_due(&self.fundings));
+        let due = due.filter(|it| !self.spent.contains(&it.tx().compute_txid()));
+        // A child's parent may have a rival that does as well, and a claim may have lost a race.
+        let attempts = Vec::from_iter(due.filter(|it| {
+            !mempools.hold(it.tx()) && (it.bid.is_none() || !mempools.keep_out(&it.package))
+        }));
+        let handed = self.due_handed(state).into_iter().map(|(_, it)| &it.tx);
+        let txs = attempts.iter().map(|it| it.tx()).chain(handed.filter(|tx| !mempools.hold(tx)));
+        let first = |tx: &Transaction| tx.input[0].previous_output;
+        let with_child = HashSet::<_>::from_iter(attempts.iter().map(|it| first(&it.package[0])));
+        let closes = self.stuck.closes.iter().copied().filter(|it| !with_child.contains(it));
+        txs.map(first).chain(closes.filter(|it| mempools.spenders(it).next().is_none())).collect()
+    }
+
     /// How many transactions no source has taken, although they were sent again at a new block.
     pub(super) fn count_refused(&mut self) -> u32 {
         let (mempools, state) = (self.follower.mempools(), self.journal.state());
         let before = std::mem::take(&mut self.stuck.missing);
         let Some((tip, _)) = state.tip().filter(|_| mempools.count > 0) else { return 0 };
-        let due = state.live_attempts().map(|(_, it)| it).filter(|it| it.is_due(&self.fundings));
-        let due = due.filter(|it| !self.spent.contains(&it.tx().compute_txid()));
-        // A child's parent may have a rival that does as well, and a claim may have lost a race.
-        let is_missing = |it: &&Attempt| {
-            !mempools.hold(it.tx()) && (it.bid.is_none() || !mempools.keep_out(&it.package))
-        };
-        for first in due.filter(is_missing).filter_map(|attempt| attempt.inputs().next()) {
+        for first in self.missing(&state, &mempools) {
             let known = before.get(&first).copied().filter(|(since, _)| *since < tip);
             self.stuck.missing.insert(first, known.unwrap_or((tip, Instant::now())));
         }

@@ -149,7 +149,9 @@ impl Running {
         let (height, _) = self.tip().context("the node has not reached the chain yet")?;
         let spare = self.balance(0).1.checked_sub(self.reserve(0));
         let (mempools, market) = (self.follower.mempools(), self.market);
-        let bidder = Bidder::new(&self.journal, &mut self.wallet, &mempools, height, market);
+        let leased = self.leased();
+        let bidder =
+            Bidder::new(&self.journal, &mut self.wallet, leased, &mempools, height, market);
         bidder.bump(txid, rate, spare.unwrap_or_default(), &self.fundings)
     }
 

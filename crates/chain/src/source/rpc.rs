@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use bitcoin::amount::CheckedSum;
 use bitcoin::base64::prelude::{BASE64_STANDARD, Engine};
-use bitcoin::consensus::encode::deserialize_hex;
+use bitcoin::consensus::encode::{deserialize_hex, serialize_hex};
 use bitcoin::{Block, BlockHash, FeeRate, Network, OutPoint, Transaction, TxOut, Txid};
 use picket_config::ChainEndpoint;
 use picket_log::{Gate, GateState};
@@ -38,6 +38,9 @@ pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const BLOCK_TIMEOUT: Duration = Duration::from_secs(120);
 /// The largest block in hex, with room to spare.
 const MAX_REPLY_BYTES: u64 = 10 << 20;
+
+/// A short channel id has three bytes for a height.
+const MAX_HEIGHT: u32 = 1 << 24;
 
 /// The answer to `getblockchaininfo`.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -195,6 +198,16 @@ impl Rpc {
             self.url(),
             info.chain
         );
+        ensure!(
+            info.blocks <= info.headers
+                && info.headers < MAX_HEIGHT
+                && info.time <= u32::MAX.into(),
+            "{} claims an impossible tip: block {} of {}, at time {}",
+            self.url(),
+            info.blocks,
+            info.headers,
+            info.time
+        );
         Ok(info)
     }
 
@@ -313,6 +326,14 @@ impl Rpc {
 
     pub(super) fn is_31_or_later(&self) -> bool {
         self.is_31_or_later.load(Relaxed)
+    }
+
+    /// Why its mempool would not take `tx`, which this does not send on.
+    pub(crate) fn refusal_of(&self, tx: &Transaction) -> Result<Option<String>> {
+        let verdicts: Value = self.call("testmempoolaccept", json!([[serialize_hex(tx)], 0]))?;
+        let reason = verdicts[0]["reject-reason"].as_str();
+        let reason = reason.filter(|it| !it.ends_with("-in-mempool") && *it != "txn-already-known");
+        Ok(reason.map(|it| format!("{:?}", format!("{it:.MAX_ERROR_CHARS$}"))))
     }
 
     /// A transaction in the mempool.

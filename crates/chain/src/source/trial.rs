@@ -80,7 +80,7 @@ impl Rpc {
     }
 
     /// The same, once its trials have failed for some time.
-    pub(super) fn lasting_block_fault(&self) -> Option<String> {
+    pub(crate) fn lasting_block_fault(&self) -> Option<String> {
         let is_lasting = [HASH, BLOCK].iter().any(|it| self.faults.is_lasting(Job::Trial(it)));
         self.block_fault().filter(|_| is_lasting)
     }

@@ -1,10 +1,8 @@
 //! An outside wallet broadcasts a funding, which confirms before its channel has a commitment.
 
 use bitcoin::{Amount, OutPoint};
-use picket_chain::Offer;
 use picket_simchain::faucet;
 
-use crate::host::KEY;
 use crate::world::{CAPACITY, DEPOSIT, PEER, US, World};
 
 #[test]
@@ -14,9 +12,7 @@ fn a_funding_that_confirms_before_it_is_handed_or_signed_for_opens_its_channel()
         world.funding = world.fund_with(Amount::from_sat(CAPACITY), |world, output| {
             let (service, tx) =
                 (world.hosts[US].service().clone(), faucet::transaction(vec![output.clone()]));
-            service
-                .offer([0; 32], Offer { key: KEY, output, publishes: true, verified: None })
-                .unwrap();
+            world.offer_address(US, output);
             if is_handed_first {
                 service.hand(tx.clone(), true).unwrap();
             }

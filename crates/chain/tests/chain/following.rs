@@ -537,3 +537,95 @@ fn an_active_that_takes_over_from_0_4_0_logs_what_that_release_can_read() {
     let is_readable = world.hosts[US].ties.log.lock().iter().all(is_known);
     assert!(is_readable, "known bug core 10");
 }
+
+/// A way to `endpoint` on which each piece of an answer passes through `change`.
+fn tampered(endpoint: &ChainEndpoint, change: fn(String) -> String) -> ChainEndpoint {
+    let (listener, target) = (TcpListener::bind("127.0.0.1:0").unwrap(), endpoint.url.clone());
+    let url = format!("http://{}", listener.local_addr().unwrap()).parse().unwrap();
+    let target = target.socket_addrs(|| None).unwrap()[0];
+    let relay = move |mut near: TcpStream| -> std::io::Result<()> {
+        let (mut far, mut bytes) = (TcpStream::connect(target)?, [0; 50_000]);
+        let (mut calls, mut onward) = (near.try_clone()?, far.try_clone()?);
+        thread::spawn(move || std::io::copy(&mut calls, &mut onward));
+        while let length @ 1.. = far.read(&mut bytes)? {
+            near.write_all(change(String::from_utf8_lossy(&bytes[..length]).into()).as_bytes())?;
+        }
+        Ok(())
+    };
+    let serve = move |near| drop(thread::spawn(move || relay(near)));
+    thread::spawn(move || listener.incoming().flatten().for_each(serve));
+    ChainEndpoint { url, ..endpoint.clone() }
+}
+
+#[test]
+fn a_source_that_claims_an_impossible_height_is_named_and_left_aside() {
+    let mut world = World::new(false);
+    let endpoints = &mut world.hosts[US].options.endpoints;
+    // The answer keeps its length.
+    endpoints[0] = tampered(&endpoints[0], |text| {
+        let height = format!("{:26}", format!(r#""blocks":{}"#, u32::MAX));
+        text.replace(r#""blocks":11"#, &height).replace(r#","pruned":false"#, "")
+    });
+    world.hosts[US].take_over();
+    world.until("the fault", |world| {
+        world.hosts[US].service().source_faults().iter().any(|it| it.contains("impossible tip"))
+    });
+    world.until("a fresh view", is_fresh);
+}
+
+#[test]
+fn a_slow_source_with_the_longest_chain_is_not_left_for_a_quick_one_on_a_stale_branch() {
+    let mut world = World::new(false);
+    let (server, longer) = other_chain(&world, 0);
+    let (other, shared) = (server.client(), world.chain.blocks_since(None).unwrap().blocks);
+    shared.into_iter().rev().take(11).rev().for_each(|block| other.replay(block).unwrap());
+    world.deposit(US, DEPOSIT);
+    world.mine(2);
+    let tip = other.mine(3).unwrap().hash;
+    // Its second block comes too late to be waited for.
+    world.hosts[US].options.endpoints[0] = tampered(&longer, |text| {
+        if text.contains(SLOW_BLOCK.wait()) {
+            thread::sleep(Duration::from_millis(3_500));
+        }
+        text
+    });
+    static SLOW_BLOCK: std::sync::OnceLock<String> = std::sync::OnceLock::new();
+    let blocks = other.blocks_since(None).unwrap().blocks;
+    SLOW_BLOCK
+        .set(bitcoin::consensus::encode::serialize_hex(&blocks[blocks.len() - 2].header))
+        .unwrap();
+    world.hosts[US].take_over();
+    world.until("the longest chain", |world| {
+        world.hosts[US].view().is_some_and(|it| it.hash == tip)
+    });
+    let lines = world.hosts[US].books().lines;
+    assert_eq!(lines.iter().filter(|it| it.change_msat < 0).count(), 1, "it went back");
+}
+
+#[test]
+fn a_tie_is_not_settled_while_a_source_restarts() {
+    let mut world = World::new(false);
+    let ours = world.hosts[US].view().unwrap().hash;
+    world.hosts[US].crash();
+    world.chain.set_service(0, Service::WarmingUp).unwrap();
+    world.chain.reorg_to(1, 1, Vec::new()).unwrap();
+    world.hosts[US].take_over();
+    world.until("the source", |world| world.hosts[US].service().pulse().has_source);
+    world.hosts[US].service().wait_for_review();
+    assert_eq!(world.hosts[US].view().unwrap().hash, ours);
+    world.chain.set_service(0, Service::Normal).unwrap();
+    world.mine(0);
+}
+
+#[test]
+fn a_branch_is_left_although_the_first_source_never_had_it() {
+    let mut world = World::new(false);
+    world.hosts[US].crash();
+    world.chain.reorg_to(2, 1, Vec::new()).unwrap();
+    let (server, steady) = other_chain(&world, 0);
+    let blocks = world.chain.blocks_since(None).unwrap().blocks.into_iter();
+    blocks.rev().take(10).rev().for_each(|block| server.client().replay(block).unwrap());
+    world.hosts[US].options.endpoints[0] = steady;
+    world.hosts[US].take_over();
+    world.mine(0);
+}

@@ -25,6 +25,7 @@ mod random;
 mod sources;
 mod tricks;
 mod twins;
+mod unconfirmed;
 mod wallet;
 mod world;
 mod zero_conf;

@@ -98,25 +98,40 @@ fn nor_while_the_sound_source_gives_no_estimate() {
 }
 
 /// The blocks and the fees that a claim takes, on the word of the only source.
-fn claim_on_a_lone_estimate() -> (u32, u64) {
+fn claim_on_a_lone_estimate(sat_vb: u32) -> (u32, u64) {
     World::open(false).time_out(|world| {
         world.hosts[US].options.endpoints.truncate(1);
         world.hosts[US].take_over();
         world.set_fees(1, 2, 2);
-        world.quote(0, 1, ABSURD);
+        world.quote(0, 1, sat_vb);
     })
 }
 
 #[test]
 fn nor_on_a_node_that_has_no_other_source() {
-    let (blocks, sat) = claim_on_a_lone_estimate();
+    let (blocks, sat) = claim_on_a_lone_estimate(ABSURD);
     assert!(blocks == 2 && sat < 200_000, "{blocks} blocks and {sat} sat");
 }
 
 #[test]
-#[should_panic(expected = "known bug lone-estimate-burns-a-claim")]
 fn that_claim_costs_only_what_blocks_need() {
-    assert!(claim_on_a_lone_estimate().1 < 2_000, "known bug lone-estimate-burns-a-claim");
+    let (_, sat) = claim_on_a_lone_estimate(ABSURD);
+    assert!(sat < 2_000, "{sat} sat");
+}
+
+#[test]
+#[should_panic(expected = "known bug lone-estimate-burns-a-claim")]
+fn so_does_one_on_a_wrong_estimate_that_could_be_true() {
+    assert!(claim_on_a_lone_estimate(150).1 < 2_000, "known bug lone-estimate-burns-a-claim");
+}
+
+#[test]
+fn a_source_that_asks_many_times_what_the_other_does_is_named() {
+    let mut world = World::new(false);
+    world.set_fees(1, 2, 2);
+    world.quote(0, 1, 350);
+    world
+        .until("the alert", |world| world.hosts[US].service().needs().unfounded_estimate.is_some());
 }
 
 #[test]

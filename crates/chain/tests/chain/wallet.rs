@@ -181,7 +181,7 @@ fn a_withdrawal_that_pays_too_little_is_raised() {
 }
 
 /// Channels that peers have opened, and never fund.
-fn watch_unfunded(world: &World, keys: std::ops::Range<u64>) {
+pub fn watch_unfunded(world: &World, keys: std::ops::Range<u64>) {
     for key in keys.map(ChannelKey) {
         let watch = Watch {
             key,

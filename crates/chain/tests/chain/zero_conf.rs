@@ -4,6 +4,7 @@ use bitcoin::{Amount, OutPoint, Transaction};
 use picket_history::Kind;
 use picket_onchain::deadlines::{FUNDING, LATE};
 use picket_onchain::{CloseKind, Standing};
+use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -120,8 +121,10 @@ fn whenever_a_funding_confirms_the_balance_reaches_the_wallet() {
     for_each_seed(4, |seed| {
         let (mut rng, (mut world, funding)) = (ChaCha8Rng::seed_from_u64(seed), on_trust());
         world.hosts[US].crash();
-        for is_last in [false, false, true] {
-            world.mine([0, 1, LATE, LATE, FUNDING][rng.random_range(0..5)]);
+        let mut delays = [0, LATE, FUNDING];
+        delays.shuffle(&mut rng);
+        for (delay, is_last) in delays.into_iter().zip([false, false, true]) {
+            world.mine(delay);
             match rng.random_range(0..4) {
                 0 => world.hosts[PEER].force_close(),
                 1 => world.hosts[PEER].take_over(),
@@ -154,4 +157,28 @@ fn a_closed_channel_counts_among_the_funds_once_the_peers_funding_is_in_a_block(
     world.confirm(world.funding_input());
     world.mine(0);
     assert_eq!(limbo(&world), balance);
+}
+
+#[test]
+fn our_own_funding_is_raised_in_time_for_an_htlc() {
+    let world = World::new(false);
+    world.set_fees(1, 30, 1);
+    let mut world = in_use(world);
+    let payment = world.lock_in(US, 1_000_000, 20);
+    let htlc = World::output(&world.commitment_of(US), 1_000_000);
+    world.hosts[PEER].crash();
+    world.mine_to(payment.expiry.plus(2));
+    world.hosts[US].force_close();
+    world.confirm_by([htlc], payment.expiry.plus(24));
+}
+
+#[test]
+fn our_own_funding_is_missing_as_soon_as_it_has_lost_its_coin() {
+    let mut world = in_use(World::new(false));
+    world.funding_input();
+    world.chain.reorg(1, Vec::new()).unwrap();
+    world.mine(0);
+    assert_eq!(world.hosts[US].standing, Standing::Missing);
+    world.mine(1);
+    assert_eq!(world.hosts[US].standing, Standing::Sound);
 }

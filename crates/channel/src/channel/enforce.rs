@@ -19,6 +19,14 @@ impl Channel {
         }
     }
 
+    /// Lets our commitment take the place of an agreed close. No update can have followed that, so
+    /// the commitment is not revoked.
+    pub fn force_agreed_close(&mut self, effects: &mut Effects) {
+        if !self.stopped && matches!(self.closure(), Some(Closure::Cooperative(_))) {
+            self.emit(Event::Closed(Closure::Forced), effects);
+        }
+    }
+
     /// Closes the channel because its funding output was spent. Does nothing if it is closed.
     pub fn closed_on_chain(&mut self, effects: &mut Effects) {
         self.close(Closure::OnChain, effects);

@@ -57,10 +57,11 @@ impl Channel {
     /// Records that [`Terms::funding_output`] is deep enough at `scid`, and tells the peer.
     /// Repeating it does nothing, unless a reorganisation has moved the output.
     pub fn funding_confirmed(&mut self, env: &Env, scid: ShortChannelId, effects: &mut Effects) {
-        if self.scid == Some(scid) || self.is_closed() {
+        // A closed channel needs its place too, to end its trust and for recovery to find it.
+        if self.scid == Some(scid) || self.is_closed() && self.scid.is_some() {
             return;
         }
-        let first_time = self.usable_id().is_none();
+        let first_time = self.usable_id().is_none() && !self.is_closed();
         self.emit(Event::FundingConfirmed(scid), effects);
         if first_time && (self.is_reestablished() || self.is_ready_ahead_of_reestablish()) {
             self.send_channel_ready(&env.keys.channel(self.key), effects);

@@ -100,8 +100,8 @@ pub async fn measure(instance: &Instance, active: &Active) -> Activity {
         (
             needs.refused as usize,
             1,
-            "transactions are refused by every chain source; `picket transactions` lists them, \
-             and the log has bitcoind's reasons",
+            "transactions are refused by every chain source; `picket transactions` lists the \
+             wallet's, and the log has bitcoind's reasons",
         ),
         (
             unsaved,

@@ -78,12 +78,13 @@ impl Ties {
         if step == Step::Verify {
             return Ok(());
         }
+        let txid = tx.compute_txid();
         self.on_chain(consent, |chain| chain.hand(tx, publishes))?;
         for (&(key, at), gain) in channels.iter().zip(gains) {
             // One that has just failed is reported below.
             self.on_owner(key, move |shard| shard.resume_with(key, at, gain)).ok();
         }
-        while !self.are_signed(channels)? {
+        while !(self.are_signed(channels)? && chain.is_taken_up(txid).map_err(refused)?) {
             sleep(LOOK_EVERY);
         }
         Ok(())
@@ -169,9 +170,10 @@ impl Funder for Ties {
         };
         let handed = self.active().chain.with_state(|it| it.outside().handed(&at.txid).cloned());
         let is_mined = self.active().chain.with_state(|it| it.is_funded(offer.key));
+        let is_taken_up = || self.active().chain.is_taken_up(at.txid).map_err(refused);
         // Its own caller has yet to ask for the broadcast, if another channel's step had it signed.
         match handed.filter(|handed| handed.publishes || !offer.publishes || is_mined) {
-            Some(handed) if self.are_signed(&handed.channels)? => {
+            Some(handed) if self.are_signed(&handed.channels)? && is_taken_up()? => {
                 picket_api::Node::commit_turns(self).map(|()| Some(at))
             }
             _ => Ok(None),

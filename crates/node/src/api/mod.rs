@@ -82,6 +82,22 @@ impl Ties {
             .map_err(|error| consent.refusal().unwrap_or_else(|| refused(error)))
     }
 
+    /// Whether the channel has an agreed close that is in no block. Fails if a mempool holds that.
+    fn has_lost_agreed_close(&self, key: ChannelKey) -> Result<bool, Failure> {
+        let chain = &self.active().chain;
+        let agreed =
+            self.on_owner(key, move |it| snapshot::agreed_close(&it.state().link(key)?.channel))?;
+        match agreed.filter(|_| chain.with_state(|it| it.trail(key).is_none())) {
+            Some(txid) if chain.sources_at_tip().iter().any(|it| it.unconfirmed(txid).is_ok()) => {
+                Err(refused(format!(
+                    "its close by agreement, {txid}, is in the mempool, where a child of its output \
+                     can raise it; it can be forced only if it drops out"
+                )))
+            }
+            unconfirmed => Ok(unconfirmed.is_some()),
+        }
+    }
+
     fn ensure_live(&self) -> Result<(), Failure> {
         self.0.moving.unfinished().map_or(Ok(()), |_| Err(refused(picket_router::moving::NOT_LIVE)))
     }
@@ -274,7 +290,9 @@ impl Node for Ties {
             self.active().chain.with_state(|it| it.outside().check_payee(to)).map_err(refused)?;
         }
         let force = how == Closing::ByForce;
+        let replaces = force && self.has_lost_agreed_close(key)?;
         let close = move |shard: &mut Shard| match how {
+            Closing::ByForce if replaces => shard.force_agreed_close(key).map(Ok),
             Closing::ByForce => shard.close_for_operator(key, true).map(Ok),
             Closing::ByAgreement(order) => shard.close_as_ordered(key, &order),
         };

@@ -101,7 +101,7 @@ pub async fn progress(Active { workers, chain, .. }: &Active, key: ChannelKey) -
     Some(Progress { stage, htlcs, closing, confirmed })
 }
 
-fn agreed_close(channel: &picket_channel::Channel) -> Option<Txid> {
+pub fn agreed_close(channel: &picket_channel::Channel) -> Option<Txid> {
     match channel.closure() {
         Some(Closure::Cooperative(tx)) => Some(tx.compute_txid()),
         _ => None,

@@ -162,6 +162,13 @@ impl Enforcer {
         Some(self.for_htlcs(Claim::child_of(parent, share, locked), Amount::ZERO, rate))
     }
 
+    /// When the funding should confirm, so that a commitment can follow in time for the HTLCs, and
+    /// their value at the going `rate`.
+    pub fn funding_due(&self, rate: FeeRate) -> Option<(Height, Amount)> {
+        let (by, stake) = deadlines::for_commitment(&self.channel, rate)?;
+        Some((Height(by.0.saturating_sub(deadlines::CONFIRM / 2)), stake))
+    }
+
     /// Gives `child` the deadline of the HTLCs that wait for its parent, and their stake or `forfeit`.
     fn for_htlcs(&self, child: Claim, forfeit: Amount, rate: FeeRate) -> Claim {
         let child = match deadlines::for_commitment(&self.channel, rate) {

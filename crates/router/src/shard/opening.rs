@@ -16,6 +16,8 @@ use crate::{Funds, Item, Link};
 /// Channels that are opening or unconfirmed cost their peers nothing, so they are limited.
 const MAX_UNFUNDED_PER_PEER: usize = 128;
 const MAX_UNFUNDED: usize = 16_384;
+/// So many more may have closed unconfirmed, as one does that a broken connection made its peer forget.
+const MAX_DISOWNED_PER_PEER: usize = 896;
 /// What a peer that has a confirmed channel may open however many strangers are waiting.
 const RESERVED_PER_PARTNER: usize = 4;
 
@@ -60,12 +62,12 @@ impl Openings {
         openings.find(|opening| opening.temporary_id() == temporary_id).map(Opening::id)
     }
 
-    fn has_room(&self, peer: NodeId, is_partner: bool, shards: usize) -> bool {
+    fn has_room(&self, peer: NodeId, is_partner: bool, closed: usize, shards: usize) -> bool {
         let unconfirmed = self.unconfirmed.range((peer, ChannelKey(0))..=(peer, ChannelKey(!0)));
         let of_peer = unconfirmed.count() + self.negotiating.get(&peer).map_or(0, BTreeMap::len);
         let is_full = self.negotiating_count + self.unconfirmed.len() >= MAX_UNFUNDED / shards;
         match (is_full, is_partner) {
-            (false, _) => of_peer < MAX_UNFUNDED_PER_PEER,
+            (false, _) => of_peer < MAX_UNFUNDED_PER_PEER + closed.min(MAX_DISOWNED_PER_PEER),
             (true, true) => of_peer < RESERVED_PER_PARTNER,
             (true, false) => false,
         }
@@ -111,9 +113,10 @@ impl Shard {
         if self.admission.storage.is_crowded() {
             return self.refuse_opening(peer, id, "no room for more channels; try again later");
         }
-        let mut channels = self.channels_with(peer).into_iter().filter_map(|key| self.channel(key));
-        let is_partner = channels.any(|channel| channel.scid().is_some());
-        if !self.openings.has_room(peer, is_partner, self.directory.shards()) {
+        let channels = || self.channels_with(peer).into_iter().filter_map(|key| self.channel(key));
+        let is_partner = channels().any(|channel| channel.scid().is_some());
+        let closed = channels().filter(|it| it.is_closed() && it.scid().is_none()).count();
+        if !self.openings.has_room(peer, is_partner, closed, self.directory.shards()) {
             return self.refuse_opening(peer, id, "too many channels are waiting for funding");
         }
         let (key, env) = (ChannelKey(self.rng.random()), self.settings.env(&self.chain));

@@ -72,6 +72,15 @@ impl Shard {
         Ok(begun.unwrap_or(Err("it is gone")))
     }
 
+    /// Has our commitment broadcast in place of an agreed close that cannot confirm.
+    pub fn force_agreed_close(&mut self, key: ChannelKey) -> Result<(), InDoubt> {
+        if self.state.link(key).is_some_and(|link| link.in_doubt || link.channel.is_stopped()) {
+            return Err(InDoubt::HeldBack);
+        }
+        self.decide(key, |channel, _, effects| channel.force_agreed_close(effects));
+        Ok(())
+    }
+
     fn check_doubt(&self, key: ChannelKey) -> Result<(), InDoubt> {
         match self.state.link(key) {
             Some(link) if link.is_in_doubt() => Err(InDoubt::StaysOpen),

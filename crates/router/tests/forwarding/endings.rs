@@ -194,3 +194,38 @@ also_with_lifted_limits!(
     an_incoming_htlc_is_failed_before_it_expires_if_the_close_downstream_is_stuck,
     a_replayed_onion_is_not_forwarded_even_by_a_successor,
 );
+
+#[test]
+fn an_agreed_close_can_be_forced_but_not_in_doubt() {
+    let mut node = Fixture::new();
+    let key = node.key(PAYER);
+    node.turn(PAYER, |shard| shard.close(key));
+    node.settle();
+    crate::doubt::restart_in_doubt(&mut node);
+    node.turn(PAYER, |shard| assert!(shard.force_agreed_close(key).is_err()));
+    assert!(matches!(node.channel(PAYER).closure(), Some(Closure::Cooperative(_))));
+    node.turn(PAYER, |shard| shard.vouch(key));
+    node.turn(PAYER, |shard| shard.force_agreed_close(key).unwrap());
+    node.take_over();
+    assert_eq!(node.channel(PAYER).closure(), Some(&Closure::Forced));
+}
+
+#[test]
+fn openings_that_closed_unconfirmed_do_not_lock_their_peer_out() {
+    let mut node = Fixture::without_channels([usual_limits(), usual_limits()], |_| ());
+    node.connect(PAYER);
+    for number in 0..130 {
+        let id = node.node_id();
+        node.peers[PAYER].act(|peer, env, effects| {
+            peer.channel = None;
+            peer.opening = Opening::propose(env, ChannelKey(number), id, halved(), effects).ok();
+        });
+        node.settle();
+        node.turn(PAYER, |shard| {
+            let open = shard.state().links().find(|it| !it.channel.is_closed());
+            shard.force_close(open.unwrap().channel.key(), "the peer has lost updates");
+        });
+        node.take_last_sent(PAYER);
+    }
+    assert_eq!(node.shards[PAYER].state().links().len(), 130);
+}

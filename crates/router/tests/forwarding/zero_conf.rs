@@ -306,3 +306,19 @@ fn no_update_is_signed_under_a_peers_alias_that_is_another_channels_id() {
     let named = Vec::from_iter(node.heard(RECEIVER, 258).iter().map(|it| named(&it[..])));
     assert!(!named.is_empty() && !named.contains(&scid(PAYER).0), "{named:?}");
 }
+
+#[test]
+fn a_channel_that_has_closed_frees_the_bound_once_its_funding_confirms() {
+    let mut node = trusting(1, Level::TWO);
+    node.open_by_peer(PAYER, at_once());
+    node.pay(Payment::new(2));
+    node.settle();
+    let key = node.key(PAYER);
+    node.hang_up(PAYER);
+    node.turn(PAYER, |shard| shard.force_close(key, "the operator closed the channel"));
+    node.turn(PAYER, |shard| shard.handle_finding(key, Finding::Confirmed(scid(PAYER))));
+    for _ in 0..2 {
+        assert_eq!(offer(&mut node, RECEIVER, at_once()), Ok(0));
+        node.take_over();
+    }
+}

@@ -101,7 +101,11 @@ impl Channels {
 /// As `ClosedChannels` will list it, from the time that it has confirmed.
 fn summary(key: ChannelKey, close: &Close, lnd: &Lnd) -> Option<ChannelCloseSummary> {
     let is_resolved = close.is_resolved || close.confirmed.is_some();
-    let one = BTreeMap::from([(key, Close { is_resolved, ..close.clone() })]);
+    let mut close = Close { is_resolved, ..close.clone() };
+    // Our balance is settled although it has yet to be swept. HTLCs are not.
+    let due = (close.progress.recovered + close.progress.limbo).min(close.balance);
+    close.progress.recovered = close.progress.recovered.max(due);
+    let one = BTreeMap::from([(key, close)]);
     closing::closed(&one, &ClosedChannelsRequest::default(), &lnd.0.config).channels.pop()
 }
 
