@@ -8,9 +8,9 @@ Rank 2. Fixed.
 
 **Cause.** Any one answer, of either family, showed that the uplink was up. So its return revived no connection.
 
-**Fix.** Only the family with most of the tested capacity counts. The routed case is [relay-3](relay-3.md).
+**Fix.** An outage of the family with most of the tested capacity counts too. Counting only that one caused [mixed-1](mixed-1.md). The routed case is [relay-3](relay-3.md).
 
-**Test.** `one_small_peer_of_the_other_family_does_not_speak_for_the_uplink` covers only the choice of family. The lab has no IPv6, so the whole was shown by the tester's scripts.
+**Test.** `an_outage_of_all_peers_or_of_the_main_family_ends_at_its_first_answer` uses the new interface, so it was not run on the old code. The lab has no IPv6, so the whole was shown by the tester's scripts.
 
 **Cost.** None.
 

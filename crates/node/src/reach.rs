@@ -68,11 +68,22 @@ impl Targets {
     }
 }
 
-/// Whether IPv4 has most of the weight of these `peers`. Either family's uplink can fail alone, so only
-/// the answers of that one show an outage and its end.
-pub fn is_mostly_ipv4(peers: &[(SocketAddr, f32)]) -> bool {
-    peers.iter().filter(|(address, _)| address.is_ipv4()).map(|(_, weight)| weight).sum::<f32>()
-        >= 0.5
+/// A way to peers that can fail, and return.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Uplink {
+    Whole,
+    /// IPv4 or IPv6, whichever has most of the tested peers' weight.
+    MainFamily,
+}
+
+impl Uplink {
+    pub const ALL: [Self; 2] = [Self::Whole, Self::MainFamily];
+
+    /// Those that work if `peer`, of these `peers`, answers.
+    pub fn shown_by(peer: SocketAddr, peers: &[(SocketAddr, f32)]) -> &'static [Self] {
+        let ipv4: f32 = peers.iter().filter(|it| it.0.is_ipv4()).map(|it| it.1).sum();
+        if peer.is_ipv4() == (ipv4 >= 0.5) { &Self::ALL } else { &[Self::Whole] }
+    }
 }
 
 /// Those of the `peers` that [`Targets`] may choose.
@@ -98,14 +109,20 @@ pub struct Record {
     pub tests: picket_succession::Record,
     /// Each with the time at which it came.
     others: [(Other, Time); 2],
-    tests_without_peers: u32,
-    peer_answered: Option<Instant>,
+    /// For each [`Uplink`].
+    tests_without_peers: [u32; 2],
+    peer_answered: [Option<Instant>; 2],
 }
 
 impl Default for Record {
     fn default() -> Self {
         let others = [(); 2].map(|()| (Other::default(), Time::now()));
-        Self { tests: Default::default(), others, tests_without_peers: 0, peer_answered: None }
+        Self {
+            tests: Default::default(),
+            others,
+            tests_without_peers: [0; 2],
+            peer_answered: [None; 2],
+        }
     }
 }
 
@@ -129,16 +146,24 @@ impl Record {
 
     /// Whether a peer answered within so short a time.
     pub fn peer_answered_within(&self, time: Duration) -> bool {
-        self.peer_answered.is_some_and(|at| at.elapsed() <= time)
+        self.peer_answered[Uplink::Whole as usize].is_some_and(|at| at.elapsed() <= time)
     }
 
-    /// Returns the length of the outage that this ends, if any.
-    pub fn note_peers(&mut self, has_answered: bool) -> Option<Duration> {
-        let silence = self.peer_answered.map_or(Duration::MAX, |at| at.elapsed());
-        self.peer_answered = has_answered.then(Instant::now).or(self.peer_answered);
-        self.tests_without_peers += u32::from(!has_answered);
-        (has_answered && std::mem::take(&mut self.tests_without_peers) >= OUTAGE_TESTS)
-            .then_some(silence)
+    /// A peer has answered over these `uplinks`. Returns the length of the outage that this ends, if any.
+    pub fn note_answer(&mut self, uplinks: &[Uplink]) -> Option<Duration> {
+        let outage = |&it: &Uplink| {
+            let before = self.peer_answered[it as usize].replace(Instant::now());
+            (std::mem::take(&mut self.tests_without_peers[it as usize]) >= OUTAGE_TESTS)
+                .then(|| before.map_or(Duration::MAX, |at| at.elapsed()))
+        };
+        uplinks.iter().filter_map(outage).max()
+    }
+
+    /// A test of all peers has ended, with answers over these `uplinks` only.
+    pub fn note_test(&mut self, uplinks: &[Uplink]) {
+        for silent in Uplink::ALL.into_iter().filter(|it| !uplinks.contains(it)) {
+            self.tests_without_peers[silent as usize] += 1;
+        }
     }
 }
 
@@ -171,10 +196,16 @@ mod tests {
     }
 
     #[test]
-    fn one_small_peer_of_the_other_family_does_not_speak_for_the_uplink() {
-        let (four, six) = (address(1), "[2001:db8::1]:9735".parse().unwrap());
-        assert!(is_mostly_ipv4(&[(six, 0.1), (four, 0.9)]));
-        assert!(!is_mostly_ipv4(&[(six, 0.9), (four, 0.1)]));
+    fn an_outage_of_all_peers_or_of_the_main_family_ends_at_its_first_answer() {
+        let (large, small) = (address(1), "[2001:db8::1]:9735".parse().unwrap());
+        let shown = |peer| Uplink::shown_by(peer, &[(small, 0.1), (large, 0.9)]);
+        let ends_outage = |answering: Option<SocketAddr>, returned| {
+            let mut record = Record::default();
+            (0..OUTAGE_TESTS).for_each(|_| record.note_test(answering.map_or(&[], shown)));
+            record.note_answer(shown(returned)).is_some()
+        };
+        assert!(ends_outage(None, small) && ends_outage(Some(small), large));
+        assert!(!ends_outage(Some(large), small));
     }
 
     #[test]

@@ -14,7 +14,7 @@ use picket_transport::reach::{HEAD_START, Knocks, any_answers};
 
 use super::{sources, succession};
 use crate::instance::Instance;
-use crate::reach::{LANES, Targets, is_mostly_ipv4, sample};
+use crate::reach::{LANES, Targets, Uplink, sample};
 
 /// How often each lane makes a test.
 const ROUND: Duration = Duration::from_secs(1);
@@ -121,8 +121,8 @@ fn test_peers(
     gate: Option<&Gate>,
     turn: usize,
 ) -> f32 {
-    let note = |has_answered| {
-        let outage = instance.health.reach.lock().note_peers(has_answered);
+    let note = |uplinks| {
+        let outage = instance.health.reach.lock().note_answer(uplinks);
         if let Some((active, outage)) = instance.active.get().zip(outage) {
             tracing::info!("peers answer again; reviving their connections");
             active.workers.announce_uplink(outage);
@@ -133,15 +133,14 @@ fn test_peers(
     let mut peers = peers.to_vec();
     let first = turn % peers.len();
     peers.rotate_left(first);
-    let (is_ipv4, mut has_uplink) = (is_mostly_ipv4(&peers), false);
+    let mut working = Vec::new();
     let mut answers = |wave: &[(SocketAddr, f32)], wait: Duration| {
         wave.iter().for_each(|(address, _)| knocks.send(*address));
         let until = Instant::now() + wait;
         let answers = std::iter::from_fn(|| knocks.next_answer(until)).inspect(|&index| {
-            if peers[index].0.is_ipv4() == is_ipv4 {
-                has_uplink = true;
-                note(true);
-            }
+            let uplinks = Uplink::shown_by(peers[index].0, &peers);
+            working.extend(uplinks);
+            note(uplinks);
         });
         answers.fold(0.0, |share, index| share + peers[index].1)
     };
@@ -153,9 +152,7 @@ fn test_peers(
         return presumed;
     }
     share += answers(&peers[1..], ANSWER_WITHIN - HEAD_START);
-    if !has_uplink {
-        note(false);
-    }
+    instance.health.reach.lock().note_test(&working);
     share
 }
 
