@@ -7,12 +7,13 @@
 //! the ACK of one has merged it with later bytes and backed off. It heeds only an error that quotes
 //! that segment, and none at all once the ACK has come, which leaves the later bytes waiting.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use picket_log::Time;
 
+use super::packets;
 use crate::backoff::{doublings, unreachable};
 
 /// At most 40 MB. Beyond it, new packets are dropped.
@@ -90,7 +91,24 @@ impl Waiting {
         if std::mem::replace(&mut self.carrier, carrier) != carrier {
             self.unconfirmed.drain(..).rev().for_each(|(_, packet)| self.unsent.push_front(packet));
             if carrier.is_some() {
+                self.drop_ended();
                 self.hurry_peers(now);
+            }
+        }
+    }
+
+    /// The node has since spoken to those peers over other connections, so what waits here is old.
+    fn drop_ended(&mut self) {
+        let mut ended = HashSet::new();
+        for packet in std::mem::take(&mut self.unsent).into_iter().rev() {
+            let is_old = packets::segment(&packet).is_some_and(|(_, tcp)| {
+                let connection =
+                    (tcp.source_port(), packets::destination(&packet), tcp.destination_port());
+                ended.extend(tcp.rst().then_some(connection));
+                !tcp.rst() && ended.contains(&connection)
+            });
+            if !is_old {
+                self.unsent.push_front(packet);
             }
         }
     }
@@ -136,6 +154,21 @@ mod tests {
         assert!(!waiting.send(9, at(200), |_| false));
         waiting.follow(Some(1), at(250));
         assert_eq!(sent(&mut waiting, at(250)), [50, 120, 200]);
+    }
+
+    #[test]
+    fn of_a_connection_that_ended_in_the_dark_only_the_reset_goes() {
+        let to = |peer, is_reset| {
+            let ip = etherparse::PacketBuilder::ipv4([169, 254, 97, 1], [192, 0, 2, peer], 64);
+            let (tcp, mut packet) = (ip.tcp(9735, 40_000, 1, 512), Vec::new());
+            if is_reset { tcp.rst() } else { tcp }.write(&mut packet, &[]).unwrap();
+            packet
+        };
+        let (mut waiting, all) =
+            (Waiting::default(), [to(1, false), to(2, false), to(1, true), to(1, false)]);
+        all.iter().for_each(|packet| waiting.push(packet));
+        waiting.follow(Some(0), at(0));
+        assert_eq!(waiting.unsent, &all[1..]);
     }
 
     #[test]
