@@ -31,6 +31,6 @@ and 0.7.0 sends them all when the relay returns. The check was right: the node s
 **Test.** `test_a_stale_reestablishment_on_an_older_connection` and `..._on_the_same_connection`, in `lab/check`. Both failed with the loose rule. They replace the test that asked for the excuse.
 A real node with the sabotage `resume_behind` resumed one revocation behind, in one of six runs. That was caught, also when we moved the message onto the older connection in the record.
 
-**Cost.** A run behind a proxy or at the hosts' own addresses can fail on such packets for as long as the node sends them.
+**Cost.** None. The node [no longer sends such packets](ended-connections-speak-late.md).
 
 **Failed attempts.** Two runs that lost one standby at a time, soon after a takeover, gave no alarm. The second relay must go within a round trip of the new handshakes.

@@ -12,4 +12,4 @@ Rank 2. Fixed. It is also setup-4.
 
 **Test.** `a_proof_of_the_move_lets_the_command_finish` and `one_that_fails_after_the_proof_is_repeated`. Both fail with the old rule.
 
-**Cost.** A command that always fails is tried every 10 s, even after the address was moved by hand.
+**Cost.** A command that fails after the proof runs up to five more times. See [mixed-3](mixed-3.md).

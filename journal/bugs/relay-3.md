@@ -12,6 +12,6 @@ Rank 2. Fixed.
 
 **Test.** `a_dark_entry_is_avoided_only_while_another_host_reaches_most_peers` fails with the old rule.
 
-**Cost.** If most large peers go dark while those that can be dialled still answer, the address moves on trial.
+**Cost.** None, since [mixed-5](mixed-5.md).
 
 **Left.** With no peer that has an IP address there are no tests, so nothing moves. Fixed entries are not judged so, since giving one up ends its connections.

@@ -28,6 +28,8 @@ pub struct Connection {
     pub is_narrow: bool,
     /// It passes nothing.
     pub is_dark: bool,
+    /// Its peer can be dialled, and so is of the kind that hosts test their reach on.
+    pub has_address: bool,
 }
 
 /// Shares of the largest connected peers. One peer alone has none.
@@ -87,7 +89,7 @@ impl Entries {
     /// Takes in a look at the connections, and returns the hosts to avoid. It is never all three.
     ///
     /// Dark peers may be gone for every host. They count against one only while another `reaches`
-    /// most of the peers in its tests.
+    /// most of the peers in its tests, and most such peers are among them.
     pub fn judge(
         &mut self,
         now: Time,
@@ -97,8 +99,9 @@ impl Entries {
         for (host, since) in self.stalled_since.iter_mut().enumerate() {
             let is_there = |it: &Connection| it.entry == Some(host);
             let there = Vec::from_iter(connections.iter().copied().filter(is_there));
-            let counts_dark =
-                (0..3).any(|other| other != host && reaches[other] > Some(MOST_PEERS));
+            let dialable = Vec::from_iter(there.iter().copied().filter(|it| it.has_address));
+            let counts_dark = Stalls::of(&dialable).any > MOST_PEERS
+                && (0..3).any(|other| other != host && reaches[other] > Some(MOST_PEERS));
             let is_stalled = |it: &Connection| it.is_narrow || it.is_dark && counts_dark;
             let is_at_fault = share(&there, is_stalled) > MOST_PEERS
                 && share(connections, |it| is_stalled(it) && is_there(it)) > SOME_PEERS;

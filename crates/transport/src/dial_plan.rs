@@ -55,6 +55,9 @@ struct Kept {
     addresses: Vec<SocketAddress>,
     /// Counts unanswered dials, so that each goes to the next address.
     rotation: usize,
+    /// The same among the addresses of a name, and how many that had.
+    place_in_name: usize,
+    found_for_name: usize,
     failures: i32,
     slot: Option<Slot>,
     dial: Option<ConnId>,
@@ -63,7 +66,15 @@ struct Kept {
 impl Kept {
     /// The first address is the last that worked.
     fn start_afresh(&mut self) {
-        (self.rotation, self.failures) = (0, 0);
+        (self.rotation, self.place_in_name, self.found_for_name, self.failures) =
+            Default::default();
+    }
+
+    fn next_address(&mut self) {
+        self.place_in_name += 1;
+        if self.place_in_name >= std::mem::take(&mut self.found_for_name) {
+            (self.rotation, self.place_in_name) = (self.rotation + 1, 0);
+        }
     }
 }
 
@@ -99,7 +110,8 @@ impl DialPlan {
             return false;
         }
         let kept = self.peers.entry(peer).or_default();
-        (kept.addresses, kept.rotation, kept.failures) = (addresses, 0, 0);
+        kept.addresses = addresses;
+        kept.start_afresh();
         true
     }
 
@@ -140,7 +152,7 @@ impl DialPlan {
         let Some(kept) = self.peers.get_mut(&peer) else { return };
         let mut ceiling = SLOWEST_RETRY;
         match outcome {
-            Outcome::Unanswered => kept.rotation += 1,
+            Outcome::Unanswered => kept.next_address(),
             Outcome::Refused if kept.failures < REFUSED_RETRIES => ceiling = REFUSED_RETRY,
             Outcome::Lasted(time) if time >= STABLE_AFTER => kept.start_afresh(),
             Outcome::Refused | Outcome::Lasted(_) => {}
@@ -172,10 +184,11 @@ impl DialPlan {
     }
 
     /// Which of the addresses that were `found` for a name of `peer` has its turn. IPv4 goes first.
-    pub fn choose(&self, peer: &PublicKey, mut found: Vec<SocketAddr>) -> Option<SocketAddr> {
-        let kept = self.peers.get(peer)?;
+    pub fn choose(&mut self, peer: &PublicKey, mut found: Vec<SocketAddr>) -> Option<SocketAddr> {
+        let kept = self.peers.get_mut(peer)?;
+        kept.found_for_name = found.len();
         found.sort();
-        Some(found[kept.rotation.checked_div(kept.addresses.len())?.checked_rem(found.len())?])
+        found.get(kept.place_in_name).copied()
     }
 
     /// The dial to `peer` that has not yet reached the peer's `init`.
@@ -205,7 +218,7 @@ mod tests {
 
     #[test]
     fn a_names_addresses_are_tried_in_turn() {
-        let (mut plan, peer, now) = keeping(&["peer.example:9735"]);
+        let (mut plan, peer, now) = keeping(&["peer.example:9735", "other.example:9735"]);
         let [six, four] = ["[2001:db8::1]:9735", "192.0.2.1:9735"].map(|it| it.parse().unwrap());
         for expected in [four, six].repeat(20) {
             assert_eq!(plan.choose(&peer, vec![six, four]), Some(expected));

@@ -47,6 +47,7 @@ pub(super) fn watch(instance: &Arc<Instance>) {
                 entry: if routed.is_some() { path.and(carrier) } else { path },
                 is_narrow: progress.stall == Some(Stall::Narrow),
                 is_dark: progress.stall == Some(Stall::Dark),
+                has_address: progress.has_address,
             }
         };
         let connections =

@@ -3,7 +3,7 @@
 use std::process::Stdio;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use nix::sys::signal::{Signal, killpg};
 use nix::unistd::Pid;
 use picket_entry::Request;
@@ -14,6 +14,10 @@ use tokio::time::{sleep, timeout};
 
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 const HUNG_AFTER: Duration = Duration::from_secs(15);
+/// Once the move is proved, a command may only be waiting for a cloud's report, and a repeat may
+/// take the address away again. So it gets this much longer, and only so many more tries.
+const GRACE_ONCE_PROVEN: Duration = Duration::from_secs(105);
+const REPEATS_ONCE_PROVEN: u32 = 5;
 /// The wait after a command has failed. It doubles, up to the wait after one that has succeeded.
 const FIRST_RETRY: Duration = Duration::from_millis(500);
 const REPEAT_AFTER: Duration = Duration::from_secs(10);
@@ -48,9 +52,15 @@ async fn until(holds: impl Fn() -> bool) {
 
 /// Ends once the command has succeeded, and a packet has proved the move.
 async fn repeat(command: &mut Command, is_proven: impl Fn() -> bool) {
-    let mut retry = FIRST_RETRY;
+    let (mut retry, mut repeats) = (FIRST_RETRY, 0);
     loop {
-        if let Err(error) = run(command).await {
+        if let Err(error) = run(command, &is_proven).await {
+            repeats += u32::from(is_proven());
+            if repeats > REPEATS_ONCE_PROVEN {
+                return tracing::error!(
+                    "`entry.move_command` keeps failing, though packets arrive: {error:#}"
+                );
+            }
             tracing::error!("`entry.move_command` failed, and is tried again: {error:#}");
             sleep(retry).await;
             retry = REPEAT_AFTER.min(2 * retry);
@@ -60,13 +70,20 @@ async fn repeat(command: &mut Command, is_proven: impl Fn() -> bool) {
     }
 }
 
-async fn run(command: &mut Command) -> Result<()> {
+async fn run(command: &mut Command, is_proven: impl Fn() -> bool) -> Result<()> {
     command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());
     let mut child = command.process_group(0).spawn().context("cannot run it")?;
     let group = Group(Pid::from_raw(child.id().context("it has no id")?.try_into()?));
     tokio::spawn(log(child.stdout.take().expect("it is piped")));
     tokio::spawn(log(child.stderr.take().expect("it is piped")));
-    let status = timeout(HUNG_AFTER, child.wait()).await.context("it hung, and was killed")??;
+    let hung = async {
+        sleep(HUNG_AFTER).await;
+        _ = timeout(GRACE_ONCE_PROVEN, until(|| !is_proven())).await;
+    };
+    let status = select! {
+        status = child.wait() => status?,
+        () = hung => bail!("it hung, and was killed"),
+    };
     std::mem::forget(group);
     ensure!(status.success(), "{status}");
     Ok(())
@@ -117,6 +134,11 @@ mod tests {
     async fn one_that_fails_after_the_proof_is_repeated() {
         let script = "if [ -e begun ]; then touch done; fi; touch begun; false";
         assert!(finishes_within(10, script, Request::Keep).await);
+    }
+
+    #[tokio::test]
+    async fn a_slow_one_is_not_taken_for_hung_once_the_move_is_proved() {
+        assert!(finishes_within(30, "touch begun; sleep 16; touch done", Request::Keep).await);
     }
 
     #[tokio::test]

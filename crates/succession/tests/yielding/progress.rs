@@ -6,13 +6,14 @@ use picket_succession::{Connection, Entries};
 
 use super::*;
 
-/// A letter for each peer: `n` is narrow, `d` is dark, and `.` moves.
+/// A letter for each peer: `n` is narrow, `d` is dark, `w` is dark and has no address, and `.` moves.
 fn connections(capacities_sat: &[u64], states: &str) -> Vec<Connection> {
     let connection = |(&capacity_sat, state)| Connection {
         capacity_sat,
         entry: None,
         is_narrow: state == 'n',
-        is_dark: state == 'd',
+        is_dark: matches!(state, 'd' | 'w'),
+        has_address: state != 'w',
     };
     capacities_sat.iter().cycle().zip(states.chars()).map(connection).collect()
 }
@@ -153,5 +154,6 @@ fn a_dark_entry_is_avoided_only_while_another_host_reaches_most_peers() {
     };
     assert!(is_avoided("dddd.", [0.2, 1.0, 1.0]) && is_avoided("ddddd", [1.0; 3]));
     assert!(!is_avoided("dddd.", [0.2; 3]) && !is_avoided("dddd.", [1.0, 0.2, 0.2]));
+    assert!(is_avoided("wwwdd", [1.0; 3]) && !is_avoided("www..", [1.0; 3]));
     assert!(!is_avoided("dd...", [1.0; 3]) && !is_avoided("d", [1.0; 3]));
 }

@@ -33,6 +33,8 @@ pub struct Progress {
     pub inner: Option<Ipv4Addr>,
     /// `None` if it moves, or is idle.
     pub stall: Option<Stall>,
+    /// Whether its peer can be dialled.
+    pub has_address: bool,
 }
 
 impl Endpoint {
@@ -46,8 +48,11 @@ impl Endpoint {
         let connection = &mut self.connections[*self.live.get(peer)?];
         connection.look_for_stall();
         let (inner, stall) = (connection.socket.inner(), connection.vitals.stall);
-        (self.passages.of(inner).is_open() && !connection.is_proxied())
-            .then_some(Progress { inner, stall })
+        (self.passages.of(inner).is_open() && !connection.is_proxied()).then_some(Progress {
+            inner,
+            stall,
+            has_address: self.plan.can_dial(peer),
+        })
     }
 
     /// An idle connection shows no stall, so now and then this gives it a large ping and pong to carry.
