@@ -132,6 +132,14 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: An arbiter does not vote, so two more failures would stop the node.
+      - alert: PicketStoreLinkDown
+        expr: >-
+          max(picket_store_unheard + picket_arbiters_cut_off) > 0
+          and sum(picket_store_voting) == 3 and max(picket_arbiters_voting) == max(picket_arbiters)
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Two store members that are up do not hear each other. `picket store status` names them.
       - alert: PicketArbiterWaits
         expr: max(picket_arbiters_waiting) > 0
         labels: { severity: critical }

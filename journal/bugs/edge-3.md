@@ -22,6 +22,10 @@ this channel alone.
 **Looked at again** with [reign 3](reign-3.md), and no fix is left to try. Asking the peer to close needs the peer. A watchtower that holds our
 commitment is one more disk that can be old. Broadcasting only when the HTLC is worth more than our balance still broadcasts a revoked state in the second run.
 
+**An active that stays alive proves nothing either.** Cut it off, and copy the standbys' disks. The standbys take over, revoke n, lose power, and return from the copies.
+The active then sees just what it sees if they only lost power at the cut. That is [quota 2](quota-2.md), which lost a channel. Trusting a short gap would rest money on a clock.
+A shorter wait for a pact is sound, but helps only if the losses are staggered, and makes a lost witness stop the store more often.
+
 **Narrowed** by [record 11](record-11.md): restarting all three instances no longer raises doubt, only two or three store members that start together.
 
 **Narrowed again** by [the planned stop](../planned-stop.md). The operator is the party outside the hosts, for the one time in which nothing is revoked.

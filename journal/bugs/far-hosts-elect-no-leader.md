@@ -1,15 +1,17 @@
-# The lab's hosts elect no leader when they are far apart
+# Members that were far apart elected no leader
 
-Rank 3, in the lab. Fixed, and never released.
+Rank 2. Fixed.
 
-**Found** by a model, which tried sensible values of `[hosts] rtt_ms`.
+**Found** by a model, which tried sensible values of the lab's `[hosts] rtt_ms`.
 
-**Showed.** At 110 and 150 ms the run ended after 60 s with "the cluster did not start", also with 0.6.0's node. At 80 ms it ran.
+**Showed.** At round trips of 110 and 150 ms, every member said "voting, no quorum" for good. At 80 ms the store ran.
 
-**Cause.** The manual has an operator keep `store.failover_ms` above three round trips. The lab left it at 100, and a workload cannot set it.
+**Cause.** A candidate gave up after `store.failover_ms`, before any vote could return. At first only the lab was changed, to raise that setting.
 
-**Fix.** The lab follows that rule, which changes the setting from a round trip of 34 ms.
+**Fix.** Each election that runs out of time doubles the wait for the next one's votes, adding at most 2 s. The new leader waits as much longer for its first answers. The addition wears off once it has committed.
 
-**Test.** `hosts_that_are_too_far_apart_for_the_default_failover_forward` in `lab/runner/tests/command.rs`.
+**Failed.** Letting it wear off from the election on. Beyond 300 ms, the leader then stepped down before its first answer came.
 
-**Left.** The store does not lengthen its elections by itself, and its log says only "voting, no quorum".
+**Test.** `members_that_are_far_apart_elect_a_leader_and_keep_it`, with round trips up to 450 ms.
+
+**Cost.** A second split vote in a row costs 100 ms more. Far members still fail over sooner with a higher `store.failover_ms`.

@@ -138,7 +138,14 @@ impl Instance {
         let this = self.clone();
         let survey = async move {
             let machines = Vec::from_iter(this.config.cluster.machines().iter());
-            join_all(machines.into_iter().map(|machine| this.survey(machine))).await
+            let mut answers =
+                join_all(machines.iter().map(|machine| this.survey(machine.id))).await;
+            picket_store::Report::note_cuts(answers.iter_mut().flat_map(|(_, store)| store));
+            machines
+                .into_iter()
+                .zip(answers)
+                .map(|(it, (instance, store))| Self::describe(it, instance, store))
+                .collect()
         };
         let mut hosts = name_mark(pool.get(age, survey).await);
         crate::upgrade::remind(&mut hosts);
@@ -195,9 +202,16 @@ impl Instance {
         tokio::time::timeout(HOST_WITHIN, report).await.ok()?.ok()
     }
 
-    async fn survey(&self, Machine { id, address, zone }: Machine) -> Host {
+    async fn survey(&self, id: MemberId) -> (Option<Host>, Option<picket_store::Report>) {
         let instance = OptionFuture::from(HostId::of(id).map(|host| self.ask(host)));
-        let (instance, store) = tokio::join!(instance, self.store(id));
+        tokio::join!(instance, self.store(id))
+    }
+
+    fn describe(
+        Machine { id, address, zone }: Machine,
+        instance: Option<Host>,
+        store: Option<picket_store::Report>,
+    ) -> Host {
         let machine = instance.unwrap_or_else(|| {
             let version = store.as_ref().and_then(|it| Some(it.status.as_ref()?.version.clone()));
             let (name, address, role) = (id.to_string(), address.to_string(), ARBITER.to_owned());
@@ -211,7 +225,7 @@ impl Instance {
             }
         });
         let store_reads_level = store.as_ref().map_or(0, |it| it.reads_level.number().into());
-        let votes = store.as_ref().is_some_and(picket_store::Report::is_healthy);
+        let votes = store.as_ref().is_some_and(|it| it.is_healthy() && it.cut_from.count() == 0);
         let protects = machine.protects.map(|own_word| own_word && votes);
         let store = store.map_or_else(|| "unreachable".to_owned(), |store| store.to_string());
         Host { store, store_reads_level, protects, zone: zone.unwrap_or_default(), ..machine }

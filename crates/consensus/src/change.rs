@@ -47,7 +47,9 @@ pub enum Refusal {
     #[error("the members have changed meanwhile; `picket members` shows them")]
     Outdated,
     /// This member is needed.
-    #[error("it would risk the quorum, since {0} is away or still recovering")]
+    #[error(
+        "it would risk the quorum, since {0} is away, stalled, behind or cut off from another; see `picket store status`"
+    )]
     Needs(MemberId),
 }
 

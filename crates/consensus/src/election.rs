@@ -5,7 +5,9 @@
 
 use picket_kv::{MemberId, PerMember};
 
-use crate::settings::{HEARTBEAT, Ticks};
+use crate::settings::{HEARTBEAT, SECOND, Ticks};
+
+const MOST_SLACK: Ticks = 2 * SECOND;
 
 /// What the member has been waiting for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -33,6 +35,9 @@ pub(crate) struct Election {
     waited: Ticks,
     /// For each member, the term in which this one has stood back for it since a leader was last heard.
     backed: PerMember<u64>,
+    /// Added to the wait for answers, which may have far to come. It grows with each election that runs out
+    /// of time, and wears off under a leader that has committed.
+    pub slack: Ticks,
 }
 
 impl Election {
@@ -43,6 +48,7 @@ impl Election {
             awaited: Awaited::PreVotes,
             waited: HEARTBEAT,
             backed: Default::default(),
+            slack: 0,
         }
     }
 
@@ -79,6 +85,10 @@ impl Election {
         self.awaited == Awaited::Heartbeat && self.waited + HEARTBEAT < self.failover
     }
 
+    pub fn lengthen(&mut self) {
+        self.slack = (2 * self.slack + self.failover).min(MOST_SLACK);
+    }
+
     /// Lets a tick pass, and returns whether it is time to stand.
     pub fn tick(&mut self, syncs: Syncs) -> bool {
         self.waited = self.waited.saturating_add(1);
@@ -88,7 +98,7 @@ impl Election {
                 self.failover + syncs.own.saturating_sub(syncs.other).min(self.failover)
             }
             Awaited::PreVotes => (self.failover / 3).max(HEARTBEAT),
-            Awaited::Outcome => self.patience(syncs),
+            Awaited::Outcome => self.patience(syncs).saturating_add(self.slack),
         };
         self.waited >= patience.saturating_add(self.stagger)
     }

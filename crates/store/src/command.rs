@@ -142,6 +142,7 @@ async fn status(config: &MemberConfig, json: bool) -> Result<()> {
             println!("{:width$}{row}", host.to_string());
         }
     }
+    crate::ensure_linked(&reports)?;
     let healthy =
         reports.iter().filter(|(_, it)| it.as_ref().is_ok_and(Report::is_healthy)).count();
     ensure!(healthy == reports.len(), "{healthy} of {} members are in a quorum", reports.len());

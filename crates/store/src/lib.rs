@@ -24,8 +24,8 @@ pub use deposits::Deposits;
 pub use disk::{Salvage, check_cluster, disks_set_aside, found, init, is_founded, salvage};
 pub use log_access::store_options;
 pub use mesh::{
-    Wish, ask_for_change, can_dial, clock_of, hand_over_segment, report_at, report_of, reports,
-    reports_without, space_of,
+    Wish, ask_for_change, can_dial, clock_of, ensure_linked, hand_over_segment, report_at,
+    report_of, reports, reports_without, space_of,
 };
 pub use picket_consensus::change::Refusal;
 pub use picket_kv::Waiting;

@@ -187,14 +187,27 @@ pub async fn reports_without(
     loop {
         let asked = config.machines.roster();
         let ids = asked.seats.iter().filter(|it| Some(*it) != skipped).map(|it| it.machine.id);
-        let reports = join_all(Vec::from_iter(ids.map(ask))).await;
+        let mut reports = join_all(Vec::from_iter(ids.map(ask))).await;
         for (_, report) in &reports {
             report.iter().flat_map(|it| &it.roster).for_each(|it| config.machines.learn(it));
         }
         if config.machines.roster() == asked {
+            Report::note_cuts(reports.iter_mut().flat_map(|(_, report)| report));
             return reports;
         }
     }
+}
+
+/// Fails if these reports show a dead link between two healthy members.
+pub fn ensure_linked(reports: &[(MemberId, Result<Report, Error>)]) -> anyhow::Result<()> {
+    for (id, report) in reports {
+        if let Some(other) = report.iter().flat_map(|it| it.cut_from.iter()).next() {
+            anyhow::bail!(
+                "{id} does not hear {other}, so the store survives fewer failures; mend the link between them"
+            );
+        }
+    }
+    Ok(())
 }
 
 /// Asks one member about itself.

@@ -26,6 +26,10 @@ pub struct Report {
     pub generation: Generation,
     /// The latest that it knows, if the members have ever changed.
     pub roster: Option<Roster>,
+    /// Whether its log has a later one, which counts already but has yet to commit.
+    pub has_pending_step: bool,
+    /// The healthy members that it does not hear, once its caller has [compared](Self::note_cuts) the reports.
+    pub cut_from: Members,
     /// The witnesses of its pact. 0.6.0 names its one only in `status`.
     pub witnesses: Members,
     /// The member's state, once it has loaded its disk.
@@ -57,6 +61,23 @@ impl Report {
     /// Whether the member is a full part of a working quorum.
     pub fn is_healthy(&self) -> bool {
         self.status.as_ref().is_some_and(|it| it.is_healthy() && it.sync_ms < STALLED_SYNC_MS)
+    }
+
+    /// Finds the dead links between healthy members. Each looks well while it hears the leader, but the two
+    /// cannot make a quorum together.
+    pub fn note_cuts<'a>(reports: impl IntoIterator<Item = &'a mut Self>) {
+        let healthy = Vec::from_iter(reports.into_iter().filter(|it| it.is_healthy()));
+        let all = Members::from_iter(healthy.iter().flat_map(|it| &it.status).map(|it| it.id));
+        for report in healthy {
+            report.cut_from = report.unheard().filter(|id| all.contains(id));
+        }
+    }
+
+    /// The other members that it does not hear, once it has loaded its disk.
+    pub fn unheard(&self) -> Members {
+        let misses =
+            |id| self.status.as_ref().is_some_and(|it| id != it.id && !it.hears.contains(&id));
+        self.members.filter(misses)
     }
 
     /// Whether a leader is sending it what it has missed, and its own disk is not what it waits for.
@@ -136,7 +157,7 @@ fn describe(report: &Report, status: &Status) -> String {
                  `cluster.hosts`. If it is gone for good, see \"Data that is gone\" in the runbooks"
             );
         }
-        (Some(waiting), _) => return format!("waiting: {}", advice(report, status, waiting)),
+        (Some(waiting), _) => return format!("waiting: {}", advice(report, waiting)),
         (None, Phase::Asking) => "asking the others what its disk must hold",
         (None, Phase::Behind) => "catching up",
         (None, Phase::Whole) if status.leader == Some(status.id) => "leader",
@@ -150,18 +171,19 @@ fn describe(report: &Report, status: &Status) -> String {
     ];
     let notes = notes.into_iter().filter(|(applies, _)| *applies).map(|(_, note)| note.to_owned());
     let differing = status.differs_from.iter().map(|other| format!("differs from {other}"));
+    let cuts = report.cut_from.iter().map(|other| format!("cut off from {other}"));
     let pact = status.pact_with.map(|first| match names(first, report.witnesses) {
         (both, true) => format!("{both} are its witnesses"),
         _ if status.vouches_for.contains(&first) => format!("it and {first} vouch for each other"),
         _ => format!("{first} is its witness"),
     });
-    let parts = [state.to_owned()].into_iter().chain(notes).chain(differing).chain(pact);
+    let parts =
+        [state.to_owned()].into_iter().chain(notes).chain(differing).chain(cuts).chain(pact);
     parts.collect::<Vec<_>>().join(", ")
 }
 
-fn advice(report: &Report, status: &Status, waiting: Waiting) -> String {
+fn advice(report: &Report, waiting: Waiting) -> String {
     let has_arbiters = report.members.count() > 3;
-    let unheard = report.members.without(status.id).filter(|id| !status.hears.contains(&id));
     let remedy = |absent: &str, are_several, fact| {
         format!(
             "Bring {absent} back, or power {} off and run `picket store confirm {fact}` on this \
@@ -176,7 +198,7 @@ fn advice(report: &Report, status: &Status, waiting: Waiting) -> String {
         }
         Waiting::Alone => "neither other member answers. Bring one back".into(),
         Waiting::Unvouched { missing } => {
-            let (missing, are_several) = names(missing, unheard);
+            let (missing, are_several) = names(missing, report.unheard());
             let remedy = remedy(&missing, are_several, "disk-not-restored");
             let are = if are_several { "are" } else { "is" };
             format!("nothing vouches for its disk while {missing} {are} missing. {remedy}")

@@ -197,6 +197,11 @@ impl Quorum {
         Some(self.hosts[id.index()].process.as_ref()?.member.status())
     }
 
+    /// Whether a member runs, and is to read its disk at full speed.
+    pub fn is_state_awaited(&self, id: MemberId) -> bool {
+        self.hosts[id.index()].process.as_ref().is_some_and(|it| it.member.is_state_awaited())
+    }
+
     /// A checksum of a running member's state.
     pub fn digest(&self, id: MemberId) -> Option<u64> {
         Some(self.hosts[id.index()].process.as_ref()?.member.image().digest())

@@ -150,6 +150,7 @@ fn add_store(m: &mut Metrics, store: Option<&Report>) {
     );
     let Some(status) = &report.status else { return };
     m.gauge("store_leader", "Whether it leads the store", report.is_leader());
+    m.gauge("store_unheard", "Members that it does not hear", report.unheard().count() as u64);
     m.gauge("store_size_bytes", "The size of its keys and values", status.size_bytes);
     m.gauge("store_quota_bytes", "The size at which it refuses writes", status.quota_bytes);
     m.gauge("store_term", "Its Raft term", status.term);
@@ -182,6 +183,8 @@ fn add_arbiters(m: &mut Metrics, arbiters: &[Option<Report>]) {
         |such: fn(&Report) -> bool| arbiters.iter().flatten().filter(|it| such(it)).count() as u64;
     m.gauge("arbiters", "Arbiters that the cluster has", arbiters.len() as u64);
     m.gauge("arbiters_voting", "Those that answer this host, and vote", count(Report::is_healthy));
+    let cut_off = count(|it| it.unheard().count() > 0);
+    m.gauge("arbiters_cut_off", "Those that do not hear every member", cut_off);
     let set_aside = count(|it| it.set_aside.is_some());
     m.gauge("arbiters_set_aside", "Those that have set a damaged disk aside", set_aside);
     let waiting = count(|it| it.is_lasting && it.waiting().is_some_and(|it| it != Waiting::Alone));

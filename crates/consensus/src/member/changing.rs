@@ -12,11 +12,17 @@ use crate::disk::raft_id;
 use crate::frame::Sender;
 use crate::level_in;
 use crate::log::configuration;
+use crate::settings::SECOND;
 
 impl Member {
     /// The last roster that it has applied, if the members have ever changed.
     pub fn roster(&self) -> Option<&Roster> {
         self.roster.as_ref().map(|(_, roster)| roster)
+    }
+
+    /// Whether its log has a step of a change that is not known to have committed. The step counts already.
+    pub fn has_pending_step(&self) -> bool {
+        self.voters() != self.voters_at(self.node.raft.raft_log.committed)
     }
 
     /// The roster of this version has committed, as this machine's own file says or another has told it.
@@ -48,7 +54,21 @@ impl Member {
         } else if known.voters != self.voters() {
             return Err(Refusal::Outdated);
         }
-        Ok((change::aim(self.roster().unwrap_or(known).clone(), change, self.fit())?, lead))
+        let steady = self.fit().filter(|id| self.makes_progress(id));
+        let roster = change::aim(self.roster().unwrap_or(known).clone(), change, steady)?;
+        // A step counts once it is appended, so those that stay must be able to commit it among themselves.
+        let staying = steady.filter(|id| !roster.goal.has_retired(id, self.generation_of(id)));
+        let could_lead = |id| self.pace_of(id, self.voters(), staying).is_some();
+        match staying.without(self.id()).iter().next() {
+            Some(other) if !staying.iter().any(could_lead) => Err(Refusal::Needs(other)),
+            _ => Ok((roster, lead)),
+        }
+    }
+
+    /// Whether a member's disk and its link keep up with the log.
+    fn makes_progress(&self, id: MemberId) -> bool {
+        self.sync_of(id) <= SECOND
+            && self.sessions.report(id).is_none_or(|it| it.sample.index >= self.others_applied[1])
     }
 
     pub(super) fn tend_roster(&mut self) {

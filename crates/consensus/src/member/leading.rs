@@ -1,7 +1,7 @@
 //! Standing for election, leading, and passing the lead on.
 
 use picket_kv::{MemberId, Members, PerMember, Phase};
-use raft::{INVALID_ID, ProgressState, SnapshotStatus};
+use raft::{INVALID_ID, ProgressState, SnapshotStatus, StateRole};
 
 use super::Member;
 use super::pace::STUCK_SYNC;
@@ -65,9 +65,15 @@ impl Member {
         let prompt = self.reports().filter(|(peer, _)| self.sessions.silence(*peer) < failover);
         let other = self.for_quorum(prompt.map(|(_, report)| report.sync_ticks));
         let syncs = Syncs { own: self.syncing.sync_ticks(), other: other.unwrap_or(0) };
+        if self.leader().is_some() && self.image().at().term == self.node.raft.term {
+            self.election.slack = self.election.slack.saturating_sub(1);
+        }
         if !self.is_leader() {
             self.leading.followers_silence = Default::default();
             if self.election.tick(syncs) && self.may_stand() {
+                if self.node.raft.state == StateRole::Candidate {
+                    self.election.lengthen();
+                }
                 self.election.wait_for(Awaited::PreVotes);
                 _ = self.node.campaign();
             }
@@ -183,7 +189,8 @@ impl Member {
     }
 
     fn is_answered_by(&self, peer: MemberId) -> bool {
-        self.leading.followers_silence[peer.index()] <= self.settings.missing_ticks()
+        self.leading.followers_silence[peer.index()]
+            <= self.settings.missing_ticks() + self.election.slack
     }
 
     fn keeps_up(&self, peer: MemberId) -> bool {

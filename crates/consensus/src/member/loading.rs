@@ -2,6 +2,8 @@
 //!
 //! It takes no client's write meanwhile, and is not whole: the rest may yet prove to be damaged.
 
+use picket_kv::Members;
+
 use super::Member;
 use crate::{Entry, Image};
 
@@ -34,13 +36,14 @@ impl Member {
         self.loading != Loading::Done
     }
 
-    /// Whether it is to leave or has an image to judge, or no other member that it hears has a state which its log can bring
-    /// up to date.
+    /// Whether it is to leave or has an image to judge, or no other host that it hears has a state which its log can bring
+    /// up to date. No instance calls an arbiter.
     pub fn is_state_awaited(&self) -> bool {
         let base = self.node.store().base();
+        let mut hosts = self.reports().filter(|(id, _)| Members::THREE.contains(*id));
         self.leaving.is_some()
             || self.early_image.is_some()
-            || !self.reports().any(|(_, it)| it.sample.index > 0 && it.standing.last >= base)
+            || !hosts.any(|(_, it)| it.sample.index > 0 && it.standing.last >= base)
     }
 
     pub(super) fn tick_loading(&mut self) {

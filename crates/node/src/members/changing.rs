@@ -26,7 +26,7 @@ pub struct Changer<'a> {
     client: Client,
     runtime: Runtime,
     /// The machine to be replaced, once it has failed to answer. Each further call would cost seconds.
-    gone: OnceCell<Seat>,
+    gone: OnceCell<(Seat, Instant)>,
 }
 
 impl<'a> Changer<'a> {
@@ -46,7 +46,7 @@ impl<'a> Changer<'a> {
         self.runtime.block_on(picket_store::reports_without(
             &self.member,
             &self.client,
-            self.gone.get(),
+            self.gone.get().map(|(seat, _)| seat),
         ))
     }
 
@@ -63,7 +63,7 @@ impl<'a> Changer<'a> {
         );
         let (reports, roster) = (self.survey(), self.roster());
         if reports.iter().any(|(id, report)| *id == machines[0].id && report.is_err()) {
-            roster.seat(machines[0].id).map(|old| self.gone.set(old.clone()));
+            roster.seat(machines[0].id).map(|old| self.gone.set((old.clone(), Instant::now())));
         }
         let folder = |id: MemberId| issuing.out.join(id.to_string());
         let seat = |machine: &Machine| {
@@ -181,7 +181,12 @@ impl<'a> Changer<'a> {
     /// The store's leader guards the quorum, and knows nothing of the history. A host may take hours to copy that,
     /// and no machine that runs may go meanwhile.
     fn ensure_spare(&self, leaving: &[MemberId]) -> Result<()> {
-        let (reports, roster) = (self.survey(), self.roster());
+        let may_be_back = self.gone.get().is_some_and(|(_, at)| at.elapsed() > ANSWER_WITHIN);
+        let reports = match may_be_back {
+            true => self.runtime.block_on(picket_store::reports(&self.member, &self.client)),
+            false => self.survey(),
+        };
+        let roster = self.roster();
         // A newcomer may already answer at the same address.
         let runs = |(id, report): &(MemberId, Result<Report, Error>)| {
             let old = roster.seat(*id).filter(|_| leaving.contains(id));
@@ -238,7 +243,7 @@ impl<'a> Changer<'a> {
         })
     }
 
-    /// Nor must a firewall, on either side, that keeps a newcomer from a member that stays.
+    /// Nor must a firewall, on either side, that keeps a newcomer from another, or from a member that stays.
     fn await_links(&self, after: &MemberConfig, new: &[MemberId]) -> Result<()> {
         let client = Client::new(&after.tls()?);
         let obstacle = |pair: [MemberId; 2]| {
@@ -253,9 +258,9 @@ impl<'a> Changer<'a> {
         wait(|| {
             let staying =
                 self.survey().into_iter().filter(|(id, it)| it.is_ok() && !new.contains(id));
-            let mut pairs =
-                staying.flat_map(|(old, _)| new.iter().flat_map(move |&it| [[old, it], [it, old]]));
-            Ok(pairs.find_map(obstacle))
+            let all = staying.map(|(id, _)| id).chain(new.iter().copied());
+            let pairs = all.flat_map(|one| new.iter().flat_map(move |&it| [[one, it], [it, one]]));
+            Ok(pairs.filter(|[from, to]| from != to).find_map(obstacle))
         })
     }
 
@@ -269,7 +274,7 @@ impl<'a> Changer<'a> {
             let is_new = |id: &MemberId| seats.iter().any(|it| it.machine.id == *id);
             let lagging =
                 reports.iter().filter(|(id, _)| is_new(id)).find_map(|(id, report)| match report {
-                    Ok(report) if report.is_healthy() => None,
+                    Ok(report) if report.is_healthy() && report.cut_from.count() == 0 => None,
                     Ok(report) if report.is_lasting => Some(format!("{id}, which is {report}")),
                     Ok(_) => Some(format!("{id} to catch up")),
                     Err(error) => Some(format!("{id}: {error}")),

@@ -126,6 +126,10 @@ fn show(config: &Config, changer: &Changer, json: bool) -> Result<()> {
         }
         describe_layout(config);
     }
+    ensure!(
+        !reports.iter().flat_map(|(_, report)| report).any(|it| it.has_pending_step),
+        "a change of members has begun, and has yet to commit; see `picket store status`"
+    );
     let roster: Roster = machines.roster();
     roster.unfinished().map_or(Ok(()), |change| Err(anyhow::anyhow!(change)))
 }

@@ -98,6 +98,7 @@ fn check_others(config: &MemberConfig) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let client = picket_mesh::Client::new(&config.tls()?);
     let reports = runtime.block_on(picket_store::reports(config, &client));
+    picket_store::ensure_linked(&reports)?;
     for (host, report) in reports.into_iter().filter(|(id, _)| *id != config.id) {
         let report =
             report.with_context(|| format!("bring back the store member of {host} first"))?;

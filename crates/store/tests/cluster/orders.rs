@@ -100,3 +100,22 @@ async fn a_frozen_host_that_only_the_other_reaches_is_not_taken_for_one_that_is_
     let refusal = cluster.command(restarted, "confirm disk-not-restored").unwrap_err();
     assert!(refusal.contains(&format!("{other} reaches it")), "{refusal}");
 }
+
+#[tokio::test]
+async fn a_dead_link_between_two_healthy_members_fails_the_status() {
+    let mut cluster = Cluster::running().await;
+    let [hub, one, other] = ALL;
+    let Config { path, .. } = cluster.config(one);
+    let address = cluster.config(other).ip(other).to_string();
+    let sound = fs::read_to_string(path).unwrap();
+    // Its parent vouches for the next process, which calls the wrong address.
+    fs::write(path, sound.replace(&address, &format!("{address}0"))).unwrap();
+    let pid = cluster.report(one).await.unwrap().pid;
+    nix::sys::signal::kill(nix::unistd::Pid::from_raw(pid as i32), Signal::SIGKILL).unwrap();
+    eventually("the link to be named", async || {
+        ask(cluster.client(hub), Request::Lead).await;
+        let said = cluster.command(hub, "status").err()?;
+        said.contains(&format!("{one} does not hear {other}")).then_some(())
+    })
+    .await;
+}

@@ -237,3 +237,34 @@ fn two_replaced_machines_give_no_floor_although_one_was_wiped() {
     let phase = store.quorum.status(a).unwrap().phase;
     assert_eq!(phase, Phase::Asking);
 }
+
+#[test]
+fn a_change_that_would_rest_on_a_stalled_disk_is_refused() {
+    for (members, is_leaders) in
+        [Members::THREE, Members::FIVE].map(|it| [(it, false), (it, true)]).concat()
+    {
+        let store = &mut store(3, members);
+        let leader = store.leader();
+        let stalled = HOSTS.into_iter().max_by_key(|id| (*id == leader) == is_leaders).unwrap();
+        store.quorum.hang_disk(stalled, FOR_GOOD);
+        store.commits_within(leader, ms(50));
+        store.wait(ms(1_500));
+        let other = stalled.others()[0];
+        let change =
+            if members == Members::FIVE { Change::RemoveArbiters } else { replace(store, other) };
+        assert_eq!(store.quorum.change(&change), Err(Refusal::Needs(stalled)));
+        // The stalled machine itself can go.
+        begin(store, &replace(store, stalled));
+        store.commits_within(other, ms(300));
+    }
+}
+
+#[test]
+fn the_only_member_that_both_others_hear_is_not_replaced() {
+    let store = &mut store(4, Members::THREE);
+    let leader = store.leader();
+    let [a, b] = leader.others();
+    store.quorum.stall(a, b, FOR_GOOD);
+    store.wait(A_WHILE);
+    assert_eq!(store.quorum.change(&replace(store, leader)), Err(Refusal::Needs(a)));
+}

@@ -1,6 +1,6 @@
 //! How quickly the store has a leader, and what slow disks cost.
 
-use picket_kv::{MemberId, Request, Response};
+use picket_kv::{MemberId, Members, Request, Response};
 use picket_quorum::{Disk, Stop, ms};
 
 use crate::fixture::{A_WHILE, FOR_GOOD, Store, in_every_order, put};
@@ -183,4 +183,20 @@ fn a_member_that_was_cut_off_does_not_depose_the_leader() {
         store.heals();
         assert_eq!(store.quorum.status(leader).unwrap().term, term);
     });
+}
+
+#[test]
+fn members_that_are_far_apart_elect_a_leader_and_keep_it() {
+    for members in [Members::THREE, Members::FIVE] {
+        for round_trip_ms in [80, 110, 150, 240, 330, 450] {
+            let store = &mut Store::new(round_trip_ms, |settings| settings.members = members);
+            store.quorum.stop(store.leader(), Stop::PowerLoss, Disk::Sound, FOR_GOOD);
+            members.iter().for_each(|id| store.quorum.move_away(id, ms(round_trip_ms) / 4));
+            let up = members.iter().find(|id| store.quorum.status(*id).is_some()).unwrap();
+            store.commits_within(up, ms(7_000));
+            let term = store.quorum.status(up).unwrap().term;
+            (0..10).for_each(|_| store.commits_within(up, ms(3 * round_trip_ms)));
+            assert_eq!(store.quorum.status(up).unwrap().term, term);
+        }
+    }
 }

@@ -1,7 +1,7 @@
 //! Members that take part from the end of their log, while a slow disk is still being read.
 
 use picket_consensus::lineage::Descent;
-use picket_kv::{Freshness, MemberId, Phase, Request, Response};
+use picket_kv::{Freshness, MemberId, Members, Phase, Request, Response};
 use picket_quorum::{Disk, Stop, ms};
 
 use crate::fixture::{A_WHILE, FOR_GOOD, Store, in_every_order, put};
@@ -172,4 +172,17 @@ fn a_member_that_has_read_its_disk_repeats_its_promise_to_a_new_witness() {
 #[test]
 fn a_member_that_reads_its_disk_repeats_its_promise_to_a_new_witness() {
     assert!(goes_on_after_three_power_losses(ms(1_000)));
+}
+
+#[test]
+fn a_host_hurries_to_load_unless_another_host_has_the_state() {
+    let [loading, second, third] = MemberId::ALL;
+    let store = &mut Store::new(0, |settings| settings.members = Members::FIVE);
+    (0..6).for_each(|_| store.commits_within(loading, ms(300)));
+    lose_power(store, loading);
+    for (lost, is_awaited) in [(second, false), (third, true)] {
+        store.quorum.stop(lost, Stop::PowerLoss, Disk::Sound, FOR_GOOD);
+        store.wait(ms(1_000));
+        assert_eq!(store.quorum.is_state_awaited(loading), is_awaited);
+    }
 }
