@@ -15,5 +15,17 @@ overrules a mark: it may be the only evidence against an old store.
 
 **Cost.** None. The operator still has to move that mark.
 
-**Open.** In one of two runs of the script on 0.7.0, on a machine with ten times as much work as cores, the halt stood again 15 s after `clear-halt`, with its old reason.
-The cause was not traced, and clearing it again was not tried. A holder that hears of an uncleared halt records one of its own, which may have raced with the command.
+## The halt that came back
+
+**Showed** in one of two runs of the script on 0.7.0, on a busy machine: the halt stood again after `clear-halt`, with its old reason.
+
+**Cause.** Two were found by reading. That run was not kept, so neither is proved to be its cause.
+
+- A holder that hears of a halt records one of its own, with the same reason. A standby's probe recorded only the first halt that it knew. So the command could clear the copy, and the original was recorded next.
+- A probe that recorded a halt could commit after the clearing, and write over it.
+
+**Fix.** A probe records every halt that its standby knows, and only where the store has no record of it.
+
+**Test.** `a_probe_records_every_halt_that_is_known_and_undoes_no_clearing`.
+
+**Cost.** None. A halt that only an absent host knows still stands once that host returns, since no operator has seen it.

@@ -4,6 +4,7 @@ mod status;
 mod swap;
 mod unchecked;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -270,7 +271,11 @@ impl Standby {
             // An operator can clear only a halt that the store records.
             let is_unrecorded =
                 |halt: &&Halt| self.is_current() && !self.tail.description.records_halt(halt.by);
-            probe.puts.extend(self.halt().filter(is_unrecorded).map(|halt| halt.to_pair(false)));
+            let halts = self.halts().filter(is_unrecorded).map(|halt| halt.to_pair(false));
+            let halts = BTreeMap::from_iter(halts);
+            // A probe that comes late must not undo the clearing.
+            probe.absent.extend(halts.keys().cloned());
+            probe.puts.extend(halts);
             self.probes.send(now, probe, self.config.members, &mut self.outbox);
             self.confirm_stop();
         }
@@ -315,10 +320,14 @@ impl Standby {
     }
 
     fn halt(&self) -> Option<&Halt> {
+        self.halts().next()
+    }
+
+    fn halts(&self) -> impl Iterator<Item = &Halt> {
         let log = &self.tail.description;
         let halts =
             self.remembered.halt.iter().chain(log.standing_halts()).chain(self.others.halts());
-        halts.into_iter().find(|halt| !log.is_cleared(halt.by))
+        halts.filter(|halt| !log.is_cleared(halt.by))
     }
 
     /// Whether a living holder has written since this process joined.
@@ -332,8 +341,6 @@ impl Standby {
 
 #[cfg(test)]
 pub(super) mod tests {
-    use std::collections::BTreeMap;
-
     use super::*;
     use crate::protocol::TICK;
     use crate::{Gate, HolderId, Report, Timings, keys};
@@ -390,6 +397,36 @@ pub(super) mod tests {
     fn nor_does_a_whole_pipeline_of_them() {
         assert!(!dispels(7, 5), "the writes that were under way dispel the doubt");
         assert!(dispels(8, 5));
+    }
+
+    #[test]
+    fn a_probe_records_every_halt_that_is_known_and_undoes_no_clearing() {
+        let [own, theirs] = [2, 3].map(|it| Halt { by: HolderId([it; 8]), reason: "why".into() });
+        let (mut standby, mut probe) = (standby(), None);
+        (standby.others, standby.remembered.halt) = (Others::new(1), Some(own.clone()));
+        for now in (0..4).map(|it| Time::default() + Duration::from_secs(it)) {
+            standby.advance(now);
+            while let Some(Call { id, request }) = standby.poll_call() {
+                let answer = match request {
+                    Request::Read(_) => Answer::Read { revision: 1, pairs: Vec::new() },
+                    Request::Report => {
+                        let report = standby.report(&standby.status(now));
+                        Answer::Report(Report { halt: Some(theirs.clone()), ..report })
+                    }
+                    Request::Write(txn) => {
+                        probe = Some(txn);
+                        Answer::Committed
+                    }
+                    _ => continue,
+                };
+                standby.handle_answer(now, id, answer).unwrap();
+            }
+        }
+        let probe = probe.unwrap();
+        for pair in [theirs, own].map(|halt| halt.to_pair(false)) {
+            assert!(probe.puts.contains(&pair), "a clear would miss {}", pair.0);
+            assert!(probe.absent.contains(&pair.0), "a late probe would undo a clear");
+        }
     }
 
     /// The first of a new store, whose swap was sent at time zero and answered `now`.
