@@ -5,7 +5,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use picket_api::Unwatched;
 use picket_log::{BoxError, Observed, Sequence};
-use picket_onchain::deadlines::close_by;
+use picket_onchain::deadlines::start_by;
 use picket_recovery::Keeper;
 use picket_router::{Item, Record};
 use rayon::prelude::*;
@@ -102,7 +102,7 @@ impl picket_log::Replica for Replica {
         let links = || self.router.links();
         let held = self.router.own().invoices.values().filter_map(|it| it.held_until());
         *self.unwatched.lock() = Unwatched {
-            deadline: links().filter_map(|link| close_by(&link.channel)).chain(held).min(),
+            deadline: links().filter_map(|link| start_by(&link.channel)).chain(held).min(),
             closing_channels: links().filter(|link| link.is_unswept()).count() as u64,
         };
     }

@@ -49,6 +49,13 @@ pub fn close_by(channel: &Channel) -> Option<Height> {
         .filter(|_| !channel.is_closed())
 }
 
+/// By when a node that is stopped must run again. A peer closes over any HTLC of its own that expires.
+pub fn start_by(channel: &Channel) -> Option<Height> {
+    let incoming = channel.incoming().filter(|_| !channel.is_closed());
+    let answer_by = incoming.map(|htlc| Height(htlc.expiry.0.saturating_sub(margin(0))));
+    answer_by.chain(close_by(channel)).min()
+}
+
 /// How many blocks before its expiry an HTLC is taken to the chain, once the peer has left its
 /// preimage `unanswered` for so many. The two thus share the time, up to LDK's margin, and a short
 /// expiry still leaves the peer some.

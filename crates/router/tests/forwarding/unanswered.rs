@@ -36,3 +36,14 @@ fn the_peer_gets_half_of_the_time_and_the_chain_16_to_36_blocks() {
 fn blocks_that_the_node_was_away_for_do_not_count_against_the_peer() {
     assert_eq!(margin(76, 20), 16);
 }
+
+#[test]
+fn a_stop_must_end_before_a_waiting_forward_expires() {
+    let mut node = Fixture::new();
+    node.hang_up(RECEIVER);
+    node.pay(Payment::new(2));
+    node.settle();
+    let expiry = node.channel(PAYER).incoming().next().unwrap().expiry;
+    let deadline = picket_onchain::deadlines::start_by(node.channel(PAYER));
+    assert_eq!(deadline.map(|it| expiry.0 - it.0), Some(16));
+}
