@@ -167,3 +167,16 @@ async fn an_arbiter_is_called_by_name_and_gets_through_no_port_that_is_for_hosts
         assert_eq!(Client::new(&of_host).get(called, "/", PATIENCE).await.is_ok(), is_its_own);
     }
 }
+
+/// See `journal/bugs/units-4.md`.
+#[tokio::test]
+#[should_panic(expected = "known bug units 4")]
+async fn so_is_one_that_was_rebuilt_without_a_quorum() {
+    let (folder, [server, _, host]) = cluster(hosts());
+    let (to, lost) = (serve(&server), host.tls().unwrap());
+    certify::issue(&host, &folder.path().join("ca.key")).unwrap();
+    let is_served = async |tls| Client::new(tls).post(to, "/echo", "", PATIENCE).await.is_ok();
+    let rebuilt = host.tls().unwrap();
+    assert!(is_served(&rebuilt).await);
+    assert!(!is_served(&lost).await, "known bug units 4");
+}
