@@ -71,6 +71,10 @@ fn of_host(
     }
     own["host"] = value(i64::from(u8::from(seat.machine.id)));
     own.remove("files");
+    if !files.unseal_command.is_empty() {
+        own["files"] = toml_edit::table();
+        own["files"]["unseal_command"] = value(Array::from_iter(files.unseal_command));
+    }
     own
 }
 

@@ -149,6 +149,7 @@ fn a_new_host_gets_the_sealed_seed_and_the_imported_keys() {
     )
     .unwrap();
     let new = Config::load(&folder.join("picket.toml")).unwrap();
+    assert_eq!(new.files.unseal_command, host.files.unseal_command);
     new.unseal_with(&cluster.path("unseal.key")).unwrap();
     assert_eq!(new.keys().unwrap().node_id().0[..], fixture::census().node_id);
 }
