@@ -9,7 +9,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{ErrorKind, Write};
+use std::io::{self, ErrorKind, Write};
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -120,7 +120,7 @@ impl Learned {
 }
 
 /// The one part of the settings to which the services may write.
-fn folder_of_copy(settings: &Path) -> PathBuf {
+pub(crate) fn folder_of_copy(settings: &Path) -> PathBuf {
     settings.with_file_name("learned")
 }
 
@@ -156,13 +156,15 @@ impl MemberConfig {
         }
         let (cluster, checksum) = (self.cluster_id.clone(), Some(facts.checksum()?));
         let text = serde_json::to_vec_pretty(&Saved { cluster, facts, checksum })?;
-        let write = || {
-            fs::create_dir_all(folder)?;
-            let mut draft = tempfile::NamedTempFile::new_in(folder)?;
-            draft.write_all(&text).and_then(|()| draft.as_file().sync_all())?;
-            draft.persist(&path)?;
-            File::open(folder)?.sync_all()
-        };
-        write().with_context(|| format!("cannot write {}", path.display()))
+        replace_file(&path, &text).with_context(|| format!("cannot write {}", path.display()))
     }
+}
+
+pub(crate) fn replace_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let folder = path.parent().expect("a file has a folder");
+    fs::create_dir_all(folder)?;
+    let mut draft = tempfile::NamedTempFile::new_in(folder)?;
+    draft.write_all(bytes).and_then(|()| draft.as_file().sync_all())?;
+    draft.persist(path)?;
+    File::open(folder)?.sync_all()
 }

@@ -23,8 +23,9 @@ mod seed;
 mod settings;
 mod shared;
 mod tls;
+mod volume;
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -40,7 +41,7 @@ pub use machines::{Machines, NOWHERE, News};
 pub use member::MemberConfig;
 pub use names::ApiName;
 pub use picket_kv::{Machine, MemberId, Members};
-pub use sealed::Sealed;
+pub use sealed::{CREDENTIAL, Sealed};
 pub use secrets::{Files, Opened, Secret, Seed};
 pub use seed::write_seal_keys;
 pub use settings::{ChainEndpoint, Cluster, Fees, Lease, Network, Node, Ports, Store};
@@ -167,6 +168,15 @@ impl Config {
         let (facts, listed) = (self.cluster.learned.0.borrow(), &self.cluster.hosts[host.index()]);
         let address = facts.address_of(host.into(), Some(listed)).filter(|_| host != self.host);
         facts.ip_of(address.unwrap_or(listed)).unwrap_or(NOWHERE)
+    }
+
+    /// Whether this machine has a host's `folder` of data. A user who may not look goes by the hosts' addresses.
+    pub fn is_on_host(&self, folder: &Path) -> bool {
+        folder.try_exists().unwrap_or_else(|_| {
+            let found =
+                self.cluster.hosts.iter().flat_map(|it| (it.to_string(), 0).to_socket_addrs());
+            found.flatten().any(|address| UdpSocket::bind(address).is_ok())
+        })
     }
 
     /// Where a host serves `service`.

@@ -205,3 +205,13 @@ fn an_older_roster_does_not_correct_a_file_with_no_checksum() {
         assert_eq!(loaded.machines.roster(), roster);
     }
 }
+
+#[test]
+fn a_user_who_cannot_look_at_the_data_tells_a_host_by_its_address() {
+    let (_folder, mut config) = cluster("", "").unwrap();
+    let hidden = config.path.join("node");
+    config.cluster.hosts.fill("203.0.113.77".parse().unwrap());
+    assert!(!config.is_on_host(&hidden));
+    config.cluster.hosts[2] = "127.0.0.1".parse().unwrap();
+    assert!(config.is_on_host(&hidden));
+}

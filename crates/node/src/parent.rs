@@ -33,6 +33,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let config = args.config.load()?;
     crate::open_files::raise()?;
+    config.member().await_volume(&config.node_dir());
     picket_migrate::refuse_old_folder(&config)?;
     let _lock = crate::folder::lock(&config.node_dir())?;
     picket_store::follow_roster(config.member(), || _ = kill(Pid::this(), Signal::SIGTERM))?;

@@ -49,6 +49,7 @@ impl Stop {
 
 pub async fn run(config: &MemberConfig) -> Result<()> {
     let _lock = lock(config)?;
+    config.await_volume(&config.store_dir());
     check(config)?;
     let (memory, mut stop) = (MemoryFile::create()?, Stop::listen()?);
     let mut pause = Duration::ZERO;

@@ -93,7 +93,7 @@ impl ReceiptFile {
     /// A backup of a host would bring the receipt back with the state that it vouches for, and one that was
     /// brought to a host has left its original behind. The hosts of `picket local` share the operator's machine.
     fn ensure_off_host(&self, config: &Config) -> Result<()> {
-        if !config.node_dir().exists() || config.ip(config.host).is_loopback() {
+        if !config.is_on_host(&config.node_dir()) || config.ip(config.host).is_loopback() {
             return Ok(());
         }
         let disk = |path: &Path| fs::metadata(path).map(|metadata| metadata.dev());

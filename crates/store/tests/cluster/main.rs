@@ -14,3 +14,4 @@ mod rolling;
 mod space;
 mod start_up;
 mod torture;
+mod volumes;

@@ -4,9 +4,10 @@ use std::fs;
 
 use nix::sys::signal::Signal;
 use picket_config::Config;
+use picket_kv::Request;
 use picket_store::Waiting;
 
-use crate::fixture::{ALL, Cluster, copy, member};
+use crate::fixture::{ALL, Cluster, ask, copy, eventually, member};
 
 #[tokio::test]
 async fn a_backup_that_is_copied_in_under_a_member_with_an_empty_disk_is_known_to_be_old() {
