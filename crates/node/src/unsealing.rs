@@ -16,12 +16,17 @@ const VARIABLE: &str = "PICKET_SEED_ON_STDIN";
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 
-/// Returns once the seed is open. Until then the health port says that it is not.
-pub fn wait(config: &Config) -> Result<()> {
+pub fn check(config: &Config) -> Result<()> {
     ensure!(
         config.network != Network::Mainnet || config.is_sealed()?,
         "mainnet needs a sealed seed; run `picket seed seal`"
     );
+    Ok(())
+}
+
+/// Returns once the seed is open. Until then the health port says that it is not.
+pub fn wait(config: &Config) -> Result<()> {
+    check(config)?;
     let (mut health, mut pause) = (None, FIRST_PAUSE);
     loop {
         match config.seed() {

@@ -1,9 +1,11 @@
-//! What older releases left in the log that only an operator can make safe.
+//! What older releases left in the log that only an operator can make safe, and what the log asks of a host.
 
 use anyhow::Result;
 use bitcoin::OutPoint;
 use picket_channel::{Height, Side};
+use picket_config::Config;
 use picket_log::Sequence;
+use picket_router::moving::Step;
 use picket_router::{Item, Link, Record};
 
 #[derive(Default)]
@@ -11,6 +13,8 @@ pub struct Leftovers {
     router: picket_router::State,
     chain: picket_chain::State,
     batch: Sequence,
+    shared: Option<Vec<u8>>,
+    progress: Option<Step>,
 }
 
 impl Leftovers {
@@ -21,6 +25,8 @@ impl Leftovers {
         for item in Record::decode(record)? {
             match item {
                 Item::Chain(bytes) => self.chain.apply(&bytes)?,
+                Item::Shared(image) => self.shared = Some(image),
+                Item::Move(step @ Step::Progress(_)) => self.progress = Some(step),
                 item => self.router.apply(item),
             }
         }
@@ -29,6 +35,17 @@ impl Leftovers {
 
     pub fn apply_kept(&mut self, record: &[u8]) -> Result<()> {
         Record::decode(record)?.into_iter().for_each(|item| self.router.apply_kept(item));
+        Ok(())
+    }
+
+    /// Fails if an instance with these settings would refuse this log.
+    pub fn admit(&self, config: &Config) -> Result<()> {
+        if let Some(image) = &self.shared {
+            crate::shared::Keeper::new(config)?.apply(image).map_err(anyhow::Error::from_boxed)?;
+        }
+        if let Some(step) = self.progress.clone() {
+            crate::moving::Keeper::new(config)?.apply(step)?;
+        }
         Ok(())
     }
 

@@ -1,14 +1,18 @@
 //! `picket upgrade`: the steps before and after the restarts of a rolling upgrade.
 
+mod access;
 mod leftovers;
 
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::Duration;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use picket_api::HOST_PATH;
 use picket_api::cli::{self, Common};
+use picket_api::proto::picket::Host;
 use picket_channel::Height;
-use picket_config::{Config, ConfigArg, HostId, MemberConfig, Service};
+use picket_config::{CREDENTIAL, Config, ConfigArg, Files, HostId, MemberConfig, Sealed, Service};
 use picket_format::Level;
 use picket_log::{Head, Observed, Observer};
 
@@ -16,6 +20,8 @@ use self::leftovers::Leftovers;
 
 const STORE_WITHIN: Duration = Duration::from_secs(30);
 const INSTANCE_WITHIN: Duration = Duration::from_secs(5);
+const READY_WITHIN: Duration = Duration::from_secs(15);
+const LOOK_EVERY: Duration = Duration::from_millis(200);
 
 /// Check a host before its restart in a rolling upgrade, or finish the upgrade
 #[derive(clap::Subcommand)]
@@ -50,6 +56,11 @@ pub fn run(step: Step) -> Result<()> {
 
 fn check(args: Check) -> Result<()> {
     let member = MemberConfig::load(&args.config.path)?;
+    let Files { ca_certificate, certificate, key, .. } = &member.files;
+    access::check(
+        &member.store_dir(),
+        [&member.path, ca_certificate, certificate, key].map(AsRef::as_ref),
+    )?;
     if member.is_arbiter() {
         picket_store::check_cluster(member.clone())?;
         check_others(&member)?;
@@ -59,10 +70,15 @@ fn check(args: Check) -> Result<()> {
     let config = args.config.load()?;
     picket_migrate::refuse_old_folder(&config)?;
     config.check_floating_certificate()?;
+    check_secrets(&config)?;
     crate::fencing::check(&config).context("run this check as root; if you did, mend the host")?;
     picket_store::check_cluster(&config)?;
     check_others(&member)?;
     let (head, leftovers) = read_log(&config)?;
+    if config.entry.is_some() {
+        crate::entry::check_level(&head.level.into())?;
+    }
+    leftovers.admit(&config)?;
 
     let was_migrated =
         ["etcd", "etcd.unused"].iter().any(|it| config.store_dir().join(it).exists());
@@ -93,6 +109,23 @@ fn check(args: Check) -> Result<()> {
     Ok(())
 }
 
+fn check_secrets(config: &Config) -> Result<()> {
+    let Files { seed, imported_keys, admin_token, readonly_token, .. } = &config.files;
+    let credentials = config.chain.iter().flat_map(|chain| &chain.credentials_file);
+    let files = [seed, imported_keys, admin_token, readonly_token].into_iter().chain(credentials);
+    access::check(&config.store_dir(), files.map(AsRef::as_ref))?;
+    config.chain.iter().try_for_each(|chain| chain.credentials().map(drop))?;
+    crate::unsealing::check(config)?;
+    match config.keys() {
+        Err(error) if error.is::<Sealed>() && config.files.unseal_command.is_empty() => Err(error
+            .context(format!(
+                "with a credential, run `sudo systemd-run --pipe --quiet -p \
+                 LoadCredentialEncrypted={CREDENTIAL} picket upgrade check`"
+            ))),
+        keys => keys.map(drop),
+    }
+}
+
 /// A restart beside a member that is away or behind, or with no instance to take over, would stop the node.
 fn check_others(config: &MemberConfig) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -112,8 +145,22 @@ fn check_others(config: &MemberConfig) -> Result<()> {
             continue;
         }
         let instance = config.address(host, Service::NodeMesh);
-        let answer = runtime.block_on(client.get(instance, "/seen", INSTANCE_WITHIN));
-        answer.with_context(|| format!("bring back picket-node on {host} first"))?;
+        let began = Instant::now();
+        // One that has just restarted needs a moment.
+        loop {
+            let answer =
+                runtime.block_on(client.get_json(instance.clone(), HOST_PATH, INSTANCE_WITHIN));
+            let Host { protects, .. } =
+                answer.with_context(|| format!("bring back picket-node on {host} first"))?;
+            if protects != Some(false) {
+                break;
+            }
+            ensure!(
+                began.elapsed() < READY_WITHIN,
+                "{host} is not ready; `picket status` says why"
+            );
+            sleep(LOOK_EVERY);
+        }
     }
     Ok(())
 }

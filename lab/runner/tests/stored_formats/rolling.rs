@@ -97,8 +97,13 @@ fn an_entry_is_refused_until_the_upgrade_is_finished() {
         setup.node.picket = Some(executable(LAST).unwrap());
         let scenario = Scenario::start(setup);
         let (testbed, host) = (&scenario.testbed, scenario.testbed.active().others()[0]);
+        await_standbys(&scenario);
+        await_members(&scenario);
         let text = fs::read_to_string(testbed.config_path(host)).unwrap();
         fs::write(testbed.config_path(host), text + "[entry]\nlayout = \"own\"\n").unwrap();
+        let check = command(&scenario, TODAY, host, &["upgrade", "check"]).output().unwrap();
+        let said = String::from_utf8(check.stderr).unwrap();
+        assert!(said.contains("`[entry]` needs format level 2"), "{said}");
         testbed.restart(host, Service::Node, Some(&executable(TODAY).unwrap())).unwrap();
         let is_refused =
             || testbed.log(host, Service::Node).contains("`[entry]` needs format level 2");
