@@ -104,7 +104,7 @@ async fn a_frozen_host_that_only_the_other_reaches_is_not_taken_for_one_that_is_
 
 #[tokio::test]
 async fn a_dead_link_between_two_healthy_members_fails_the_status() {
-    let mut cluster = Cluster::running().await;
+    let cluster = Cluster::running().await;
     let [hub, one, other] = ALL;
     let Config { path, .. } = cluster.config(one);
     let address = cluster.config(other).ip(other).to_string();
