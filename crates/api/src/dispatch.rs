@@ -41,6 +41,8 @@ use crate::streams::{heard_while, until};
 const PASSED_ON: &str = "picket-passed-on";
 /// Beside that stamp, for how many more milliseconds a call that moves money could then start.
 const WANTED_MS: &str = "picket-wanted-ms";
+/// Marks a copy that may wait for the end of what an earlier copy began, and may begin nothing.
+const ONLY_FOLLOWS: &str = "picket-only-follows";
 /// How long a call waits for there to be an active instance.
 const PATIENCE: Duration = Duration::from_secs(10);
 const SECOND_PATIENCE: Duration = Duration::from_secs(1);
@@ -199,7 +201,9 @@ impl Dispatcher {
             .map(|(stamp, wanted_ms)| Some((Stamp::from_header(stamp?)?, wanted_ms.unwrap_or(0))));
         let stamps = Vec::from_iter(stamps.into_iter().flatten().filter(|_| !call.is_read()));
         let moves_money = moves_money(call, parts.uri.path());
-        let caller = parts.extensions.get::<Caller>().filter(|_| moves_money && stamps.is_empty());
+        let mut only_follows = parts.headers.contains_key(ONLY_FOLLOWS);
+        let mut caller =
+            parts.extensions.get::<Caller>().filter(|_| moves_money && stamps.is_empty());
         let mut wanted_until = None;
         let mut copy = || match stream.take() {
             Some(stream) => rebuild(&parts, &body).map(|_| tonic::body::Body::new(stream)),
@@ -225,18 +229,19 @@ impl Dispatcher {
             if head.is_some_and(|head| stamps.iter().any(|(stamp, _)| stamp.has_expired(head))) {
                 return Err(turned_away(TOO_LATE, may_have_acted));
             }
-            if let Some(caller) = caller.filter(|_| Some(Instant::now()) >= wanted_until) {
-                let Some(seen) = caller.seen_within(CALLER_WITHIN).await else {
-                    let outcome = if may_have_acted { LOOK_FIRST } else { "nothing was done" };
-                    return Err(turned_away(format!("{CALLER_SILENT}; {outcome}"), may_have_acted));
-                };
-                wanted_until = Some(Instant::from(seen) + CALLER_WITHIN);
+            if let Some(it) = caller.filter(|_| Some(Instant::now()) >= wanted_until) {
+                match it.seen_within(CALLER_WITHIN).await {
+                    Some(seen) => wanted_until = Some(Instant::from(seen) + CALLER_WITHIN),
+                    None if may_have_acted => (caller, only_follows) = (None, true),
+                    None => return Err(unstarted(format!("{CALLER_SILENT}; nothing was done"))),
+                }
                 continue;
             }
             // The log's time stands still in an outage, so a stamp's end never moves later.
             let end = |(stamp, ms): &(Stamp, _)| Some(Instant::now() + stamp.time_left(head?, *ms));
             wanted_until = stamps.iter().filter_map(end).chain(wanted_until).min();
-            let deadline = moves_money.then(|| wanted_until.unwrap_or_else(Instant::now));
+            let deadline = moves_money
+                .then(|| wanted_until.filter(|_| !only_follows).unwrap_or_else(Instant::now));
             // Until a host has all of the stopped log, it may take a revoked token for a valid one.
             if call == Call::Local && status.offline != Some(Offline::Stopped) {
                 return Err(Status::failed_precondition(
@@ -251,7 +256,10 @@ impl Dispatcher {
                     continue;
                 }
                 // This host may have gone by its files, or by an older log, when the call came.
-                let (_, holder) = self.tokens.admit(parts.uri.path(), &parts.headers)?;
+                let (_, holder) = match self.tokens.admit(parts.uri.path(), &parts.headers) {
+                    Err(refusal) if may_have_acted => return Err(in_doubt(refusal.message())),
+                    admitted => admitted?,
+                };
                 let action = if call.is_read() {
                     None
                 } else {
@@ -287,6 +295,9 @@ impl Dispatcher {
                     copy.headers_mut()
                         .insert(WANTED_MS, ((deadline - began).as_millis() as u64).into());
                 }
+                if only_follows {
+                    copy.headers_mut().insert(ONLY_FOLLOWS, 1.into());
+                }
                 let answer = self.pass_on(call, access, head.epoch, host, copy).await;
                 // The active waits before it refuses this one, and would do so each time.
                 let is_refusal = parts.uri.path() == "/invoicesrpc.Invoices/SettleInvoice"
@@ -298,6 +309,9 @@ impl Dispatcher {
                 match answer {
                     Ok(response) => {
                         return check_repeat(response, may_have_acted, parts.uri.path());
+                    }
+                    Err(error) if only_follows && error.to_string() == Consent::LAPSED => {
+                        return Err(in_doubt(CALLER_SILENT));
                     }
                     Err(error) if call == Call::Duplex => {
                         return Err(Status::unavailable(format!("{host}: {error}; call again")));
@@ -500,13 +514,24 @@ fn turned_away(reason: impl Into<String>, may_have_acted: bool) -> Status {
     if may_have_acted { Status::unavailable(reason) } else { unstarted(reason) }
 }
 
-/// The invoice that a repeat finds in its way may be the one that its first copy made.
+fn in_doubt(reason: &str) -> Status {
+    Status::unavailable(format!("{reason}; {LOOK_FIRST}"))
+}
+
+/// The invoice that a repeat finds in its way may be the one that its first copy made. A repeat that
+/// is not let in says nothing of the first copy.
 fn check_repeat(response: Response, may_have_acted: bool, path: &str) -> Result<Response, Status> {
     let is_in_doubt = may_have_acted
         && matches!(path, "/lnrpc.Lightning/AddInvoice" | "/invoicesrpc.Invoices/AddHoldInvoice");
+    let is_at_the_door = |code| {
+        matches!(code, Code::Unauthenticated | Code::PermissionDenied | Code::ResourceExhausted)
+    };
     match Status::from_header_map(response.headers()) {
         Some(status) if is_in_doubt && status.code() == Code::AlreadyExists => {
-            Err(Status::unavailable(format!("the answer was lost; {LOOK_FIRST}")))
+            Err(in_doubt("the answer was lost"))
+        }
+        Some(status) if may_have_acted && is_at_the_door(status.code()) => {
+            Err(in_doubt(status.message()))
         }
         _ => Ok(response),
     }

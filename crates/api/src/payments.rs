@@ -45,7 +45,8 @@ pub trait Payments: Send + Sync {
     /// Sends one HTLC, and waits until it has ended. With the `index` from [`begin`](Self::begin) it
     /// goes in that payment or not at all; without, it opens a payment if none is in flight. The
     /// attempts that have not failed never carry more than the total, so a call may be repeated.
-    /// `call` is a random number. With the same one and the same route, it gets the same attempt.
+    /// `call` is a random number. With the same one and the same route, it gets the same attempt,
+    /// and needs no consent.
     /// The route's last hop stands for the `blinded` path, if there is one.
     async fn send(
         &self,

@@ -9,6 +9,8 @@ use picket_api::proto::lnrpc::lightning_client::LightningClient;
 use picket_api::proto::lnrpc::*;
 use picket_api::proto::{invoicesrpc, picket, routerrpc, walletrpc};
 use picket_config::HostId;
+use picket_log::Cause;
+use tokio::task::JoinHandle;
 use tonic::{Code, Status};
 
 use crate::fixture::*;
@@ -162,4 +164,51 @@ fn a_withdrawal_that_the_node_comes_to_after_its_deadline_says_that_it_did_nothi
         let is_unstarted = answer.is_err_and(|it| it.metadata().contains_key("picket-unstarted"));
         assert_eq!((is_unstarted, cluster.world.lock().effects), (effects == 0, effects));
     }
+}
+
+/// Has a `SendToRouteV2` reach host 1, which never answers. Its successor may know of the attempt.
+fn unanswered(
+    cluster: &Cluster,
+    to: &Connection,
+    is_known: bool,
+) -> JoinHandle<Result<(), Status>> {
+    cluster.world.lock().till.loses_answer = Some(is_known);
+    cluster.world.lock().till.network = Some(|_, _| Ok(picket_channel::Preimage([0; 32])));
+    let call = calls(to).into_iter().find(|(path, _)| path.ends_with("/SendToRouteV2"));
+    let call = cluster.runtime.spawn(call.unwrap().1);
+    eventually(|| cluster.world.lock().count("send") == 1);
+    call
+}
+
+#[test]
+fn a_refusal_of_a_standbys_repeat_is_no_refusal_of_its_first_copy() {
+    for successor in [1, 2] {
+        let cluster = Cluster::start(&[Stage::Active]);
+        let revoked = cluster.world.lock().choices.clone();
+        let connection = cluster.connect(1, named(&cluster, "tool admin").unwrap());
+        let call = unanswered(&cluster, &connection, true);
+        cluster.world.lock().choices = revoked;
+        cluster.world.lock().take_over(HostId::ALL[successor], Cause::Handover);
+        let error = cluster.runtime.block_on(call).unwrap().unwrap_err();
+        assert_eq!(error.code(), Code::Unavailable, "{error}");
+    }
+}
+
+#[test]
+fn a_standby_follows_an_attempt_through_a_takeover_for_a_silent_caller_and_begins_none() {
+    let case = |is_known| {
+        let cluster = Cluster::start(&[Stage::Active]);
+        let (relay, url) = Relay::before(&cluster, 1);
+        let call =
+            unanswered(&cluster, &cluster.connect_at(url, 1, cluster.admin_token()), is_known);
+        relay.pass_only(relay.received());
+        // Until then its last answer counts.
+        std::thread::sleep(Duration::from_secs(5));
+        let recorded = cluster.world.lock().accounts.entries.len();
+        cluster.world.lock().take_over(HostId::ALL[2], Cause::Handover);
+        assert_eq!(cluster.runtime.block_on(call).unwrap().is_ok(), is_known);
+        let world = cluster.world.lock();
+        assert!(world.effects == 1 && world.accounts.entries.len() <= recorded + 2);
+    };
+    std::thread::scope(|scope| drop([true, false].map(|it| scope.spawn(move || case(it)))));
 }

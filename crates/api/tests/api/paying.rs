@@ -26,11 +26,13 @@ type Ending = Result<Preimage, Fault>;
 #[derive(Default)]
 pub struct Till {
     /// How each attempt ends. Without it, attempts are refused.
-    network: Option<fn(&mut World, &Path) -> Ending>,
+    pub network: Option<fn(&mut World, &Path) -> Ending>,
     /// If there are any, the payment is in flight with them until it is begun again.
     orphans: Vec<Attempt>,
     /// What befalls the channels as a payment succeeds, which it then does as soon as it begins.
     on_success: Option<fn(&mut Snapshot)>,
+    /// If set, the next attempt gets no answer. It says whether a successor knows of that attempt.
+    pub loses_answer: Option<bool>,
     /// Whether every payment stays in flight.
     never_ends: bool,
     /// Keeps streams waiting for a change.
@@ -133,7 +135,15 @@ impl Payments for Cashier {
         consent: Consent,
     ) -> Result<Attempt, PaymentError> {
         assert!(blinded.is_none() || path.seal_to(blinded, PaymentHash([0; 32]), [1; 32]).is_ok());
-        take(&self.0, &consent)?;
+        if self.0.lock().till.sent.iter().all(|(earlier, _)| *earlier != call) {
+            take(&self.0, &consent)?;
+        }
+        let loses_answer = self.0.lock().till.loses_answer.take();
+        if let Some(is_sent) = loses_answer {
+            self.0.lock().till.sent.extend(is_sent.then_some((call, path)));
+            self.note("send");
+            return std::future::pending().await;
+        }
         self.note("send");
         let mut world = self.0.lock();
         world.till.sent.push((call, path.clone()));

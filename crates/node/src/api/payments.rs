@@ -167,12 +167,10 @@ impl Cashier {
         &self,
         (hash, order): (PaymentHash, Option<&Order>),
         is_answer: impl Fn(&Payment) -> bool,
-        consent: Consent,
-        job: impl FnOnce(&mut Shard) -> T + Clone + Send + 'static,
+        job: impl FnOnce(&mut Shard) -> Result<T, Failure> + Clone + Send + 'static,
     ) -> Result<Result<T, Payment>, Failure> {
         let _turn = self.turn(hash).await;
         let is_open = move |shard: &Shard| shard.state().own().payments.contains_key(&hash);
-        let job = move |shard: &mut Shard| consent.take().map(|()| job(shard));
         let at_once = job.clone();
         if let Some(done) = self.home(move |shard| is_open(shard).then(|| at_once(shard))).await {
             return Ok(Ok(done?));
@@ -314,8 +312,7 @@ impl Payments for Cashier {
         let begun = self.unless_ended(
             (hash, Some(&order)),
             |_| false,
-            consent,
-            move |shard| shard.begin_payment(copy, patience),
+            move |shard| consent.take().map(|()| shard.begin_payment(copy, patience)),
         );
         let begun = begun.await?.unwrap_or(Err(Refused::Paid));
         let confirmed = self.confirmed(begun.clone()).await;
@@ -343,15 +340,16 @@ impl Payments for Cashier {
                 .await?
         } else {
             let is_answer = |last: &Payment| last.made_by(call, &path).is_some();
-            let send = move |shard: &mut Shard| shard.send_attempt(hash, call, route, sealed);
-            self.unless_ended((hash, None), is_answer, consent, send).await?.unwrap_or_else(
-                |last| {
-                    Ok((
-                        last.index,
-                        last.admit(call, &path)?.expect("it is paid, or has this call"),
-                    ))
-                },
-            )
+            let send = move |shard: &mut Shard| {
+                let open = shard.state().own().payments.get(&hash);
+                if open.is_none_or(|it| it.made_by(call, &route).is_none()) {
+                    consent.take()?;
+                }
+                Ok(shard.send_attempt(hash, call, route, sealed))
+            };
+            self.unless_ended((hash, None), is_answer, send).await?.unwrap_or_else(|last| {
+                Ok((last.index, last.admit(call, &path)?.expect("it is paid, or has this call")))
+            })
         };
         let (index, id) = match sent {
             Ok(sent) => sent,
