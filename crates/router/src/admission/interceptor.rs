@@ -118,9 +118,13 @@ impl Interception {
         // Routing fails a forward from a closed channel.
         let is_wanted = (self.has_tool() || now < self.awaited_until || needs_tool(context))
             && (may_have_been_asked || !channel.is_closed());
-        let Some(question) = is_wanted.then(|| question(channel, htlc)).flatten() else {
+        let Some(mut question) = is_wanted.then(|| question(channel, htlc)).flatten() else {
             return resumed;
         };
+        // Its settlement may have been lost with the predecessor.
+        if it.is_inherited && needs_tool(context) {
+            question.fails_at = Invoice::end_of_hold(htlc.expiry);
+        }
         let lacks_question = !matches!(it.hearing, Hearing::Asked(number) if number == self.number);
         let can_collect = chain.is_fresh
             && (directory.is_open(context.key)

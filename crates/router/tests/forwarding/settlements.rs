@@ -71,15 +71,18 @@ fn a_settlement_that_a_stale_tip_held_back_is_collected_while_it_could_be_claime
 
 #[test]
 fn a_successor_with_a_stale_tip_keeps_what_the_tool_may_have_settled() {
-    let mut node = needing_tool();
-    intercept(&mut node, swap());
-    take_over_and_reconnect(&mut node);
-    show(&mut node, TIP, false);
-    let questions = seat_tool(&mut node);
-    node.wait(200);
-    show(&mut node, TIP, true);
-    node.wait(1);
-    assert_eq!((settle_all(&mut node, &questions), collected(&node)), (1, 1));
+    for (blocks_left, paid) in [(150, 1), (19, 1), (18, 0)] {
+        let mut node = needing_tool();
+        let (_, expiry) = intercept(&mut node, swap()).legs.incoming;
+        take_over_and_reconnect(&mut node);
+        show(&mut node, TIP, false);
+        let questions = seat_tool(&mut node);
+        node.wait(200);
+        show(&mut node, Height(expiry.0 - blocks_left), true);
+        node.wait(1);
+        assert_eq!((settle_all(&mut node, &questions), collected(&node)), (paid, paid));
+        assert_eq!(node.peers[PAYER].outcomes.len(), 1);
+    }
 }
 
 /// All hosts have crashed, and only the payer is back.
