@@ -7,7 +7,7 @@ missed 1,098,778 sat. And such a channel was listed as `0x0x0`.
 
 **Cause.** A closed channel ignored its funding's confirmation.
 
-**Fix.** It logs the place like an open one.
+**Fix.** It logs the place like an open one, and is listed by it.
 
 **Test.** `a_channel_that_has_closed_frees_the_bound_once_its_funding_confirms`.
 

@@ -46,7 +46,9 @@ pub async fn close(
     let obstacle = match stage {
         Stage::InDoubt => return Err(Failure::in_doubt().into()),
         Stage::Opening if !force => "it has not confirmed; wait, or force the close",
-        Stage::Inactive if !force => "its peer is not connected; wait, or force the close",
+        Stage::Inactive if !force => {
+            "its peer is not connected, or its funding is missing; wait, or force the close"
+        }
         _ => {
             let how = if force { Closing::ByForce } else { Closing::ByAgreement(order) };
             let consent = Consent::of_call()?;

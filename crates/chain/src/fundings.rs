@@ -215,6 +215,6 @@ impl Funding {
             return Some(Finding::FundingLost);
         }
         let scid = found.filter(|scid| is_buried(scid.block(), self.watch.depth, height))?;
-        self.watch.scid.replace(scid).is_none().then_some(Finding::Confirmed(scid))
+        self.watch.scid.is_none().then(|| Finding::Confirmed(*self.watch.scid.insert(scid)))
     }
 }

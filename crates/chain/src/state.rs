@@ -261,6 +261,13 @@ impl State {
         self.closes.iter().filter(is_funded).map(|(_, close)| close.progress.limbo).sum()
     }
 
+    /// What the wallet and closed channels hold together. A sweep that is out counts once.
+    pub fn funds(&self) -> Amount {
+        let (sweeps, limbo) = (self.sweeps().into_iter().map(|it| it.value), self.limbo());
+        let in_both = sweeps.sum::<Amount>().min(self.balance.unconfirmed).min(limbo);
+        self.balance.confirmed + self.balance.unconfirmed + limbo - in_both
+    }
+
     /// What the chain has confirmed of the channel's close.
     pub fn trail(&self, key: ChannelKey) -> Option<&Trail> {
         self.trails.get(&key)

@@ -517,3 +517,15 @@ fn pay_cannot_tell_after_any_error_that_follows_the_payments_start() {
     });
     assert!(error.contains("cannot tell"), "{error}");
 }
+
+#[test]
+fn an_invoice_names_a_public_channel_until_it_can_be_announced() {
+    let cluster = Cluster::start(&[Stage::Active; 2]);
+    cluster.world.lock().edit = Some(|it| {
+        it.channels[1].terms.public = true;
+        it.channels[1].scid = Some(ShortChannelId::new(Height(it.tip.height.0 - 4), 1, 0));
+    });
+    let request = picket_api::proto::lnrpc::Invoice { private: true, ..Default::default() };
+    cluster.wait(cluster.lnd(0).add_invoice(request)).unwrap_err();
+    assert_eq!(cluster.world.lock().till.hinted.len(), 1);
+}

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use bitcoin::{Amount, FeeRate, Transaction};
-use picket_channel::{Closure, Height, HtlcId, Outcome, PaymentHash, Preimage};
+use picket_channel::{Closure, Height, HtlcId, Outcome, PaymentHash, Preimage, ShortChannelId};
 use picket_onchain::deadlines::{COOPERATIVE, REORG, is_buried};
 use picket_onchain::{Claim, CloseKind, Enforcer, Evidence, Finding, Plan, Trail};
 use tracing::{error, info};
@@ -161,7 +161,7 @@ impl Case {
             total(paid.filter(|it| wallet.owns(it) || Some(&*it.script_pubkey) == delivery));
         let claimed = trail.map_or(Vec::new(), |_| self.claimed_beside(&plan.claims));
         let evidence = trail.map(|trail| self.enforcer.evidence(trail, height));
-        let close = self.summary(trail, &plan, since);
+        let close = self.summary(state.fundings.get(&key).copied(), trail, &plan, since);
         let is_beyond_reorg = trail.is_none_or(|trail| {
             let last = trail.spends.values().map(|spend| spend.height).fold(trail.height, Ord::max);
             is_buried(last, REORG + 1, height)
@@ -251,12 +251,21 @@ impl Case {
         (own, child.into_iter().chain(BTreeMap::from_iter(rivals).into_values()).collect())
     }
 
-    fn summary(&self, trail: Option<&Trail>, plan: &Plan, since: Height) -> Close {
+    fn summary(
+        &self,
+        place: Option<ShortChannelId>,
+        trail: Option<&Trail>,
+        plan: &Plan,
+        since: Height,
+    ) -> Close {
         let (channel, terms) = (self.enforcer.channel(), self.enforcer.channel().terms());
         Close {
             peer: channel.peer(),
             funding: terms.funding,
-            scid: channel.scid().or((channel.on_trust() > Amount::ZERO).then(|| channel.alias())),
+            scid: channel
+                .scid()
+                .or(place)
+                .or((channel.on_trust() > Amount::ZERO).then(|| channel.alias())),
             capacity: terms.capacity,
             funder: terms.funder,
             balance: channel.balances().local.floor(),

@@ -21,7 +21,7 @@ const CAUGHT_UP_WITHIN: Duration = Duration::from_secs(10);
 
 impl Handle {
     /// The examined block that holds `tx`, which pays channels, if one does.
-    pub(super) fn block_of(&self, tx: &Transaction) -> Result<Option<Height>> {
+    pub fn block_of(&self, tx: &Transaction) -> Result<Option<Height>> {
         let channels = self.with_state(|state| state.outside.paid_by(tx))?;
         let outputs: Vec<OutPoint> = channels.into_iter().map(|(_, at)| at).collect();
         let until = Instant::now() + CAUGHT_UP_WITHIN;

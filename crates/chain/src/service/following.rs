@@ -124,8 +124,9 @@ impl Running {
                 warn!(%height, "the chain source is unreachable or behind, so new forwards stop");
             }
             // A shard must know of these before it forwards on this view.
-            let standings = self.fundings.standings(&self.journal.state(), height);
-            for (key, standing) in standings {
+            let standings =
+                is_whole.then(|| self.fundings.standings(&self.journal.state(), height));
+            for (key, standing) in standings.unwrap_or_default() {
                 self.journal.node.report(key, Finding::Funding(standing));
             }
             self.journal.node.show(self.shown.insert(view).clone());

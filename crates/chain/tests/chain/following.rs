@@ -88,9 +88,12 @@ fn a_reorganisation_that_moves_a_confirmed_funding_stops_its_channel_until_it_is
     crate::world::with_and_without_takeovers(|mut world| {
         let scid = world.channel(US).scid();
         world.chain.reorg(3, Vec::new()).unwrap();
-        for (blocks, standing) in
-            [(0, Standing::Missing), (2, Standing::Shallow), (1, Standing::Moved)]
-        {
+        for (blocks, standing) in [
+            (0, Standing::Missing),
+            (2, Standing::Shallow),
+            (1, Standing::Moved),
+            (1, Standing::Moved),
+        ] {
             world.mine(blocks);
             assert_eq!(world.hosts[US].standing, standing);
         }

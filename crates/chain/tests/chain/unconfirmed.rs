@@ -180,3 +180,13 @@ fn a_payment_is_raised_from_its_change_though_it_first_pays_the_wallet_a_little(
         }
     }
 }
+
+#[test]
+fn a_sweep_that_is_out_counts_once_among_the_funds() {
+    let mut world = World::open(false);
+    world.chain.mine_with(vec![world.commitment_of(PEER)]).unwrap();
+    world.until_mempool_has(1);
+    world.settle();
+    let funds = world.hosts[US].service().with_state(|state| state.funds());
+    assert!(funds.to_sat().abs_diff(DEPOSIT - CAPACITY / 2) < 5_000, "{funds}");
+}

@@ -46,6 +46,9 @@ fn a_channel_that_is_closed_before_its_funding_confirms_is_claimed_afterwards() 
     world.mine(0);
     let names = Vec::from_iter(world.hosts[US].closes().values().map(|close| close.scid));
     assert_eq!(names, [Some(alias)], "the ledger knows it by its alias");
+    world.confirm(world.funding_input());
+    let place = world.hosts[US].closes().into_values().next().unwrap().scid.unwrap();
+    assert_eq!(place.block(), world.height());
     world.audit(CloseKind::LocalForce, -30_000, 10_000);
 }
 
@@ -181,4 +184,12 @@ fn our_own_funding_is_missing_as_soon_as_it_has_lost_its_coin() {
     assert_eq!(world.hosts[US].standing, Standing::Missing);
     world.mine(1);
     assert_eq!(world.hosts[US].standing, Standing::Sound);
+}
+
+#[test]
+#[should_panic(expected = "known bug route-7")]
+fn a_channel_in_use_answers_to_its_place_from_the_first_confirmation() {
+    let mut world = in_use(World::new(false));
+    world.confirm(world.funding_input());
+    assert!(world.channel(PEER).scid().is_some(), "known bug route-7");
 }

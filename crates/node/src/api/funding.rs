@@ -25,14 +25,54 @@ impl Ties {
         known.unwrap_or(Paused::Failed("its opening was given up, or cut by a takeover".into()))
     }
 
+    /// How far the channel has come towards a commitment for the output `at`.
+    fn stage(&self, key: ChannelKey, at: OutPoint) -> Paused {
+        match self.paused(key) {
+            Paused::Signing(other) | Paused::Signed(other) if other != at => {
+                Paused::Failed(format!("it is funded by {other}"))
+            }
+            stage => stage,
+        }
+    }
+
+    /// Has every peer sign that still waits. `tx` has confirmed, so one that has left must not
+    /// cost the others' coins too.
+    fn rescue(
+        &self,
+        tx: Transaction,
+        channels: &[(ChannelKey, OutPoint)],
+        consent: Consent,
+    ) -> Result<(), Failure> {
+        self.on_chain(consent, |chain| chain.hand(tx, true))?;
+        for &(key, at) in channels {
+            self.on_owner(key, move |shard| shard.resume_with(key, at, Msat::ZERO)).ok();
+        }
+        let loss = |&(key, at): &(_, OutPoint)| loop {
+            match self.stage(key, at) {
+                Paused::Signed(_) => break None,
+                Paused::Failed(reason) => break Some(format!("output {} ({reason})", at.vout)),
+                _ => sleep(LOOK_EVERY),
+            }
+        };
+        match Vec::from_iter(channels.iter().filter_map(loss)) {
+            lost if lost.is_empty() => Ok(()),
+            lost => Err(refused(self.committed(async {
+                format!(
+                    "the transaction has confirmed, and {} of its {} channels open. No peer has \
+                     signed for {}, so the node cannot get those coins back",
+                    channels.len() - lost.len(),
+                    channels.len(),
+                    lost.join(", ")
+                )
+            })?)),
+        }
+    }
+
     /// How far each has come, unless one can never have a commitment for its output.
     fn stages(&self, channels: &[(ChannelKey, OutPoint)]) -> Result<Vec<Paused>, Failure> {
         let stage = |&(key, at): &(_, OutPoint)| {
-            let reason = match self.paused(key) {
+            let reason = match self.stage(key, at) {
                 Paused::Failed(reason) => reason,
-                Paused::Signing(other) | Paused::Signed(other) if other != at => {
-                    format!("it is funded by {other}")
-                }
                 stage => return Ok(stage),
             };
             Err(refused(format!(
@@ -58,10 +98,12 @@ impl Ties {
         consent: Consent,
     ) -> Result<(), Failure> {
         let (chain, ceiling) = (&self.active().chain, &self.0.shared.ceiling);
-        let stages = self.stages(channels)?;
         if chain.with_state(|it| channels.iter().all(|(key, _)| it.is_funded(*key))) {
-            return Ok(());
+            return self.stages(channels).map(drop);
+        } else if chain.block_of(&tx).map_err(refused)?.is_some() {
+            return if step == Step::Verify { Ok(()) } else { self.rescue(tx, channels, consent) };
         }
+        let stages = self.stages(channels)?;
         let is_signed =
             step == Step::Finalize || tx.input.iter().all(|input| !input.witness.is_empty());
         let deposit = chain.examine(&tx, is_signed).map_err(refused)?;

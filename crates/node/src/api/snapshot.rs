@@ -171,6 +171,7 @@ pub fn stage(shard: &Shard, link: &Link) -> Stage {
         channel if link.is_in_doubt() && channel.usable_id().is_some() => Stage::InDoubt,
         channel if !channel.is_ready() => Stage::Opening,
         channel if channel.is_shutting_down() => Stage::ShuttingDown,
+        channel if shard.is_unfunded(channel.key()) => Stage::Inactive,
         channel if channel.is_live() && !shard.is_stalled(channel) => Stage::Active,
         _ => Stage::Inactive,
     }

@@ -4,9 +4,12 @@ use std::sync::Arc;
 use std::thread::sleep;
 use std::time::Duration;
 
-use picket_router::Funds;
+use bitcoin::Txid;
+use picket_channel::{ChannelKey, Msat};
+use picket_router::{Funds, Shard};
 
 use crate::active::Active;
+use crate::api::awaited_funding;
 use crate::instance::Instance;
 
 const COUNT_EVERY: Duration = Duration::from_secs(1);
@@ -20,11 +23,22 @@ pub fn keep(instance: &Arc<Instance>) {
 }
 
 async fn count(active: &Active) -> Funds {
-    let in_channels = active.workers.ask_each(|shard| shard.funds()).await;
-    let on_chain = active.chain.with_state(|chain| {
-        let wallet = chain.balance();
-        wallet.confirmed + wallet.unconfirmed + chain.limbo()
-    });
-    let on_chain = Funds { owned: on_chain.into(), ..Funds::default() };
-    in_channels.into_iter().fold(on_chain, |all, part| all + part)
+    let each = active.workers.ask_each(|shard| (shard.funds(), awaited(shard))).await;
+    active.chain.with_state(|chain| {
+        let on_chain = Funds { owned: chain.funds().into(), ..Funds::default() };
+        each.into_iter().fold(on_chain, |all, (mut part, awaited)| {
+            // The wallet has the coins of a funding that was given up.
+            let void =
+                awaited.into_iter().filter(|(key, txid, _)| chain.lacks_funding(*key, *txid));
+            part.owned = part.owned.saturating_sub(void.map(|(_, _, worth)| worth).sum());
+            all + part
+        })
+    })
+}
+
+/// The open channels that await a funding of ours, with what each is worth.
+fn awaited(shard: &Shard) -> Vec<(ChannelKey, Txid, Msat)> {
+    let open = shard.state().links().map(|link| &link.channel).filter(|it| !it.is_closed());
+    open.filter_map(|it| Some((it.key(), awaited_funding(it.terms(), it.scid())?, it.worth())))
+        .collect()
 }

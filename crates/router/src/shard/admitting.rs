@@ -75,7 +75,7 @@ impl Shard {
             now: self.now,
             outage_at: self.scheduler.caught_up_at().map(|at| at.max(away_at)),
             is_stalled: link.is_some_and(|link| self.is_stalled(&link.channel)),
-            is_unfunded: !self.directory.funding(key).is_usable(),
+            is_unfunded: self.is_unfunded(key),
             features: session.map(|it| &it.features),
         };
         ask(&mut self.admission, &context)

@@ -201,6 +201,7 @@ impl Shard {
             disabled: link.bounds.is_disabled
                 || channel.is_shutting_down()
                 || channel.is_stopped()
+                || self.is_unfunded(channel.key())
                 || is_absent && may_disable,
             expiry_delta: policy.expiry_delta,
             htlc_minimum,

@@ -9,6 +9,11 @@ use picket_onchain::Standing;
 use super::Shard;
 
 impl Shard {
+    /// Whether the channel takes no HTLC for now, for want of its funding.
+    pub fn is_unfunded(&self, key: ChannelKey) -> bool {
+        !self.directory.funding(key).is_usable()
+    }
+
     pub(super) fn funding_stands(&mut self, key: ChannelKey, standing: Standing) {
         let Some(channel) = self.channel(key) else { return };
         if self.directory.note_funding(key, standing) != standing && channel.usable_id().is_some() {

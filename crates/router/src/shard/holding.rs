@@ -23,11 +23,11 @@ impl Shard {
             return Err(Refused::Unsure("its channels are out of doubt"));
         }
         // A zero-conf channel's part was taken on trust, and must not block the rest once it is late.
-        let has_left = |key| {
-            self.directory.funding(key) == Standing::Missing && !self.directory.trust.counts(key)
-        };
-        if held.parts.iter().any(|part| has_left(part.source.channel)) {
-            return Err(Refused::Unsure("the fundings of its channels are back in the chain"));
+        let is_missing = |it: &Part| self.directory.funding(it.source.channel) == Standing::Missing;
+        let has_left =
+            |it: &Part| is_missing(it) && !self.directory.trust.counts(it.source.channel);
+        if held.parts.iter().any(has_left) || held.parts.iter().all(is_missing) {
+            return Err(Refused::Unsure("the fundings of its channels are in the chain"));
         }
         // A payer must not be able to block the rest by adding a part of dust.
         let (gone, parts): (Vec<Part>, _) = held.parts.iter().partition(|it| self.is_gone(it));

@@ -85,7 +85,10 @@ impl Shard {
             Route::Forward { .. } if channel.is_closed() => {
                 Err(FailureCode::PermanentChannelFailure.into())
             }
-            Route::Forward { .. } if incoming.onion_mark().is_some_and(is_replay) => {
+            Route::Forward { .. }
+                if self.is_unfunded(source.channel)
+                    || incoming.onion_mark().is_some_and(is_replay) =>
+            {
                 Err(FailureCode::TemporaryChannelFailure.into())
             }
             Route::Forward { scid, amount, expiry, onion } => {

@@ -79,7 +79,8 @@ impl Shard {
     pub fn funds(&self) -> Funds {
         let mut funds = Funds::default();
         for channel in self.state.links().map(|link| &link.channel).filter(|it| !it.is_closed()) {
-            let is_promise = channel.scid().is_none() && channel.terms().funder == Side::Remote;
+            let is_promise =
+                channel.usable_id().is_none() && channel.terms().funder == Side::Remote;
             let part = if is_promise { &mut funds.expected } else { &mut funds.owned };
             part.accumulate(channel.worth());
         }

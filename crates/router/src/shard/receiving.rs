@@ -166,8 +166,11 @@ impl Shard {
         }
     }
 
-    /// Every reason gets the answer that an unknown hash does.
+    /// Every reason gets the answer that an unknown hash does on that channel.
     pub(super) fn refuse_part(&mut self, part: &Part) {
+        if self.is_unfunded(part.source.channel) {
+            return self.fail_part(part, FailureCode::TemporaryNodeFailure);
+        }
         self.fail_part(part, FailureCode::IncorrectPaymentDetails(part.amount, self.chain.height));
     }
 

@@ -321,3 +321,24 @@ fn a_hold_invoice_needs_level_2() {
     assert!(add(&mut node).unwrap_err().to_string().contains("picket upgrade finish"));
     assert_book_is_empty(&node);
 }
+
+#[test]
+fn a_late_zero_conf_funding_blocks_settling_only_if_no_part_is_elsewhere() {
+    use picket_onchain::Standing::{Missing, Sound};
+    let mut node = crate::zero_conf::unconfirmed();
+    let invoice = add(&mut node).unwrap();
+    for peer in [PAYER, RECEIVER] {
+        node.offer(peer, invoice.hash, &to_node(&node, &invoice, HALF), |_| ());
+    }
+    node.settle();
+    let report = |node: &mut Fixture, peer, standing| {
+        let key = node.key(peer);
+        node.turn(peer, |shard| shard.handle_finding(key, Finding::Funding(standing)));
+    };
+    [PAYER, RECEIVER].into_iter().for_each(|peer| report(&mut node, peer, Missing));
+    assert!(matches!(settle(&mut node), Err(Refused::Unsure(_))));
+    report(&mut node, PAYER, Sound);
+    settle(&mut node).unwrap();
+    node.settle();
+    assert_told(&node, PAYER, true);
+}

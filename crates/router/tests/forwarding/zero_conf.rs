@@ -30,7 +30,7 @@ fn trusting(channels: u64, level: Level) -> Fixture {
     })
 }
 
-fn unconfirmed() -> Fixture {
+pub fn unconfirmed() -> Fixture {
     let mut node = trusting(2, Level::TWO);
     [PAYER, RECEIVER].into_iter().for_each(|peer| node.open_by_peer(peer, at_once()));
     node
@@ -203,11 +203,15 @@ fn nothing_is_forwarded_from_or_over_a_channel_while_its_funding_is_missing() {
         ];
         for ((standing, forwarded), number) in steps.into_iter().zip(2..) {
             node.turn(peer, |shard| shard.handle_finding(key, Finding::Funding(standing)));
+            node.wait(2);
             pay_by_alias(&mut node, number);
             node.settle();
             assert_eq!(node.peers[RECEIVER].received.len(), forwarded, "{standing:?}");
             assert_eq!(node.channel(PAYER).incoming().len(), 0);
+            let ours = node.shards[peer].state().link(key).unwrap().update().unwrap();
+            assert!(ours.disabled || standing.is_usable());
         }
+        assert!(!node.refusals().contains(&FailureCode::PermanentChannelFailure));
         node.hang_up(peer);
         node.turn(peer, |shard| shard.handle_finding(key, Finding::Funding(Standing::Supplanted)));
         assert!(node.channel(peer).is_closed());
@@ -321,4 +325,10 @@ fn a_channel_that_has_closed_frees_the_bound_once_its_funding_confirms() {
         assert_eq!(offer(&mut node, RECEIVER, at_once()), Ok(0));
         node.take_over();
     }
+}
+
+#[test]
+fn our_balance_in_a_peers_channel_counts_among_the_funds_once_it_is_in_use() {
+    let node = unconfirmed();
+    assert_eq!(node.shards[PAYER].funds().owned, node.channel(PAYER).worth());
 }

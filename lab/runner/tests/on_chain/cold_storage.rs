@@ -471,3 +471,18 @@ fn the_nodes_own_wallet_funds_by_psbt_and_publishes_after_a_takeover() {
         assert_eq!(totals(stage, "")["open-fee"], -1000 * psbt.fee().unwrap().to_sat() as i64);
     });
 }
+
+#[test]
+fn a_batch_that_confirmed_early_opens_the_channels_whose_peers_still_wait() {
+    with_peers(3, |stage| {
+        let (client, vault) = (Client::new(stage), Vault::new(stage, segwit()));
+        let [first, second] = client.open_two();
+        let funded = vault.fund(&second.template);
+        let whole = with_signature(&funded, signature(&funded, EcdsaSighashType::All));
+        stage.chain.mine_with(vec![whole.clone().extract_tx().unwrap()]).unwrap();
+        client.cancel(&first).unwrap();
+        assert_refused(client.finalize(&second, &whole), "1 of its 2 channels open");
+        stage.eventually("the channel", || (pending(stage) == 1).then_some(()));
+        stage.balance();
+    });
+}
