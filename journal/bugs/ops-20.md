@@ -19,7 +19,7 @@ overrules a mark: it may be the only evidence against an old store.
 
 **Showed** in one of two runs of the script on 0.7.0, on a busy machine: the halt stood again after `clear-halt`, with its old reason.
 
-**Cause.** Two were found by reading. That run was not kept, so neither is proved to be its cause.
+**Cause.** Two were found by reading. That run was not reproduced, so neither is proved to be its cause.
 
 - A holder that hears of a halt records one of its own, with the same reason. A standby's probe recorded only the first halt that it knew. So the command could clear the copy, and the original was recorded next.
 - A probe that recorded a halt could commit after the clearing, and write over it.

@@ -10,4 +10,4 @@ Rank 3. Fixed.
 
 **Fix.** It reads the credentials, and opens each file as the owner of the store's folder.
 
-**Test.** Only the tester's script, which needs a second user.
+**Test.** `a_file_that_only_root_can_read_is_named`, which needs root. Only the tester's script tries the credentials.

@@ -8,8 +8,10 @@ Rank 3. Fixed.
 
 **Cause.** A machine that missed the first call was taken for dead throughout the wait for the newcomer.
 
-**Fix.** The check asks it again.
+**Fix.** The last check asks it again.
 
-**Test.** Only the tester's script.
+**Failed.** Asking again only after 2 s. The tester's script was still wrong.
+
+**Test.** `a_machine_that_returns_while_its_successor_is_awaited_is_not_taken_for_dead`.
 
 **Cost.** Up to 3 s more to replace a machine that is dark.

@@ -26,7 +26,7 @@ pub struct Changer<'a> {
     client: Client,
     runtime: Runtime,
     /// The machine to be replaced, once it has failed to answer. Each further call would cost seconds.
-    gone: OnceCell<(Seat, Instant)>,
+    gone: OnceCell<Seat>,
 }
 
 impl<'a> Changer<'a> {
@@ -46,7 +46,7 @@ impl<'a> Changer<'a> {
         self.runtime.block_on(picket_store::reports_without(
             &self.member,
             &self.client,
-            self.gone.get().map(|(seat, _)| seat),
+            self.gone.get(),
         ))
     }
 
@@ -63,7 +63,7 @@ impl<'a> Changer<'a> {
         );
         let (reports, roster) = (self.survey(), self.roster());
         if reports.iter().any(|(id, report)| *id == machines[0].id && report.is_err()) {
-            roster.seat(machines[0].id).map(|old| self.gone.set((old.clone(), Instant::now())));
+            roster.seat(machines[0].id).map(|old| self.gone.set(old.clone()));
         }
         let folder = |id: MemberId| issuing.out.join(id.to_string());
         let seat = |machine: &Machine| {
@@ -89,7 +89,7 @@ impl<'a> Changer<'a> {
             let after = self.member.machines.with(&seats)?;
             let ids = Vec::from_iter(machines.iter().map(|it| it.id));
             self.ask(&change, true, is_begun)?;
-            self.ensure_spare(&ids)?;
+            self.ensure_spare(&ids, &self.survey())?;
             after.warning().inspect(|warning| println!("Warning: after this change, {warning}."));
             for seat @ Seat { machine: Machine { id, address, .. }, .. } in &seats {
                 if !folder(*id).join("picket.toml").exists() {
@@ -110,7 +110,9 @@ impl<'a> Changer<'a> {
             let after = MemberConfig { machines: after, ..self.member.clone() };
             self.await_newcomers(&after, &seats)?;
             self.await_links(&after, &ids)?;
-            self.ensure_spare(&ids)?;
+            // The machine that was gone may have returned meanwhile.
+            let all = self.runtime.block_on(picket_store::reports(&self.member, &self.client));
+            self.ensure_spare(&ids, &all)?;
             if let Some(host) = HostId::of(seats[0].machine.id) {
                 self.relieve(host)
                     .with_context(|| format!("{host} is active, and cannot hand over"))?;
@@ -129,7 +131,7 @@ impl<'a> Changer<'a> {
         self.survey();
         let is_begun = |it: &Roster| it.goal.members() == Members::THREE;
         if !is_begun(&self.roster()) {
-            self.ensure_spare(&MemberId::ARBITERS)?;
+            self.ensure_spare(&MemberId::ARBITERS, &self.survey())?;
             self.ask(&Change::RemoveArbiters, false, is_begun)?;
         }
         self.await_end(&[])?;
@@ -180,12 +182,11 @@ impl<'a> Changer<'a> {
 
     /// The store's leader guards the quorum, and knows nothing of the history. A host may take hours to copy that,
     /// and no machine that runs may go meanwhile.
-    fn ensure_spare(&self, leaving: &[MemberId]) -> Result<()> {
-        let may_be_back = self.gone.get().is_some_and(|(_, at)| at.elapsed() > ANSWER_WITHIN);
-        let reports = match may_be_back {
-            true => self.runtime.block_on(picket_store::reports(&self.member, &self.client)),
-            false => self.survey(),
-        };
+    fn ensure_spare(
+        &self,
+        leaving: &[MemberId],
+        reports: &[(MemberId, Result<Report, Error>)],
+    ) -> Result<()> {
         let roster = self.roster();
         // A newcomer may already answer at the same address.
         let runs = |(id, report): &(MemberId, Result<Report, Error>)| {

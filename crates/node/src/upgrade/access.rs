@@ -36,3 +36,23 @@ pub fn check<'a>(data: &Path, files: impl IntoIterator<Item = &'a Path>) -> Resu
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::chown;
+
+    use super::*;
+
+    #[test]
+    fn a_file_that_only_root_can_read_is_named() {
+        let (data, file) =
+            (tempfile::tempdir().unwrap(), tempfile::NamedTempFile::new_in("/tmp").unwrap());
+        if chown(&data, Some(1), Some(1)).is_err() {
+            return println!("NOT RUN: it needs root and a second user");
+        }
+        let refusal = check(data.path(), [file.path()]).unwrap_err().to_string();
+        assert!(refusal.contains(&format!("cannot read {}", file.path().display())), "{refusal}");
+        chown(&file, Some(1), None).unwrap();
+        check(data.path(), [file.path()]).unwrap();
+    }
+}

@@ -255,3 +255,21 @@ async fn an_addition_whose_arbiters_never_come_is_shown_across_a_blackout_and_un
     assert!(cluster.members("").status().unwrap().success());
     cluster.all_hold("new").await;
 }
+
+#[tokio::test]
+async fn a_machine_that_returns_while_its_successor_is_awaited_is_not_taken_for_dead() {
+    let mut cluster = Cluster::at_level_two().await;
+    cluster.kill_host(ALL[2]).await;
+    let line = format!("replace host-3 {} {}", cluster.spare(4), issuing("new"));
+    let mut command = cluster.members(&line);
+    let mut command =
+        Running(command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap());
+    let mut said = BufReader::new(command.0.stdout.take().unwrap()).lines().map(Result::unwrap);
+    assert!(said.any(|it| it.starts_with("Copy")));
+
+    cluster.start(ALL[2]);
+    cluster.healthy().await;
+    let _store = cluster.start_new("new/host-3");
+    let refusal = std::io::read_to_string(command.0.stderr.take().unwrap()).unwrap();
+    assert!(refusal.contains("may lack some of the history"), "{refusal}");
+}
