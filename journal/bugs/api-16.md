@@ -22,5 +22,4 @@ ping, or answered as not started. A standby tells the active how much of the tim
 **Cost.** One more round trip to the caller for each payment, close, bump and cancellation. Over HTTP/1 these are refused after 5 s without
 an active instance, where they waited for 10.
 
-**Left.** A standby of 0.7.0 does not ping for them. An opening takes its consent as it begins, and may be signed up to 30 s later unless
-its caller is seen to hang up.
+**Left.** A standby of 0.7.0 does not ping for them. Openings needed [a further fix](mixed-6.md).

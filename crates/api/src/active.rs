@@ -219,7 +219,7 @@ impl Active {
         .await
     }
 
-    /// Opens channels with one transaction. It gives up if the caller hangs up.
+    /// Opens channels with one transaction. It gives up if the caller may have left.
     pub async fn open(
         &self,
         mut requests: Vec<OpenRequest>,
@@ -238,12 +238,16 @@ impl Active {
         if !(1..=MAX_OPENINGS).contains(&channels) {
             return Err(Failure::Refused(format!("open 1 to {MAX_OPENINGS} channels at a time")));
         }
-        // This future is then dropped, and `waiting` with it.
-        let waiting = Arc::new(());
-        let (caller, consent) = (Arc::downgrade(&waiting), Consent::of_call()?);
+        let consent = Consent::of_call()?;
         self.spend(move |node| {
             consent.take()?;
-            call(node, &|| caller.strong_count() > 0)
+            call(node, &|| consent.holds()).map_err(|failure| match failure {
+                Failure::Refused(reason) if !consent.holds() => Failure::Refused(format!(
+                    "{reason}. An opening waits for a peer only while its caller answers HTTP/2 \
+                     PINGs, or for 5 s over HTTP/1"
+                )),
+                other => other,
+            })
         })
         .await
     }

@@ -61,17 +61,26 @@ impl Line {
         Self { nearest, origin: origin() }
     }
 
+    /// Whether the process that made the call is known to answer a ping.
+    pub async fn answers(&self, instance: &Instance) -> bool {
+        match self.ask_origin(instance).await {
+            Some(answer) => answer.unwrap_or(false),
+            None => self.nearest.answers_within(SIGN_OF_LIFE_WITHIN).await,
+        }
+    }
+
+    async fn ask_origin(&self, instance: &Instance) -> Option<Result<bool, picket_mesh::Error>> {
+        let (host, number) = self.origin.filter(|(host, _)| *host != instance.config.host)?;
+        let address = instance.config.address(host, Service::NodeMesh);
+        let path = format!("{CALLER_PATH}/{number}");
+        Some(instance.mesh.get_json(address, &path, VERDICT_WITHIN).await)
+    }
+
     /// Whether one of them leaves a ping unanswered. A frozen process keeps its connections.
     pub async fn is_frozen(&self, instance: &Instance) -> bool {
         let nearest = self.nearest.answers_within(SIGN_OF_LIFE_WITHIN);
-        let behind = async {
-            let origin = self.origin.filter(|(host, _)| *host != instance.config.host);
-            let Some((host, number)) = origin else { return true };
-            let address = instance.config.address(host, Service::NodeMesh);
-            let path = format!("{CALLER_PATH}/{number}");
-            // A question that fails says nothing about the caller.
-            instance.mesh.get_json(address, &path, VERDICT_WITHIN).await.unwrap_or(true)
-        };
+        // A question that fails says nothing about the caller.
+        let behind = async { self.ask_origin(instance).await.is_none_or(|it| it.unwrap_or(true)) };
         tokio::select! {
             false = nearest => true,
             false = behind => true,

@@ -48,6 +48,11 @@ impl Consent {
         self.refusal().map_or(Ok(()), Err)
     }
 
+    /// Whether it would be given now. An opening asks until its funding is signed.
+    pub(crate) fn holds(&self) -> bool {
+        (self.holds)()
+    }
+
     /// The error of [`take`](Self::take), if it gave one. The call has then done nothing.
     pub fn refusal(&self) -> Option<Failure> {
         (self.decision.get() == Some(&false)).then(|| Failure::Refused(Self::LAPSED.into()))

@@ -2,6 +2,7 @@
 //!
 //! A standby passes calls on as plain HTTP/2 without decoding them.
 
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -17,8 +18,9 @@ use http_body_util::BodyExt;
 use picket_config::{Config, HostId, Service};
 use picket_log::{Epoch, Head, Offline, Role};
 use picket_mesh::Caller;
-use tokio::sync::{Mutex, OwnedMutexGuard};
+use tokio::sync::{Mutex, OwnedMutexGuard, watch};
 use tokio::time::{Instant, sleep};
+use tonic::metadata::MetadataMap;
 use tonic::service::Routes;
 use tonic::transport::{Channel, ClientTlsConfig, Endpoint};
 use tonic::{Code, Status};
@@ -27,10 +29,11 @@ use tower::ServiceExt;
 use crate::access::{Access, Holder, Tokens, presented};
 use crate::books::actions::{self, Begun};
 use crate::budget::Budget;
+use crate::callers::Line;
 use crate::consent::Consent;
 use crate::instance::Instance;
 use crate::links::Links;
-use crate::methods::{Call, OPEN_CHANNEL, URGENT, moves_money, weight};
+use crate::methods::{Call, OPEN_CHANNEL, URGENT, moves_money, spends_coins, weight};
 use crate::resend::{
     CALL_NUMBER, HAS_WAITED, fenced, is_unstarted, never_arrived, rebuild, unstarted,
 };
@@ -53,6 +56,7 @@ const NEW_TOKEN_WITHIN: Duration = Duration::from_millis(500);
 const LAST_ANSWER_WITHIN: Duration = Duration::from_millis(250);
 /// A call that moves money and has no stamp starts only within this time of a sign from its caller.
 const CALLER_WITHIN: Duration = Duration::from_secs(5);
+const ASK_CALLER_EVERY: Duration = Duration::from_secs(1);
 const CALLER_SILENT: &str = "the caller may have left: it did not answer an HTTP/2 PING within 5 s, \
     or connected by HTTP/1 longer ago than that";
 const LOOK_FIRST: &str = "it may have taken effect, so look before you repeat it";
@@ -143,6 +147,9 @@ impl Dispatcher {
         let (call, holder, budget) = self.admit(parts.uri.clone().path(), &mut parts).await?;
         let mut request = Request::from_parts(parts, body);
         let place = budget.enter(call.is_stream())?;
+        let is_watched = call == Call::Duplex || spends_coins(call, request.uri().path());
+        let caller = (is_watched && !request.headers().contains_key(PASSED_ON))
+            .then(|| self.instance.callers.introduce(self.instance.config.host, &mut request));
         if !call.is_stream() {
             let (parts, body) =
                 self.deliver(call, holder.access, request, budget).await?.into_parts();
@@ -150,8 +157,6 @@ impl Dispatcher {
             return Ok(Response::from_parts(parts, body));
         }
         let advice = if request.uri().path() == OPEN_CHANNEL { OPENS_ANYWAY } else { "call again" };
-        let caller = (call == Call::Duplex && !request.headers().contains_key(PASSED_ON))
-            .then(|| self.instance.callers.introduce(self.instance.config.host, &mut request));
         let response = self.deliver(call, holder.access, request, budget).await?;
         let epoch = self.epoch();
         let end = async move {
@@ -274,8 +279,13 @@ impl Dispatcher {
                 }
                 // It goes with this future, if the caller hangs up.
                 let waiting = Arc::new((self.clone(), holder));
-                let consent = deadline.map(|deadline| consent(&waiting, deadline));
-                let response = self.answer_here(call, copy, consent.clone(), action, turn).await?;
+                let deadline = deadline.map(watch::Sender::new);
+                let consent = deadline.as_ref().map(|it| consent(&waiting, it.subscribe()));
+                let deadline = deadline.filter(|_| spends_coins(call, parts.uri.path()));
+                let response = tokio::select! {
+                    response = self.answer_here(call, copy, consent.clone(), action, turn) => response?,
+                    Some(never) = self.prolong(deadline, &parts) => match never {},
+                };
                 if consent.is_none_or(|consent| consent.refusal().is_none()) {
                     return check_repeat(response, may_have_acted, parts.uri.path());
                 } else if caller.is_none() || Instant::now() >= give_up {
@@ -338,6 +348,23 @@ impl Dispatcher {
                 return Err(turned_away(reason, may_have_acted));
             }
             sleep(LOOK_AGAIN_AFTER).await;
+        }
+    }
+
+    /// Moves a call's deadline on for as long as its caller answers. An opening waits for its peers.
+    async fn prolong(
+        &self,
+        deadline: Option<watch::Sender<Instant>>,
+        parts: &Parts,
+    ) -> Option<Infallible> {
+        let (deadline, nearest) = (deadline?, parts.extensions.get::<Caller>()?.clone());
+        let line = Line::new(nearest, &MetadataMap::from_headers(parts.headers.clone()));
+        loop {
+            sleep(ASK_CALLER_EVERY).await;
+            let asked = Instant::now();
+            if line.answers(&self.instance).await {
+                deadline.send_modify(|it| *it = (asked + CALLER_WITHIN).max(*it));
+            }
         }
     }
 
@@ -488,11 +515,14 @@ impl Dispatcher {
 }
 
 /// It holds until the deadline, while the caller is `waiting` and its credential is valid.
-fn consent(waiting: &Arc<(Arc<Dispatcher>, Holder)>, deadline: Instant) -> Consent {
+fn consent(
+    waiting: &Arc<(Arc<Dispatcher>, Holder)>,
+    deadline: watch::Receiver<Instant>,
+) -> Consent {
     let waiting = Arc::downgrade(waiting);
     Consent::new(move || {
         waiting.upgrade().is_some_and(|it| it.0.tokens.lapse(&it.1).is_none())
-            && Instant::now() < deadline
+            && Instant::now() < *deadline.borrow()
     })
 }
 

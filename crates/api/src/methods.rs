@@ -197,6 +197,11 @@ pub fn moves_money(call: Call, path: &str) -> bool {
     matches!(call, Spend | SpendStream) || others.contains(&path)
 }
 
+/// Whether its repeat would spend again.
+pub fn spends_coins(call: Call, path: &str) -> bool {
+    call == Spend || path == OPEN_CHANNEL
+}
+
 /// The one stream whose repeat would spend again.
 pub const OPEN_CHANNEL: &str = "/lnrpc.Lightning/OpenChannel";
 

@@ -67,6 +67,8 @@ pub struct World {
     pub progress: Option<Progress>,
     /// Whether an opening succeeds, as channel 0.
     pub is_opening_welcome: bool,
+    /// Keeps openings waiting.
+    pub is_peer_slow: bool,
     pub applicants: Vec<Applicant>,
     pub is_screening: bool,
     pub closes: BTreeMap<ChannelKey, Close>,
@@ -587,7 +589,20 @@ impl Node for Scripted {
         unimplemented!("openings in steps are tested on a cluster")
     }
 
-    fn open(&self, _: Vec<OpenRequest>, _: &dyn Fn() -> bool) -> Result<Vec<OutPoint>, Failure> {
+    fn open(
+        &self,
+        _: Vec<OpenRequest>,
+        is_wanted: &dyn Fn() -> bool,
+    ) -> Result<Vec<OutPoint>, Failure> {
+        if self.1.lock().is_peer_slow {
+            self.call("propose", |_| ())?;
+        }
+        while self.1.lock().is_peer_slow {
+            if !is_wanted() {
+                return self.call("give_up", |_| Err(Failure::Refused("given up".into())))?;
+            }
+            std::thread::sleep(Duration::from_millis(10));
+        }
         if self.1.lock().is_opening_welcome {
             return self.call("open", |_| vec![funding(0)]);
         }

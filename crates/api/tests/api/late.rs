@@ -212,3 +212,28 @@ fn a_standby_follows_an_attempt_through_a_takeover_for_a_silent_caller_and_begin
     };
     std::thread::scope(|scope| drop([true, false].map(|it| scope.spawn(move || case(it)))));
 }
+
+#[test]
+fn an_opening_waits_for_a_slow_peer_only_while_its_caller_answers() {
+    let cluster = Cluster::start(&[]);
+    cluster.world.lock().is_peer_slow = true;
+    cluster.world.lock().is_opening_welcome = true;
+    let open = |host| {
+        let (relay, mut lnd) = Relay::to(&cluster, host);
+        let (node_pubkey, local_funding_amount) = (node_id(1).0.into(), 1_000_000);
+        let request =
+            OpenChannelRequest { node_pubkey, local_funding_amount, ..Default::default() };
+        (relay, cluster.runtime.spawn(async move { lnd.open_channel_sync(request).await }))
+    };
+    let present = [0, 1].map(open);
+    cluster.await_calls(2);
+    let silent = [0, 1].map(open);
+    cluster.await_calls(4);
+    silent.iter().for_each(|(relay, _)| relay.pass_only(relay.received()));
+    eventually(|| cluster.world.lock().count("give_up") >= 2);
+    cluster.world.lock().is_peer_slow = false;
+    let opened = |(_relay, call): (_, JoinHandle<Result<_, _>>)| {
+        cluster.runtime.block_on(call).unwrap().is_ok()
+    };
+    assert_eq!((present.map(opened), silent.map(opened)), ([true; 2], [false; 2]));
+}

@@ -328,3 +328,15 @@ fn a_host_that_may_lack_a_macaroons_key_does_not_call_it_revoked() {
     cluster.world.lock().offline = None;
     assert_eq!(get_info(&cluster, 1, &file), Code::Unavailable);
 }
+
+#[test]
+fn with_one_host_off_the_others_fast_clock_locks_no_lncli_out() {
+    picket_testbed::isolated(|| {
+        let cluster = Cluster::start(&[]);
+        let file = with(&named(&cluster, "a readonly").unwrap(), &timeout(60));
+        clock::hear(0, clock::own_unix_ms() + 120_000);
+        let code = get_info(&cluster, 0, &file);
+        // `should_panic` cannot see into the sandbox.
+        std::panic::catch_unwind(|| assert_eq!(code, Code::Ok)).expect_err("known bug mixed 8");
+    });
+}
