@@ -15,6 +15,9 @@ The new simulation found two more ways to stop a sound quorum, which are fixed t
 - Seed 247: the lead was offered to a member that was then cut off. The offer lasted until the log had committed, which needed that member. It now ends once the successor is missing or stalled.
 - Seed 2009: a restarted member had met only the leader. Its acknowledgements and the quorum's voided each other, round after round. The leader now counts such a member's only as far as the log has committed, as if the rest were lost, which the model already allows.
 
+**Failed.** Doing that to a member that the leader was still probing. In seed 46909 the probe then did not end for 8 s, so that member could not have taken the lead.
+The simulation at first allowed no late election at all. It now allows the active to draw the lead once, as it rightly did in seed 55763.
+
 **Tests.** `a_leader_that_needs_a_hung_disk_passes_the_lead_and_does_not_get_it_back`, `a_leader_that_needs_its_own_slow_disk_passes_the_lead_to_one_that_does_not`, `a_member_that_has_met_only_the_leader_slows_no_commit`, and `store-lasting`.
 
 **Cost.** None in the protocol. A leader of 0.7.0 still has the bug.

@@ -38,11 +38,15 @@ impl Quorum {
         }
         let sound = all.filter(|id| !weak.contains(id));
         let term = |it: &Self| sound.iter().filter_map(|id| Some(it.status(id)?.term)).max();
-        let before = term(self);
+        let leads = |it: &Self| it.status(active).is_some_and(|it| it.leader == Some(active));
+        let (before, was_drawn) = (term(self), leads(self));
         for _ in 0..STEADY_ROUNDS {
             if !self.write_round(active)? {
                 return Err(format!("{sound:?} commit nothing: {:#?}", self.statuses()));
-            } else if term(self) != before {
+            }
+            // On a disk that is just too slow for it, the active draws the lead only after a lucky sync.
+            let is_drawn = !was_drawn && leads(self) && term(self) == before.map(|it| it + 1);
+            if term(self) != before && !is_drawn {
                 return Err(format!("the lead goes round: {:#?}", self.statuses()));
             }
         }

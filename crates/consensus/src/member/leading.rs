@@ -181,7 +181,11 @@ impl Member {
     /// could go on voiding each other's.
     pub(super) fn spoils_quorum(&self, peer: MemberId) -> bool {
         let rivals = self.rivals_of(peer, false).filter(|id| self.sessions.missing(id).is_none());
-        rivals.count() > 0 && self.node.raft.lead_transferee != Some(raft_id(peer)) && {
+        let (raft, id) = (&self.node.raft, raft_id(peer));
+        // Only an acknowledgement that counts ends a probe, or an offer of the lead.
+        let is_awaited = raft.lead_transferee == Some(id)
+            || raft.prs().get(id).is_some_and(|it| it.state == ProgressState::Probe);
+        rivals.count() > 0 && !is_awaited && {
             let near = self.others().filter(|id| self.keeps_up(id)).with(self.id());
             let quickest = self.quickest_quorum(self.id(), self.voters(), near);
             quickest.is_some_and(|(_, it)| rivals.iter().any(|rival| it.contains(rival)))
