@@ -12,5 +12,5 @@ Rank 3. Fixed before any release.
 **Fix.** A close keeps the alias of a channel that carried an HTLC under it, and such a close is kept even if the funding never came. The books' lines for it
 have that alias. The ceiling asks whether the funding is in a block. An unused channel still leaves no trace, since a peer could open those without end.
 
-**Test.** `a_channel_that_is_closed_before_its_funding_confirms_is_claimed_afterwards` and `a_funding_that_never_confirms_fails_its_htlcs_and_is_booked_as_a_loss`,
+**Test.** `a_channel_that_is_closed_before_its_funding_confirms_is_claimed_afterwards` and `a_funding_of_ours_that_the_wallet_has_given_up_fails_its_htlcs_and_is_listed_as_closed`,
 both seen to fail. `a_closed_channel_counts_among_the_funds_once_the_peers_funding_is_in_a_block` came with the function that it tests.

@@ -102,6 +102,17 @@ fn a_reorganisation_that_moves_a_confirmed_funding_stops_its_channel_until_it_is
 }
 
 #[test]
+fn fundings_that_swap_their_places_supplant_each_other() {
+    let mut world = World::new(false);
+    world.open_others(2, Amount::from_sat(crate::world::CAPACITY));
+    let blocks = world.chain.blocks_since(None).unwrap().blocks;
+    let swapped = blocks[blocks.len() - 6].txdata[1..].iter().rev().cloned().collect();
+    world.chain.reorg(6, swapped).unwrap();
+    world.mine(0);
+    assert_eq!(world.hosts[US].standing, Standing::Supplanted);
+}
+
+#[test]
 fn a_funding_that_a_shorter_branch_lacks_stops_only_its_own_channel() {
     for takes_over in [false, true] {
         let mut world = World::open(false);

@@ -120,6 +120,20 @@ fn a_funding_that_was_given_up_is_booked_as_a_loss_until_it_confirms() {
 }
 
 #[test]
+fn a_funding_of_ours_that_the_wallet_has_given_up_fails_its_htlcs_and_is_listed_as_closed() {
+    let (mut world, _) = on_trust();
+    let pending = world.lock_in(US, 5_000, 100);
+    world.hosts[PEER].crash();
+    world.mine(FUNDING);
+    world.until("the channel to be dropped", |world| world.hosts[US].is_resolved);
+    assert!(matches!(world.outcome(&pending), Some(picket_channel::Outcome::Failed(_))));
+    world.hosts[US].take_over();
+    world.mine(1);
+    let kinds = Vec::from_iter(world.hosts[US].closes().values().map(|it| it.progress.kind));
+    assert_eq!(kinds, [Some(CloseKind::NeverFunded)]);
+}
+
+#[test]
 fn whenever_a_funding_confirms_the_balance_reaches_the_wallet() {
     for_each_seed(4, |seed| {
         let (mut rng, (mut world, funding)) = (ChaCha8Rng::seed_from_u64(seed), on_trust());
