@@ -6,8 +6,9 @@ Rank 3. Fixed.
 
 **Cause.** The child's budget went by the change.
 
-**Fix.** It goes by the channels' value too, as far as the wallet is above its reserve.
+**Fix.** It goes by the channels' value too, as far as the wallet is above its reserve. The first fix let each funding spend all of that, and a tester,
+a model, took a wallet to half its reserve with four. They now share it.
 
-**Test.** `a_funding_with_little_change_is_raised_with_another_coin`.
+**Test.** `a_funding_with_little_change_is_raised_with_another_coin`, `fundings_that_are_raised_together_leave_the_reserve`.
 
 **Cost.** None.

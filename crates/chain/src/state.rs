@@ -303,7 +303,7 @@ impl State {
         self.revived.get(&tx.compute_txid()).map_or(made, |revived| made.max(*revived))
     }
 
-    pub(crate) fn live_attempts(&self) -> impl Iterator<Item = (&Txid, &Attempt)> {
+    pub(crate) fn live_attempts(&self) -> impl Iterator<Item = (&Txid, &Attempt)> + Clone {
         self.attempts.iter().filter(|(_, attempt)| attempt.ended.is_none())
     }
 

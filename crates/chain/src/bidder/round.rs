@@ -150,11 +150,12 @@ impl Bidder<'_> {
     }
 
     /// For each unconfirmed funding or withdrawal, the child that can raise it out of its change.
-    /// A funding's may also use other coins, as far as the wallet can `spare` them.
+    /// A funding's may also use other coins, up to its share of what the wallet can `spare`.
     pub(super) fn payments(&self, spare: Amount, fundings: &Fundings) -> Vec<Wanted> {
         let state = self.journal.state();
         let payments = state.live_attempts().map(|(_, attempt)| attempt);
         let payments = payments.filter(|attempt| attempt.bid.is_none() && attempt.is_due(fundings));
+        let share = spare / payments.clone().filter(|it| it.key.is_some()).count().max(1) as u64;
         payments
             .filter(|payment| !is_oversize(payment.tx()))
             .filter_map(|payment| {
@@ -168,7 +169,7 @@ impl Bidder<'_> {
                 let mut claim = Claim::child_of(parent, change, locked);
                 if payment.key.is_some() {
                     let channels = total(tx.output.iter().filter(|it| !self.wallet.owns(it)));
-                    claim.budget = claim.budget.max(price_of_patience(channels).min(spare));
+                    claim.budget = claim.budget.max(price_of_patience(channels).min(share));
                 }
                 Some(Wanted { key: payment.key, claim, since })
             })

@@ -190,3 +190,23 @@ fn a_sweep_that_is_out_counts_once_among_the_funds() {
     let funds = world.hosts[US].service().with_state(|state| state.funds());
     assert!(funds.to_sat().abs_diff(DEPOSIT - CAPACITY / 2) < 5_000, "{funds}");
 }
+
+#[test]
+fn fundings_that_are_raised_together_leave_the_reserve() {
+    let mut world = World::new(false);
+    [DEPOSIT; 3].into_iter().chain([50_000; 4]).for_each(|sat| world.deposit(US, sat));
+    world.mine(1);
+    for key in (100..104).map(picket_channel::ChannelKey) {
+        let output = outside(DEPOSIT - 2_000);
+        let fund = picket_onchain::ToChain::Fund { key, output, feerate: None, batch: None };
+        world.hosts[US].service().send(fund);
+    }
+    watch_unfunded(&world, 100..104);
+    world.settle();
+    world.set_fees(1, 500, 45);
+    world.mine(COOPERATIVE);
+    world.until("a child", |world| world.chain.mempool().unwrap().len() > 4);
+    world.settle();
+    let service = world.hosts[US].service();
+    assert!(service.needs().funds >= service.reserve_with(0).unwrap(), "{:?}", service.needs());
+}
