@@ -8,6 +8,7 @@ Rank 2. Fixed.
 
 **Fix.** `--force` replaces an agreed close that no mempool holds, and is refused aloud while one does. It tests the channel's flag of doubt itself, since a closed
 channel is otherwise never said to be in doubt. The alert counts attempts, handed fundings and closes in one place.
+The first fix asked `getrawtransaction`. A tester, a model, showed that with `txindex` this also finds a close of a stale block, so it asks for the output's spender.
 
 **Test.** `an_agreed_close_can_be_forced_but_not_in_doubt`, `whatever_is_evicted_returns_or_raises_the_alert`.
 

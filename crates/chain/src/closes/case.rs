@@ -1,6 +1,7 @@
 //! One closed channel: what to broadcast and claim for it, and what to tell its shard and the log.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::time::{Duration, Instant};
 
 use bitcoin::{Amount, FeeRate, Transaction};
 use picket_channel::{Closure, Height, HtlcId, Outcome, PaymentHash, Preimage, ShortChannelId};
@@ -16,6 +17,9 @@ use crate::source::Mempools;
 use crate::state::Record;
 use crate::wallet::Wallet;
 
+/// Time for a sound source to show a spend that has just been asked for.
+const LOOKS_WITHIN: Duration = Duration::from_secs(3);
+
 /// A closed channel, and what this instance has said and sent about it.
 pub(super) struct Case {
     pub enforcer: Enforcer,
@@ -25,8 +29,8 @@ pub(super) struct Case {
     is_reported_resolved: bool,
     /// The tip at which its closing transaction was last broadcast.
     sent_at: Option<Height>,
-    /// The tip at which this instance began to look for spends of the funding in the mempools.
-    watched_since: Option<Height>,
+    /// When this instance began to look for spends of the funding in the mempools.
+    watched_since: Option<(Height, Instant)>,
     is_withheld: bool,
     /// Whether our commitment has been seen in a mempool or a block.
     is_public: bool,
@@ -123,8 +127,9 @@ impl Case {
                 let (displaced, is_slow) =
                     (state.displaced.get(&key), since.plus(COOPERATIVE) <= height);
                 let channel = self.enforcer.channel();
-                // A source that cannot show its mempool gets one block.
-                let has_looked = *self.watched_since.get_or_insert(height) != height
+                // A source that cannot show its mempool gets one block, which may come at once.
+                let (tip, at) = *self.watched_since.get_or_insert((height, Instant::now()));
+                let has_looked = tip != height && at.elapsed() >= LOOKS_WITHIN
                     || mempools.know(&channel.terms().funding);
                 review.awaits_mempools |= !has_looked
                     && channel.closure() == Some(&Closure::Forced)

@@ -86,15 +86,20 @@ impl Ties {
     /// Whether the channel has an agreed close that is in no block. Fails if a mempool holds that.
     fn has_lost_agreed_close(&self, key: ChannelKey) -> Result<bool, Failure> {
         let chain = &self.active().chain;
-        let agreed =
-            self.on_owner(key, move |it| snapshot::agreed_close(&it.state().link(key)?.channel))?;
+        let agreed = self.on_owner(key, move |shard| {
+            let channel = &shard.state().link(key)?.channel;
+            Some((snapshot::agreed_close(channel)?, channel.terms().funding))
+        })?;
+        let is_held = |txid, funding| {
+            let mut mempools =
+                chain.sources_at_tip().into_iter().flat_map(|it| it.spenders(&[funding]));
+            mempools.any(|spenders| spenders.get(&funding) == Some(&txid))
+        };
         match agreed.filter(|_| chain.with_state(|it| it.trail(key).is_none())) {
-            Some(txid) if chain.sources_at_tip().iter().any(|it| it.unconfirmed(txid).is_ok()) => {
-                Err(refused(format!(
-                    "its close by agreement, {txid}, is in the mempool, where a child of its output \
+            Some((txid, funding)) if is_held(txid, funding) => Err(refused(format!(
+                "its close by agreement, {txid}, is in the mempool, where a child of its output \
                      can raise it; it can be forced only if it drops out"
-                )))
-            }
+            ))),
             unconfirmed => Ok(unconfirmed.is_some()),
         }
     }
