@@ -7,7 +7,7 @@ Rank 3. Fixed.
 **Cause.** The child's budget went by the change.
 
 **Fix.** It goes by the channels' value too, as far as the wallet is above its reserve. The first fix let each funding spend all of that, and a tester,
-a model, took a wallet to half its reserve with four. They now share it.
+a model, took a wallet to half its reserve with four. They now share it. Its test then showed that the reserve could be a second old, so it is worked out afresh.
 
 **Test.** `a_funding_with_little_change_is_raised_with_another_coin`, `fundings_that_are_raised_together_leave_the_reserve`.
 

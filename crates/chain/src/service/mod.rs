@@ -371,8 +371,7 @@ impl Running {
         let rates = self.market.within_reason();
         let mut review = Review { vacated, resends, rates, ..Review::default() };
         self.closes.review(&self.fundings, &self.wallet, &mempools, height, &mut review);
-        let (leased, reserve) = (self.leased(), self.needs.lock().reserve);
-        let spare = reserve.and_then(|it| self.funds.checked_sub(it)).unwrap_or_default();
+        let (leased, spare) = (self.leased(), self.spare_for_fundings(height));
         let bidder =
             Bidder::new(&self.journal, &mut self.wallet, leased, &mempools, height, self.market);
         let round = bidder.run(&review, spare, &self.fundings);

@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bitcoin::{Amount, FeeRate, OutPoint, Transaction, TxOut, Txid};
-use picket_channel::ChannelKey;
+use picket_channel::{ChannelKey, Height};
+use picket_onchain::deadlines::COOPERATIVE;
 use picket_onchain::{Input, reserve};
 use tracing::error;
 
@@ -147,12 +148,29 @@ impl Running {
     pub(super) fn bump(&mut self, txid: Txid, rate: FeeRate) -> Result<Txid> {
         let rate = self.checked_rate(Some(rate))?;
         let (height, _) = self.tip().context("the node has not reached the chain yet")?;
-        let spare = self.balance(0).1.checked_sub(self.reserve(0));
+        let spare = self.spare();
         let (mempools, market) = (self.follower.mempools(), self.market);
         let leased = self.leased();
         let bidder =
             Bidder::new(&self.journal, &mut self.wallet, leased, &mempools, height, market);
-        bidder.bump(txid, rate, spare.unwrap_or_default(), &self.fundings)
+        bidder.bump(txid, rate, spare, &self.fundings)
+    }
+
+    /// What the wallet has above its reserve.
+    fn spare(&self) -> Amount {
+        self.balance(0).1.checked_sub(self.reserve(0)).unwrap_or_default()
+    }
+
+    /// The same, but the shards are asked only if a funding has waited long enough to be raised.
+    pub(super) fn spare_for_fundings(&self, height: Height) -> Amount {
+        let state = self.journal.state();
+        let is_any_slow = state.live_attempts().any(|(_, it)| {
+            it.key.is_some()
+                && it.bid.is_none()
+                && state.waiting_since(it.tx()).plus(COOPERATIVE) <= height
+        });
+        drop(state);
+        if is_any_slow { self.spare() } else { Amount::ZERO }
     }
 
     /// The reserve with `more` channels. Anybody can open one and never fund it, so only those
