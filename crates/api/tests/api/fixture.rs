@@ -296,6 +296,7 @@ impl Drop for Cluster {
     fn drop(&mut self) {
         self.world.lock().stuck = None;
         self.world.lock().is_history_endless = false;
+        self.world.lock().is_peer_slow = false;
     }
 }
 
