@@ -228,7 +228,7 @@ class Client:
     def reorganise(self) -> None:
         """Takes back the next block that has a transaction, once the node has had time to see it.
 
-        Two blocks at most, because a third can move a confirmed funding and so close its channel.
+        Two blocks at most, because a third can move a confirmed funding and so stop its channel.
         """
         while not bitcoind.tip_has_transaction(self.config):
             if self.stopped.wait(0.2) or time.time() > self.load_end - 10:
