@@ -8,4 +8,6 @@ Rank 3. Fixed for moves from now on.
 
 **Fix.** `prove` brings the inbound fee, the rate and the expiry delta into Picket's ranges, and names each change.
 
+**A failed attempt.** The changed terms first passed for those that LND had announced, so payers never heard of them, and went on paying the surcharge.
+
 **Test.** `terms_that_no_operator_could_set_are_brought_into_range_and_named`.

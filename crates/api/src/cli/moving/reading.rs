@@ -213,6 +213,8 @@ fn bring_into_range(update: &mut Update) -> Vec<String> {
         ((base, rate) != inbound)
             .then(|| format!("its inbound fee will be {base} msat and {rate} ppm")),
     ];
+    // It stands for what was last announced, and the node announces only what differs from that.
+    update.disabled |= changes.iter().any(Option::is_some);
     changes.into_iter().flatten().collect()
 }
 
@@ -241,6 +243,7 @@ mod tests {
             (update.expiry_delta, update.rate_ppm, update.inbound),
             (2016, 1_000_000, (0, -7))
         );
+        assert!(Update { disabled: false, ..update }.succeeding(Some(&update)).is_some());
         assert!(bring_into_range(&mut update).is_empty());
     }
 }
