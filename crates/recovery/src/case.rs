@@ -16,7 +16,7 @@ use picket_onchain::{Claim, Enforcer, Input, Spend, Trail};
 pub type Preimages = HashMap<PaymentHash, Preimage>;
 
 /// Nodes refuse an HTLC that lasts for more blocks.
-const LONGEST_HTLC: u32 = 2016;
+pub const LONGEST_HTLC: u32 = 2016;
 
 pub struct Case {
     terms: Terms,

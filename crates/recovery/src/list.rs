@@ -13,11 +13,13 @@ use picket_channel::{
     Basepoints, Channel, ChannelKey, Height, Keys, NodeId, PeerAddress, Point, ShortChannelId,
     Side, Terms,
 };
+use picket_onchain::deadlines::FORGET;
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tempfile::NamedTempFile;
 
+use crate::case::LONGEST_HTLC;
 use crate::rows;
 
 /// The list's name in `<data_dir>/node`.
@@ -52,6 +54,9 @@ pub struct Listed {
 impl Listed {
     /// The entry of a channel that the log held when the chain's height was `tip`.
     pub(crate) fn of(channel: &Channel, tip: Option<Height>) -> Listed {
+        // A closed channel gets no short id, and its close may be as old as an HTLC and a delay.
+        let age = if channel.is_closed() { 2 * LONGEST_HTLC + FORGET } else { 0 };
+        let tip = tip.map(|tip| Height(tip.0.saturating_sub(age).max(tip.0.min(1))));
         let since = channel.scid().map(ShortChannelId::block).or(tip).unwrap_or(Height(0));
         Listed { peer: channel.peer(), since, terms: channel.terms().clone() }
     }

@@ -11,6 +11,7 @@ use picket_config::Config;
 use picket_history::{Archive, Change, History, OtherHosts};
 use picket_log::Observed;
 use picket_log::protocol::WholeLog;
+use picket_router::moving::Move;
 use picket_router::own::{InvoiceState, Payment};
 use picket_router::{Item, Record};
 use picket_store::Salvage;
@@ -36,6 +37,7 @@ struct State {
     router: picket_router::State,
     chain: picket_chain::State,
     history: Option<History>,
+    moving: Move,
     /// Every retired HTLC that the log has carried. The copy may lack the file that it went to.
     retired: HashSet<(u64, Vec<u8>)>,
 }
@@ -73,6 +75,7 @@ impl OldData {
         let copy = |items: Vec<Item>| {
             let mut copy = Copy::default();
             items.into_iter().for_each(|item| copy.state.apply(item).unwrap());
+            copy.state.take_arrivals();
             copy
         };
         OldData(copies.into_iter().map(copy).collect())
@@ -191,6 +194,7 @@ impl Copy {
     fn read(config: &Config, folder: &Path, disk: &Path, name: String) -> Copy {
         let mut state = State::default();
         let damage = state.replay(config, disk).unwrap_or_else(|why| Some(format!("{why:#}")));
+        state.take_arrivals();
         Copy { folder: folder.into(), name, state, damage }
     }
 }
@@ -222,10 +226,17 @@ impl State {
     fn apply(&mut self, item: Item) -> Result<()> {
         match item {
             Item::History(change) => self.change_history(change),
+            Item::Move(step) => self.moving.apply(step),
             Item::Chain(bytes) => self.chain.apply(&bytes)?,
             item => self.router.apply(item),
         }
         Ok(())
+    }
+
+    /// A move cannot end once LND's database is lost, and its channels are then only here.
+    fn take_arrivals(&mut self) {
+        let items = self.moving.arrivals().flat_map(|arrival| arrival.items(0));
+        items.for_each(|item| self.router.apply(item));
     }
 
     fn change_history(&mut self, change: Change) {

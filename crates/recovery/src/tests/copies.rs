@@ -6,6 +6,7 @@ use std::sync::Arc;
 use picket_history::{Change, Entry};
 use picket_onchain::{Feerates, Market};
 use picket_router::Item;
+use picket_router::moving::{Arrival, Step};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -166,4 +167,38 @@ fn a_cheats_htlc_is_found_in_a_log_that_has_saved_it_or_in_an_older_copy_or_else
     second_stage.output.push(TxOut { value: Amount::from_sat(70_000), ..balance.clone() });
     let moved = first_output(&second_stage);
     assert!(recover(&pairs, vec![bare], &cheat, &[second_stage]).0.contains(&moved));
+}
+
+#[test]
+fn a_channel_that_closed_unconfirmed_is_listed_from_before_its_close() {
+    let [mut channel, _] = Pair::unconfirmed(1).ends;
+    assert_eq!(Listed::of(&channel, Some(Height(9000))).since, Height(9000));
+    channel.force_close(&mut Default::default());
+    assert!(Listed::of(&channel, Some(Height(9000))).since < Height(9000 - 2 * 2016));
+    assert_eq!(Listed::of(&channel, Some(NOW)).since, Height(1));
+}
+
+#[test]
+fn the_channels_of_a_move_that_never_ended_are_recovered() {
+    let mut pairs = [Pair::open(1)];
+    let cheat = [pairs[0].commitment(PEER)];
+    pairs[0].offer(PEER, 1, 70_000);
+    pairs[0].rest();
+    let (channel, (update, inbound_fee, peer_update, addresses)) =
+        (pairs[0].ends[US].clone(), Default::default());
+    let arrival = Arrival { channel, update, inbound_fee, peer_update, addresses };
+    let (taken, _) =
+        recover(&pairs, vec![vec![Item::Move(Step::Stage(arrival.into()))]], &cheat, &[]);
+    assert_eq!(taken, [output(&cheat[0], 8_000_000).unwrap()].into());
+}
+
+#[test]
+#[should_panic(expected = "known bug edge 18")]
+fn an_htlc_on_our_own_commitment_is_taken_back() {
+    let mut pairs = [Pair::open(1)];
+    pairs[0].offer(US, 1, 70_000);
+    pairs[0].rest();
+    let (taken, last) = recover(&pairs, vec![back_up(&pairs)], &[pairs[0].commitment(US)], &[]);
+    assert_eq!(last.given_up, [((ChannelKey(1), Why::NeedsCoin), Amount::from_sat(70_000))].into());
+    assert!(!taken.is_empty(), "known bug edge 18");
 }

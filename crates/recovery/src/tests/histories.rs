@@ -49,7 +49,7 @@ fn with_env<T>(end: usize, act: impl FnOnce(&Env, &mut Effects) -> T) -> (T, Eff
 }
 
 impl Pair {
-    pub fn open(number: u32) -> Pair {
+    pub fn unconfirmed(number: u32) -> Pair {
         let (key, capacity) = (ChannelKey(number.into()), Amount::from_sat(16_000_000));
         let sent = |effects: Effects| decode(&effects.messages[0]).unwrap();
         let proposal =
@@ -74,7 +74,11 @@ impl Pair {
             Progress::Funded(channel) => *channel,
             _ => panic!("no channel"),
         });
-        let mut pair = Pair { ends, inboxes: Default::default(), retired: Vec::new() };
+        Pair { ends, inboxes: Default::default(), retired: Vec::new() }
+    }
+
+    pub fn open(number: u32) -> Pair {
+        let mut pair = Pair::unconfirmed(number);
         for end in [US, PEER] {
             pair.act(end, |it, env, effects| {
                 it.funding_confirmed(env, ShortChannelId(1 << 40), effects)

@@ -20,10 +20,7 @@ impl Move {
         let mut items = vec![Item::Own(Change::Counters(counters))];
         let mut decision = Decision::from(Progress { phase: Phase::Live, ..self.progress });
         for arrival in self.arrivals() {
-            let mut peer = Peer::default();
-            peer.set_announced(&arrival.addresses);
-            items.push(peer.item(arrival.channel.peer()));
-            items.push(Item::Link(arrival.link(least_expiry_delta).into()));
+            items.extend(arrival.items(least_expiry_delta));
             decision.entries.extend(opening_line(&arrival.channel, unix_ms));
         }
         Some((items, decision))
@@ -31,6 +28,13 @@ impl Move {
 }
 
 impl Arrival {
+    /// What makes the channel and its peer a state's own.
+    pub fn items(&self, least_expiry_delta: u16) -> [Item; 2] {
+        let mut peer = Peer::default();
+        peer.set_announced(&self.addresses);
+        [peer.item(self.channel.peer()), Item::Link(self.link(least_expiry_delta).into())]
+    }
+
     fn link(&self, least_expiry_delta: u16) -> Link {
         let (mut link, counters) = (Link::new(self.channel.clone()), self.channel.counters());
         (link.in_doubt, link.probation) = (true, Some((counters.received, counters.sent)));
