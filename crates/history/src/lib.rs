@@ -34,6 +34,7 @@ mod own;
 mod parcel;
 mod query;
 mod refold;
+mod relisting;
 pub mod run;
 mod salvage;
 mod sealed;

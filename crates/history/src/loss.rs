@@ -72,6 +72,7 @@ impl Archive {
         unix_ms: u64,
         owned_msat: impl FnOnce(&Books) -> i64,
     ) -> Result<WriteOff, Error> {
+        self.relist(history);
         let runs = self.lost_runs(history)?;
         let last = runs.iter().map(|run| run.label.last).max();
         let of_runs = last.map(|segment| Loss { segment, unix_ms, change_msat: 0, previous: None });

@@ -12,7 +12,7 @@ impl Archive {
     /// Does one such step, if one is needed and this disk has a manifest to start from, or segment 1.
     /// Returns whether more should follow.
     pub fn refold(&self, history: &History) -> Result<bool, Error> {
-        if !self.is_any_run_out_of_reach(history) {
+        if self.relist(history) || !self.is_any_run_out_of_reach(history) {
             return Ok(false);
         }
         let files =

@@ -96,3 +96,16 @@ fn archived_runs_stay_for_a_day_unless_room_is_short() {
         assert!(!archive.shelf().holds(&run));
     }
 }
+
+#[test]
+#[should_panic(expected = "known bug keeper 6")]
+fn a_tool_that_began_within_an_archived_era_carries_on() {
+    let mut host = Host::new();
+    (0..3).for_each(|n| host.add(Entry::Forward(forward(n))));
+    host.fold(8);
+    host.add(Entry::Forward(forward(3)));
+    let poll = |host: &Host| host.archive.forwards(&host.history, 1..u64::MAX, 2, 9).ok();
+    assert_eq!(poll(&host), Some(vec![forward(3)]));
+    host.apply(Change::Archived(8));
+    assert_eq!(poll(&host), Some(vec![forward(3)]), "known bug keeper 6");
+}

@@ -244,6 +244,7 @@ fn lines_that_are_written_off_leave_their_exact_sum_in_their_place() {
 fn the_books_add_up_after_the_manifest_is_written_off() {
     let mut host = Host::with_deposits();
     host.add(deposit(6_000, 30));
+    host.lose(TableId::Forwards, 0);
     fs::remove_file(host.archive.shelf().path(host.history.manifest().unwrap())).unwrap();
     host.restart();
     assert_eq!(host.write_off_all(2_037).losses[0].change_msat, 2_007);

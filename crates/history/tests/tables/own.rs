@@ -144,11 +144,12 @@ fn no_lost_run_makes_a_paid_hash_look_new() {
     }
 }
 
-/// Hash 1 was paid. All hosts then lost the manifest, and none of its runs.
-fn after_the_manifests_write_off() -> Host {
+/// Hash 1 was paid. All hosts then lost the manifest, and the run of that table.
+fn after_the_manifests_write_off(also_lost: Option<TableId>) -> Host {
     let mut host = Host::new();
     host.end(own(Payment, 1, 1, true));
     host.fold(8);
+    also_lost.map(|table| host.lose(table, 0));
     fs::remove_file(host.archive.shelf().path(host.history.manifest().unwrap())).unwrap();
     host.restart();
     assert!(matches!(host.payment(1), Err(Error::Gap(_))));
@@ -159,7 +160,7 @@ fn after_the_manifests_write_off() -> Host {
 
 #[test]
 fn a_lost_manifest_makes_no_paid_hash_look_new() {
-    let mut host = after_the_manifests_write_off();
+    let mut host = after_the_manifests_write_off(Some(TableId::Forwards));
     for segments in [8, 16, 64] {
         host.fold(segments);
         assert_eq!(host.forgotten(1), Some(9000));
@@ -167,8 +168,14 @@ fn a_lost_manifest_makes_no_paid_hash_look_new() {
 }
 
 #[test]
+fn a_manifest_that_is_lost_alone_is_made_again_and_not_written_off() {
+    let host = after_the_manifests_write_off(None);
+    assert_eq!((host.payment(1).unwrap(), host.forgotten(2)), (Some(1), None));
+}
+
+#[test]
 #[should_panic(expected = "known bug: a manifest's write-off gives up its runs")]
 fn a_lost_manifests_payments_are_still_found_in_its_runs() {
-    let found = after_the_manifests_write_off().payment(1).ok();
+    let found = after_the_manifests_write_off(Some(TableId::Forwards)).payment(1).ok();
     assert_eq!(found, Some(Some(1)), "known bug: a manifest's write-off gives up its runs");
 }
