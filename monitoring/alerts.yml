@@ -121,7 +121,7 @@ groups:
         annotations:
           summary: Fewer than two standbys are ready.
       - alert: PicketStoreDegraded
-        expr: sum(picket_store_voting) < 3
+        expr: sum(picket_store_voting) + sum(picket_sealed) < 3
         for: 5m
         labels: { severity: warning }
         annotations:

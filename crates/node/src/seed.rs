@@ -52,11 +52,16 @@ pub fn run(command: Command) -> Result<()> {
             let config = config.load()?;
             old.unseal(&config)?;
             require_level(&config)?;
+            let meanwhile = match config.is_sealed()? {
+                true => {
+                    "The node does not ask for that again, and an older copy opens only with its own recovery key"
+                }
+                false => "Until a copy has been checked, the node takes no new channel",
+            };
             config.seal(&recovery)?;
             println!(
                 "Sealed {}. Old disks and backups may still hold it in plain text.\n\
-                 Keep a copy of its folder off the hosts, and run `picket seed check` there. Until \
-                 a copy has been checked, the node takes no new channel.",
+                 Keep a copy of its folder off the hosts, and run `picket seed check` there. {meanwhile}.",
                 config.files.seed.display()
             );
         }
