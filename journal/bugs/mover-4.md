@@ -6,8 +6,8 @@ Rank 2. Fixed, but for one halt.
 
 **Cause.** The proof was taken to speak of the store, and nothing remembered it.
 
-**Fix.** A channel that is still in doubt and on probation is logged as closed by its peer, and the halt waits up to a second for that record. Our commitment is never broadcast from that
-state. After the halt is cleared, the peer gets our old `channel_reestablish` and an error, and closes.
+**Fix.** A channel that is in doubt, and has carried no payment since its import, is logged as closed by its peer, and the halt waits up to a second for that record. Our commitment is never broadcast from that
+state. After the halt is cleared, the peer gets our old `channel_reestablish` and an error, and closes. Core Lightning does not, which is open.
 
 **Not taken.** A stop is undone by `vouch` or a later agreement, which would free a revoked commitment. The one halt stays, since the same flag holds the import's doubt and the store's.
 

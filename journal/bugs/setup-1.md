@@ -7,8 +7,7 @@ Rank 2. Fixed, with [keeper 5](keeper-5.md).
 **Cause.** It listened on the lost host's address, which `IP_FREEBIND` allows, and then failed to bind each dial to it.
 
 **Fix.** It takes the host's address only if this machine has it, and otherwise every address. A `--listen` that is not this machine's is refused.
-The guard against a running node now also knocks at a routed address, which outlives replaced hosts.
 
 **Test.** `it_listens_and_dials_at_an_address_that_this_machine_has`.
 
-**Left.** Why a dial fails still shows only with `PICKET_LOG=debug`.
+**Left.** Why a dial fails still shows only with `PICKET_LOG=debug`. With `ip_nonlocal_bind`, every address passes for this machine's, so give `--listen` there.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use picket_config::{Config, HostId, Layout, Service};
+use picket_config::{Config, HostId, Service};
 use rustls::{CertificateError, ClientConfig, ClientConnection};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
@@ -78,11 +78,7 @@ pub fn ensure_stopped(config: &Config, silent_hosts_are_off: bool) -> Result<()>
         }
         hosts.extend(places.into_iter().map(|ip| (host, at(ip))));
     }
-    // The settings may be from before the hosts were replaced. A proxy would answer for no node too.
-    let routed =
-        config.entry.as_ref().filter(|it| it.layout == Layout::Routed).and_then(|it| it.address);
-    let floating =
-        config.cluster.floating_address.map(|it| it.ip).or(routed.map(IpAddr::V4)).map(at);
+    let floating = config.cluster.floating_address.map(|floating| at(floating.ip));
     let (tls, mesh_and_api) = (config.tls().ok(), &hosts[0].1[..2]);
     judge(&hosts, floating, silent_hosts_are_off, |at| {
         let has_tls = mesh_and_api.iter().any(|it| it.port() == at.port());

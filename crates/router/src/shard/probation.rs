@@ -17,11 +17,13 @@ impl Link {
 
     /// Whether the peer must name the channel first. It would close on hearing of an old state.
     pub(super) fn hears_peer_first(&self) -> bool {
-        self.may_have_come_old() && self.channel.is_unnamed()
+        self.in_doubt && self.is_on_probation() && self.channel.is_unnamed()
     }
 
+    /// A payment either way shows that the peer agreed with the imported state.
     fn may_have_come_old(&self) -> bool {
-        self.in_doubt && self.is_on_probation()
+        let now = self.channel.counters();
+        self.in_doubt && self.probation == Some((now.received, now.sent))
     }
 }
 
@@ -36,8 +38,8 @@ impl Shard {
         // Unlike a stop, this is never undone, and nothing broadcasts our commitment after it.
         self.decide(key, |channel, _, effects| channel.closed_on_chain(effects));
         self.turn.output.halts_after_commit = true;
-        ". This channel was moved in, so it may be LND that lost them. Its peer will be asked to \
-         close it. If the store was not put back, run `picket clear-halt --store-is-current`"
+        ". This channel was moved in, and its peer will be asked to close it. Only if that peer \
+         has been away ever since the move was it LND that lost them: see the guide to moving in"
     }
 
     /// LND closes on hearing of an old state, and not on an error.

@@ -335,6 +335,22 @@ fn a_channel_that_came_old_halts_the_node_once_and_is_then_its_peers_to_close() 
 }
 
 #[test]
+fn a_loss_on_a_channel_that_was_used_since_the_move_is_not_put_down_to_lnd() {
+    let mut node = moved_in();
+    forward(&mut node, 4);
+    let (mut old, mut doubt) = (node.log.clone(), Record::default());
+    forward(&mut node, 6);
+    doubt.push(&Item::Doubt);
+    old.push(doubt.bytes().to_vec());
+    node.log = old;
+    node.take_over();
+    node.connect(PAYER);
+    let (proof, peer) = (node.take_raw(PAYER), node.channel(PAYER).peer());
+    node.shards[PAYER].handle_message(peer, &proof);
+    assert!(node.finish_turn(PAYER).halt.is_some() && !node.channel(PAYER).is_closed());
+}
+
+#[test]
 fn a_peer_is_told_our_fees_under_an_alias_that_the_old_lnd_gave_another_channel() {
     const FIRST: u64 = 16_000_000 << 40;
     let [mut arrival, _] = export(&Fixture::new());

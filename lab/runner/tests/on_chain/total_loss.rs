@@ -222,11 +222,19 @@ fn a_copy_that_is_damaged_partial_or_another_nodes_is_named_before_any_channel_c
         assert!(stage.is_open(0));
 
         // Beside a sound copy it stops nothing, but the run cannot end as done.
-        let mut both = command(stage, &[&other.data_dir, sound.path()]);
-        let mut running = both.stdout(Stdio::piped()).spawn().unwrap();
+        let damaged = copy(sound.path());
+        edit(damaged.path().join("store/raft/image"), |it| it.truncate(20));
+        let mut both = command(stage, &[&other.data_dir, damaged.path(), sound.path()]);
+        let mut running = both.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
         stage.chain.set_mining(true).unwrap();
         assert!(!stage.eventually("the recovery", || running.try_wait().unwrap()).success());
-        let said = String::from_utf8(running.wait_with_output().unwrap().stdout).unwrap();
+        let output = running.wait_with_output().unwrap();
+        let [said, warned] =
+            [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
+        for (folder, cause) in [(&*other.data_dir, "another node's"), (damaged.path(), "damaged")] {
+            let warning = format!("{} cannot be used: its store is {cause}", folder.display());
+            assert!(warned.contains(&warning), "{warned}");
+        }
         assert!(said.contains("So far: ") && !stage.is_open(0), "{said}");
     });
 }
