@@ -11,8 +11,9 @@ use picket_onchain::Standing;
 use picket_router::{Losses, NoRoom, Shard, own};
 use picket_transport::floating::Floating;
 
-use super::snapshot::{awaited_funding, stage};
+use super::snapshot::stage;
 use crate::active::Active;
+use crate::duties::funds::awaited_funding;
 use crate::instance::Instance;
 
 /// With every host present, the log carries a sealed segment for a few seconds at most. In a small

@@ -31,7 +31,6 @@ use picket_router::{Applicant, InDoubt, Interceptor, OpenRequest, Ruling, Shard}
 
 pub use self::member::Member;
 pub use self::payments::Cashier;
-pub use self::snapshot::awaited_funding;
 use crate::active::Active;
 use crate::background;
 use crate::importing::Importer;

@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 
 use bitcoin::Txid;
 use picket_api::model::{Channel, Htlc, Peer, Policy, Progress, Snapshot, Stage, Tip};
-use picket_channel::{ChannelKey, Closure, Direction, NodeId, ShortChannelId, Side, Terms};
+use picket_channel::{ChannelKey, Closure, Direction, NodeId};
 use picket_onchain::PendingHtlc;
 use picket_router::{Link, Shard};
 
 use super::CHANNELS_PER_TURN;
 use crate::active::Active;
+use crate::duties::funds::awaited_funding;
 
 /// A peer may send 64 KiB of feature bits. None past these has a meaning.
 const FEATURE_BYTES: usize = 256;
@@ -58,12 +59,6 @@ pub async fn take(Active { workers, chain, .. }: &Active) -> Snapshot {
         }
     });
     snapshot
-}
-
-/// The channel's funding, if that is the wallet's to make and has not confirmed. While the chain
-/// service lacks it, the channel is in no list and no count.
-pub fn awaited_funding(terms: &Terms, scid: Option<ShortChannelId>) -> Option<Txid> {
-    (terms.funder == Side::Local && scid.is_none()).then_some(terms.funding.txid)
 }
 
 /// The workers only copy the channels. Their commitments are built on the caller's thread.
