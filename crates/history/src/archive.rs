@@ -4,8 +4,8 @@
 use std::collections::HashMap;
 use std::io::{self, ErrorKind};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 
@@ -110,8 +110,6 @@ pub struct Archive {
     pub(crate) summaries: Mutex<HashMap<u64, Arc<Summary>>>,
     /// The manifest that was last asked for.
     pub(crate) listing: Mutex<Arc<Listing>>,
-    /// Earlier ones, which queries may still read.
-    pub(crate) earlier_listings: Mutex<Vec<Weak<Listing>>>,
     /// Whether this disk had all that both other hosts keep for penalties, when it last asked them.
     pub(crate) has_gathered: AtomicBool,
 }
@@ -127,7 +125,6 @@ impl Archive {
             others,
             summaries: Mutex::default(),
             listing: Mutex::default(),
-            earlier_listings: Mutex::default(),
             has_gathered: false.into(),
         }
     }

@@ -272,12 +272,6 @@ impl<'a> Folded<'a> {
 }
 
 impl Archive {
-    /// Whether a query still reads that manifest, which has been replaced.
-    pub(crate) fn is_still_read(&self, manifest: &Run) -> bool {
-        let earlier = self.earlier_listings.lock();
-        earlier.iter().filter_map(|it| it.upgrade()).any(|it| it.file.as_ref() == Some(manifest))
-    }
-
     /// The runs of `history`. The first call for a manifest reads it.
     pub fn folded(&self, history: &History) -> Result<Folded<'_>, Error> {
         let blocks = self.shelf();
@@ -287,13 +281,7 @@ impl Archive {
         let mut listing = self.listing.lock().clone();
         if !listing.is_for(folding) {
             listing = Listing::read(file, folding, blocks)?.into();
-            let mut earlier = self.earlier_listings.lock();
-            earlier.retain(|it| it.strong_count() > 0);
-            earlier.push(Arc::downgrade(&std::mem::replace(
-                &mut *self.listing.lock(),
-                listing.clone(),
-            )));
-            drop(earlier);
+            *self.listing.lock() = listing.clone();
             self.summaries.lock().retain(|number, _| *number > history.folded());
         }
         Ok(Folded { listing, blocks })

@@ -13,9 +13,6 @@ use crate::run::{Label, Run, TableId};
 use crate::segment::{SEGMENT_BYTES, Segment};
 use crate::state::History;
 
-/// However short of room the disk is, a query's files stay for this long.
-const LONGEST_QUERY: Duration = Duration::from_secs(15 * 60);
-
 /// How long replaced files stay, for queries that are under way and for a store that is put back.
 #[derive(Clone, Copy, Debug)]
 pub struct Grace {
@@ -124,11 +121,6 @@ impl Archive {
         let mut previous: Option<Folded> = None;
         for file in line {
             if spare_bytes <= grace.bytes && shelf.age(file)? < grace.time {
-                break;
-            }
-            let replaced = previous.as_ref().and_then(|it| it.runs().next());
-            if replaced.is_some_and(|it| self.is_still_read(it)) && shelf.age(file)? < LONGEST_QUERY
-            {
                 break;
             }
             let Ok(next) = Folded::unlogged(file, shelf) else { continue };

@@ -6,7 +6,6 @@ use bitcoin::{Address, Network, WitnessProgram};
 use lightning::bolt11_invoice::{self as bolt11, Fallback, SignedRawBolt11Invoice};
 use picket_channel::{Msat, Preimage, Side};
 use picket_config::Config;
-use picket_onchain::deadlines::{FINAL, is_buried};
 use picket_router::own::{self, Description, InvoiceState, NewInvoice};
 use tonic::{Request, Status};
 
@@ -80,13 +79,11 @@ async fn open(
     })
 }
 
-/// The unannounced channels that can bring the most. An invoice outlasts an absence, so those whose
+/// The private channels that can bring the most. An invoice outlasts an absence, so those whose
 /// peers are away fill the places that are left, first those that may only be reconnecting.
 fn own_hints(view: &View) -> Vec<bolt11::RouteHint> {
     let is_usable = |channel: &&Channel| {
-        let is_deep =
-            channel.scid.is_some_and(|it| is_buried(it.block(), FINAL, view.snapshot.tip.height));
-        channel.stage != Stage::ShuttingDown && !(channel.terms.public && is_deep)
+        channel.stage != Stage::ShuttingDown && (!channel.terms.public || channel.scid.is_none())
     };
     let mut channels: Vec<_> = view.open_channels().filter(is_usable).collect();
     channels.sort_by_key(|it| {
