@@ -108,6 +108,16 @@ impl Terms {
         scid.or(self.is_zero_conf().then_some(alias))
     }
 
+    /// What a commitment of the peer's pays to neither side, given its balances and HTLC outputs.
+    pub fn remote_burn(
+        &self,
+        balances: [Amount; 2],
+        htlcs: impl Iterator<Item = Amount>,
+    ) -> Amount {
+        let outputs = balances.into_iter().filter(|paid| *paid >= self.remote.dust_limit);
+        outputs.chain(htlcs).try_fold(self.capacity, Amount::checked_sub).unwrap_or_default()
+    }
+
     /// The higher of the two sides' dust limits.
     pub fn dust_limit(&self) -> Amount {
         self.local.dust_limit.max(self.remote.dust_limit)

@@ -27,8 +27,10 @@ impl Level {
     pub const ONE: Self = Self::new(1).unwrap();
     /// What 0.7.0 adds.
     pub const TWO: Self = Self::new(2).unwrap();
+    /// What 0.8.0 adds.
+    pub const THREE: Self = Self::new(3).unwrap();
     /// The highest that this program reads, and the one at which a new cluster starts.
-    pub const NEWEST: Self = Self::TWO;
+    pub const NEWEST: Self = Self::THREE;
 
     /// The level of this number, which may be above [`NEWEST`](Self::NEWEST).
     pub const fn new(number: u8) -> Option<Self> {

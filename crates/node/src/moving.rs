@@ -83,6 +83,10 @@ impl Keeper {
         Ok(())
     }
 
+    pub fn put_in_doubt(&self) {
+        self.logged.lock().iter_mut().for_each(Move::put_in_doubt);
+    }
+
     pub fn reset(&self) {
         *self.logged.lock() = None;
     }
@@ -99,6 +103,7 @@ impl Keeper {
     /// Appends `decision` behind the items of `record`, and applies it.
     pub fn log(&self, journal: &Journal, mut record: Record, decision: Decision) {
         let mut logged = self.logged.lock();
+        let decision = decision.at(journal.log.level().get());
         for step in decision.steps {
             record.push(&Item::Move(step.clone()));
             logged.get_or_insert_default().apply(step);
@@ -109,6 +114,9 @@ impl Keeper {
     /// Begins the move in a new cluster, or ends it by adding the channels to `state`.
     pub fn take_over(&self, journal: &Journal, state: &mut Replica) -> Result<()> {
         let mut record = Record::at(journal.log.level().clone());
+        if !journal.log.memory_survived() {
+            self.put_in_doubt();
+        }
         match self.read(|it| it.adopt(state.own(), Fees::MIN_EXPIRY_DELTA, clock::unix_ms())) {
             None if self.is_expected => {
                 journal.log.level().require(Level::TWO, "moving in")?;

@@ -173,6 +173,10 @@ impl Replica {
                         Item::Endpoints(bytes) => self.routes.apply(&bytes)?,
                         Item::Shared(image) => self.shared.apply(&image)?,
                         Item::Move(step) => self.moving.apply(step)?,
+                        Item::Doubt => {
+                            self.moving.put_in_doubt();
+                            router.apply(item);
+                        }
                         item => router.apply(item),
                     }
                 }

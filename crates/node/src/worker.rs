@@ -18,8 +18,6 @@ use crate::workers::Task;
 
 /// How often a worker that has stopped reading looks again.
 const HELD_BACK: Duration = Duration::from_millis(2);
-/// Nothing that was logged later can leave meanwhile.
-const COMMIT_BEFORE_HALT: Duration = Duration::from_secs(1);
 
 pub struct Worker {
     shard: Shard,
@@ -177,13 +175,6 @@ impl Worker {
                 reason = stale.reason,
                 "halting the cluster, unless this instance has been superseded"
             );
-            if output.halts_after_commit {
-                let (give_up, _) = (Instant::now() + COMMIT_BEFORE_HALT, log.insist());
-                log.hurry();
-                while self.gate.committed() < self.logged && Instant::now() < give_up {
-                    sleep(Duration::from_millis(1));
-                }
-            }
             log.halt_if_current(&stale.reason, stale.evidence());
             return;
         }

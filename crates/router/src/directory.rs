@@ -140,8 +140,12 @@ impl Entries {
     fn doubted_exits(&self, scid: ShortChannelId) -> Vec<ChannelKey> {
         match self.exits(scid) {
             Some(exits) => exits.filter(|key| self.may_hide_htlcs(key)).collect(),
-            None => self.doubted.keys().copied().filter(|key| self.may_hide_htlcs(key)).collect(),
+            None => self.hiding().collect(),
         }
+    }
+
+    fn hiding(&self) -> impl Iterator<Item = ChannelKey> {
+        self.doubted.keys().copied().filter(|key| self.may_hide_htlcs(key))
     }
 
     fn unname(&mut self, scid: ShortChannelId, key: ChannelKey) {
@@ -323,6 +327,17 @@ impl Directory {
     pub(crate) fn revealed(&self, hop: Hop, hash: PaymentHash) -> Option<(ChannelKey, Preimage)> {
         let entries = self.entries.read();
         entries.revealed(entries.meant_by(hop), hash)
+    }
+
+    /// All channels over which a lost state may have paid.
+    pub(crate) fn hiding(&self) -> Vec<ChannelKey> {
+        self.entries.read().hiding().collect()
+    }
+
+    /// The preimage with which a peer has claimed an HTLC on any of them.
+    pub(crate) fn revealed_anywhere(&self, hash: PaymentHash) -> Option<Preimage> {
+        let entries = self.entries.read();
+        entries.revealed(entries.hiding(), hash).map(|(_, preimage)| preimage)
     }
 
     pub(crate) fn note_revealed(&self, key: ChannelKey, preimage: Preimage) {

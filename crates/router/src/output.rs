@@ -33,6 +33,4 @@ pub struct Output {
     pub errands: Vec<Weak<picket_channel::Errand>>,
     /// The state is proven stale: send nothing more, and halt the cluster if it is the latest.
     pub halt: Option<crate::Stale>,
-    /// Whether the turn's record should commit first, since it keeps that halt from recurring.
-    pub halts_after_commit: bool,
 }

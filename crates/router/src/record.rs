@@ -1,6 +1,6 @@
 //! A log record: a format version, then items that take effect together.
 
-use picket_channel::{ChannelKey, Event, Msat, NodeId, Source};
+use picket_channel::{ChannelKey, Event, HtlcId, Msat, NodeId, Source};
 use picket_format::{ClusterLevel, Level};
 use picket_gossip::{PeerUpdate, Update};
 
@@ -59,6 +59,8 @@ pub enum Item {
     Move(crate::moving::Step),
     /// Begins a partial checkpoint: the images of these channels in those before it no longer hold. From level 2.
     Outdated(Vec<ChannelKey>),
+    /// An interceptor was asked about this incoming HTLC, which so keeps its room. From level 3.
+    Asked(ChannelKey, HtlcId),
 }
 
 impl Item {
@@ -86,6 +88,7 @@ impl Item {
             | Self::PeerUpdate(key, _)
             | Self::Burn(key, _)
             | Self::Bounds(key, _)
+            | Self::Asked(key, _)
             | Self::InboundFee(key, ..) => Some(*key),
             // It changes all, but only ahead of its epoch's first checkpoint, which is whole.
             Self::Doubt => None,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use picket_channel::{
-    Channel, ChannelKey, Closure, Event, Extras, Msat, NodeId, Notice, Outcome, Source,
+    Channel, ChannelKey, Closure, Event, Extras, HtlcId, Msat, NodeId, Notice, Outcome, Source,
 };
 use picket_gossip::{PeerUpdate, Update};
 
@@ -36,6 +36,10 @@ pub struct Link {
     pub(crate) doubted_below: u64,
     /// What an imported channel had received and sent when it came.
     pub(crate) probation: Option<(Msat, Msat)>,
+    /// Whether it surely is as LND left it: its peer has not agreed, and the store has not been in doubt.
+    pub(crate) is_as_imported: bool,
+    /// See [`Item::Asked`].
+    pub(crate) asked: BTreeSet<HtlcId>,
 }
 
 impl Link {
@@ -65,6 +69,8 @@ impl Link {
             bounds: Bounds::default(),
             doubted_below: 0,
             probation: None,
+            is_as_imported: false,
+            asked: BTreeSet::new(),
         }
     }
 
@@ -119,6 +125,9 @@ impl Link {
 
     /// Keeps what must outlive the channel's own memory of it.
     pub(crate) fn note(&mut self, notice: &Notice) {
+        if let Notice::Settled(id) = notice {
+            self.asked.remove(id);
+        }
         if let Notice::Resolved { source, outcome, extras, .. } = notice {
             self.outcomes.insert(*source, outcome.clone());
             if !extras.is_empty() {
@@ -176,6 +185,7 @@ impl RecentCloses {
             [&self.last, &self.before].iter().any(|it| it.contains(&link.channel.key()));
         link.in_doubt |= !link.is_forced() || is_recent;
         link.doubted_below = link.channel.counters().incoming_htlcs;
+        link.is_as_imported = false;
     }
 
     /// The items of a doubt in these channels.
@@ -228,8 +238,14 @@ impl State {
                 self.change(key, |link| link.peer_update = Some(update))
             }
             Item::Swept(key) => self.change(key, |link| link.swept = true),
-            Item::Doubt => self.links.values_mut().for_each(|link| self.closes.put_in_doubt(link)),
-            Item::Vouched(key) => self.change(key, |link| link.in_doubt = false),
+            Item::Asked(key, htlc) => self.change(key, |link| _ = link.asked.insert(htlc)),
+            Item::Doubt => {
+                self.links.values_mut().for_each(|link| self.closes.put_in_doubt(link));
+                self.own.put_in_doubt();
+            }
+            Item::Vouched(key) => {
+                self.change(key, |link| (link.in_doubt, link.is_as_imported) = (false, false))
+            }
             Item::Removed(key) => drop(self.links.remove(&key)),
             Item::Peer(id, None) => drop(self.peers.remove(&id)),
             Item::Peer(id, Some(peer)) => drop(self.peers.insert(id, peer)),

@@ -62,8 +62,7 @@ impl Channel {
         let contents = self.contents(View::RemoteNewest);
         let balances = [Side::Local, Side::Remote].map(|side| contents.payout(&self.terms, side));
         let htlcs = contents.untrimmed(&self.terms).map(|htlc| htlc.amount.floor());
-        let outputs = balances.into_iter().filter(|paid| *paid >= self.terms.remote.dust_limit);
-        (self.terms.capacity - outputs.chain(htlcs).sum()).into()
+        self.terms.remote_burn(balances, htlcs).into()
     }
 
     /// What the peer would lose to a penalty, if each undecided HTLC went against it.

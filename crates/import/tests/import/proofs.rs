@@ -97,6 +97,24 @@ fn the_history_gives_every_script_of_a_real_cheat() {
 }
 
 #[test]
+fn the_history_bounds_what_a_real_cheat_gives_to_miners() {
+    let (proved, past) = Move::of_hub().prove().unwrap();
+    for cheat in CHAIN["revoked"].as_array().unwrap() {
+        let cheat: Transaction = deserialize_hex(cheat["transaction"].as_str().unwrap()).unwrap();
+        let mut all_terms = proved.channels.iter().map(|it| it.channel.terms());
+        let terms = all_terms.find(|it| it.funding == cheat.input[0].previous_output).unwrap();
+        let paid = cheat.output.iter().map(|it| it.value).filter(|it| *it != ANCHOR);
+        let burnt = terms.capacity - paid.sum();
+        let bounds = past.iter().filter_map(|it| match it {
+            Past::Revoked(it) if it.funding == terms.funding => Some(it.burn.floor()),
+            _ => None,
+        });
+        let bound = bounds.max().unwrap();
+        assert!((burnt..burnt * 2).contains(&bound), "{bound} for {burnt}");
+    }
+}
+
+#[test]
 fn an_old_export_is_refused_even_with_the_new_stamp() {
     let old = fixture::records("hub.old.state", &destination());
     assert!(refusal(|hub| hub.state = old.clone()).contains("lacks its stamp"));

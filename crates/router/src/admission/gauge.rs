@@ -157,6 +157,7 @@ impl Directory {
             let waits = |htlc| {
                 channel.incoming_htlc(htlc).is_some_and(|it| !it.is_settled())
                     && !forwarded.contains(&Source { channel: key, htlc })
+                    && !link.asked.contains(&htlc)
             };
             for direction in DIRECTIONS {
                 let htlcs = at_stake(channel, direction, waits).into_iter().map(Msat::floor);

@@ -3,7 +3,7 @@
 //! A tool may pay out on a question. So it is asked only about what the node could collect, and from
 //! then on only its ruling, the question's own time or the chain's deadline ends the forward.
 //!
-//! Rulings are not logged. A successor asks again about those that have not been offered.
+//! Questions are logged, and rulings are not. A successor asks again about those that have not been offered.
 
 use std::sync::Arc;
 use std::time::Duration;

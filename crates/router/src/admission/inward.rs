@@ -33,6 +33,17 @@ pub(super) struct Unrouted {
     pub hearing: Hearing,
 }
 
+/// How an HTLC comes into the line.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Origin {
+    /// It has just been locked in.
+    New,
+    /// That was before the takeover.
+    Inherited,
+    /// A predecessor has also admitted it, and asked a tool about it.
+    Asked,
+}
+
 impl Line {
     pub fn find(&self, id: HtlcId) -> Option<&Unrouted> {
         self.0.binary_search_by_key(&id, |it| it.id).ok().map(|at| &self.0[at])
@@ -59,13 +70,13 @@ pub(crate) enum Decision {
 
 impl Admission {
     /// Takes an HTLC that is locked in.
-    pub fn receive(&mut self, source: Source, now: Duration, is_inherited: bool) {
+    pub fn receive(&mut self, source: Source, now: Duration, origin: Origin) {
         let htlc = Unrouted {
             id: source.htlc,
             since: now,
-            is_inherited,
+            is_inherited: origin != Origin::New,
             is_in_doubt: false,
-            is_admitted: false,
+            is_admitted: origin == Origin::Asked,
             hearing: Hearing::default(),
         };
         self.inward.entry(source.channel).or_default().0.push(htlc);
@@ -74,6 +85,12 @@ impl Admission {
 
     pub fn unrouted(&self, key: ChannelKey) -> impl Iterator<Item = HtlcId> {
         self.inward.get(&key).into_iter().flat_map(|line| &line.0).map(|it| it.id)
+    }
+
+    /// Those of them that a tool has been asked about since the takeover.
+    pub fn asked(&self, key: ChannelKey) -> impl Iterator<Item = HtlcId> {
+        let line = self.inward.get(&key).into_iter().flat_map(|line| &line.0);
+        line.filter(|it| matches!(it.hearing, Hearing::Asked(_))).map(|it| it.id)
     }
 
     pub fn is_unrouted(&self, source: Source) -> bool {

@@ -5,8 +5,8 @@
 //! limits of its own and one line, so what waits for one step never holds what that step needs.
 //! Honest payments end within seconds and make room, so only HTLCs that are held make others fail.
 //!
-//! [`Admission`] reads a [`Context`] and gives verdicts, which the shard carries out. Nothing here is
-//! logged: a successor counts what the channels hold, and admits afresh what waited.
+//! [`Admission`] reads a [`Context`] and gives verdicts, which the shard carries out. Only a question
+//! to a tool is logged: a successor counts what the channels hold, and admits afresh all else that waited.
 
 mod burdens;
 mod burn;
@@ -39,7 +39,7 @@ pub(crate) use self::burdens::Burdens;
 pub(crate) use self::intake::Allowance;
 use self::intake::{Intake, LONG};
 pub use self::interceptor::{Intercepted, Interceptor, Ruling};
-pub(crate) use self::inward::Decision;
+pub(crate) use self::inward::{Decision, Origin};
 pub use self::losses::Losses;
 pub(crate) use self::outward::Refused;
 use self::outward::Waiting;

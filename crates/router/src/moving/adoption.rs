@@ -20,7 +20,12 @@ impl Move {
         let mut items = vec![Item::Own(Change::Counters(counters))];
         let mut decision = Decision::from(Progress { phase: Phase::Live, ..self.progress });
         for arrival in self.arrivals() {
-            items.extend(arrival.items(least_expiry_delta));
+            let (burn, is_as_imported) = (self.burn(arrival.channel.key()), self.was_never_live);
+            items.extend(arrival.items_with(Link {
+                burn,
+                is_as_imported,
+                ..arrival.link(least_expiry_delta)
+            }));
             decision.entries.extend(opening_line(&arrival.channel, unix_ms));
         }
         Some((items, decision))
@@ -30,9 +35,13 @@ impl Move {
 impl Arrival {
     /// What makes the channel and its peer a state's own.
     pub fn items(&self, least_expiry_delta: u16) -> [Item; 2] {
+        self.items_with(self.link(least_expiry_delta))
+    }
+
+    fn items_with(&self, link: Link) -> [Item; 2] {
         let mut peer = Peer::default();
         peer.set_announced(&self.addresses);
-        [peer.item(self.channel.peer()), Item::Link(self.link(least_expiry_delta).into())]
+        [peer.item(self.channel.peer()), Item::Link(link.into())]
     }
 
     fn link(&self, least_expiry_delta: u16) -> Link {

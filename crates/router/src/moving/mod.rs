@@ -12,7 +12,8 @@ use std::collections::BTreeMap;
 
 use bitcoin::OutPoint;
 use bitcoin::hashes::{Hash, sha256};
-use picket_channel::{ChannelKey, CommitmentNumber};
+use picket_channel::{ChannelKey, CommitmentNumber, Msat};
+use picket_format::Level;
 use picket_history::Entry;
 
 pub use self::past::{Paid, PaidHashes, Past, Revoked};
@@ -30,6 +31,8 @@ pub struct Move {
     cursors: BTreeMap<ChannelKey, Cursor>,
     payments: Payments,
     refuted: BTreeMap<OutPoint, CommitmentNumber>,
+    burns: BTreeMap<ChannelKey, Msat>,
+    was_never_live: bool,
 }
 
 /// What to log in one record.
@@ -41,7 +44,20 @@ pub struct Decision {
     pub entries: Vec<Entry>,
 }
 
+impl Decision {
+    /// Leaves out the steps that `level` does not take. A move works without them.
+    pub fn at(mut self, level: Level) -> Self {
+        self.steps.retain(|step| step.level() <= level);
+        self
+    }
+}
+
 impl Move {
+    /// Applies an [`Item::Doubt`](crate::Item::Doubt): a lost state may have gone live.
+    pub fn put_in_doubt(&mut self) {
+        self.was_never_live = false;
+    }
+
     /// Applies one step.
     pub fn apply(&mut self, step: Step) {
         match step {
@@ -56,6 +72,8 @@ impl Move {
             Step::Revoked(key, cursor) => drop(self.cursors.insert(key, cursor)),
             Step::Paid(payments) => self.payments = payments,
             Step::Refuted(channel, number) => drop(self.refuted.insert(channel, number)),
+            Step::NeverLive => self.was_never_live = true,
+            Step::Burn(key, burn) => drop(self.burns.insert(key, burn.max(self.burn(key)))),
         }
     }
 
@@ -67,6 +85,12 @@ impl Move {
             .chain(self.arrivals.values().map(|it| Step::Stage(it.clone().into())))
             .chain(cursors)
             .chain(self.refuted.iter().map(|(channel, number)| Step::Refuted(*channel, *number)))
+            .chain(self.burns.iter().map(|(key, burn)| Step::Burn(*key, *burn)))
+            .chain(self.was_never_live.then_some(Step::NeverLive))
+    }
+
+    fn burn(&self, key: ChannelKey) -> Msat {
+        self.burns.get(&key).copied().unwrap_or_default()
     }
 
     /// How far it has come.

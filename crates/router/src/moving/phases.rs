@@ -143,7 +143,11 @@ impl Move {
             Mark::Incomplete => Err(Refusal::Unmarked),
             Mark::Marked { attempt, .. } if !self.is_ours(attempt) => Err(Refusal::Unmarked),
             Mark::Marked { digest, .. } | Mark::Final { digest } if self.is_proved(digest) => {
-                self.go(Phase::Trial)
+                let mut decision = self.go(Phase::Trial)?;
+                decision
+                    .steps
+                    .extend(matches!(mark, Mark::Marked { .. }).then_some(Step::NeverLive));
+                Ok(decision)
             }
             _ => Err(Refusal::Changed),
         }

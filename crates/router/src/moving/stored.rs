@@ -1,7 +1,8 @@
 //! What the log holds of a move, from level 2. Stored by position: only a new last variant is safe.
 
 use bitcoin::OutPoint;
-use picket_channel::{Channel, ChannelKey, CommitmentNumber, PeerAddress};
+use picket_channel::{Channel, ChannelKey, CommitmentNumber, Msat, PeerAddress};
+use picket_format::Level;
 use picket_gossip::{PeerUpdate, Update};
 use serde::{Deserialize, Serialize};
 
@@ -95,4 +96,22 @@ pub enum Step {
     Paid(Payments),
     /// This channel's peer holds the secret of that commitment of ours. No undo drops this.
     Refuted(OutPoint, CommitmentNumber),
+    /// LND's mark is not final, so no store has had the channels live. A doubt ends this knowledge.
+    NeverLive,
+    /// A commitment that this channel's peer has revoked gives miners so much.
+    Burn(ChannelKey, Msat),
+}
+
+impl Step {
+    /// The lowest level that takes it.
+    pub(super) fn level(&self) -> Level {
+        match self {
+            Self::Progress(_)
+            | Self::Stage(_)
+            | Self::Revoked(..)
+            | Self::Paid(_)
+            | Self::Refuted(..) => Level::TWO,
+            Self::NeverLive | Self::Burn(..) => Level::THREE,
+        }
+    }
 }

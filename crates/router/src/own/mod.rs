@@ -87,6 +87,8 @@ pub enum Change {
     Attempt(PaymentHash, Box<Attempt>),
     /// The onion of the attempt with this id, for as long as that is pending.
     Onion(u64, Option<(PaymentHash, Sealed)>),
+    /// For a checkpoint: the last payment that had begun at the last doubt. From level 3.
+    DoubtedUpTo(u64),
 }
 
 /// Invoices that are open or being settled, and payments in flight.
@@ -99,6 +101,8 @@ pub struct Book {
     /// By hash.
     pub payments: BTreeMap<PaymentHash, Payment>,
     pub(crate) onions: BTreeMap<u64, (PaymentHash, Sealed)>,
+    /// A lost state may have made more attempts for the payments up to this index.
+    pub(crate) doubted_up_to: u64,
 }
 
 impl Book {
@@ -118,7 +122,17 @@ impl Book {
             }
             Change::Onion(id, Some(onion)) => drop(self.onions.insert(id, onion)),
             Change::Onion(id, None) => drop(self.onions.remove(&id)),
+            Change::DoubtedUpTo(index) => self.doubted_up_to = index,
         }
+    }
+
+    pub(crate) fn put_in_doubt(&mut self) {
+        self.doubted_up_to = self.counters.payments;
+    }
+
+    /// The payments that are older than the last doubt.
+    pub(crate) fn doubted(&self) -> impl Iterator<Item = &Payment> {
+        self.payments.values().filter(|payment| payment.index <= self.doubted_up_to)
     }
 
     /// What a checkpoint logs for `hash`.

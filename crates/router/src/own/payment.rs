@@ -173,7 +173,11 @@ impl Payment {
             hash: self.order.hash.0,
             created_unix_s: self.created_unix_ms / 1000,
             unix_ms,
-            amount_msat: paths().map(|path| path.amount().0).sum(),
+            amount_msat: match paths().map(|path| path.amount().0).sum() {
+                // Only a lost state knew the attempt that paid it.
+                0 if self.preimage().is_some() => self.order.amount.0,
+                paid => paid,
+            },
             fee_msat: self.fee().0,
             is_circular: self.is_to(node),
             channels: paths().map(|path| (path.hops[0].scid.0, path.hops[0].amount.0)).collect(),

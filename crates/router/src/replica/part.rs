@@ -61,6 +61,7 @@ impl Part {
 
     pub(super) fn doubt(&mut self, closes: &RecentCloses) {
         self.state.links.values_mut().for_each(|link| closes.put_in_doubt(link));
+        self.state.own.put_in_doubt();
         self.touched.extend(self.state.links.keys());
     }
 

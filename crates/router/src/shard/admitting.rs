@@ -2,6 +2,7 @@
 
 use bitcoin::{Amount, FeeRate};
 use picket_channel::{Channel, ChannelKey, Route, Source};
+use picket_format::Level;
 use picket_onchain::exposure::Cover;
 use picket_onchain::reserve;
 
@@ -46,6 +47,18 @@ impl Shard {
         let htlc = htlc.filter(|it| matches!(it.route(), Some(Route::Forward { .. })));
         if !matches!(&ruling, Ruling::Settle(it) if Some(it.hash()) != htlc.map(|it| it.hash)) {
             self.admission.rule(source, ruling, self.now.online);
+        }
+    }
+
+    /// Logs the channel's new questions, if a successor would repeat them. The tool gets them only once
+    /// this turn has committed.
+    pub(super) fn log_questions(&mut self, key: ChannelKey) {
+        if let Some(link) = self.state.link(key)
+            && self.settings.peer_rules.of(link.channel.peer()).needs_interceptor
+            && self.settings.level.allows(Level::THREE)
+        {
+            let new = self.admission.asked(key).filter(|htlc| !link.asked.contains(htlc));
+            Vec::from_iter(new).into_iter().for_each(|htlc| self.change(Item::Asked(key, htlc)));
         }
     }
 

@@ -2,6 +2,7 @@
 //! A partial one leaves out the channels that have not [changed](crate::changes).
 
 use picket_channel::{ChannelKey, NodeId, PaymentHash};
+use picket_format::Level;
 
 use super::Shard;
 use crate::Item;
@@ -48,7 +49,11 @@ impl Shard {
             } else if let Some(hash) = self.checkpoint.own.pop() {
                 self.state.own.image(hash).for_each(|part| self.turn.record.push(&Item::Own(part)));
             } else if std::mem::take(&mut self.checkpoint.counters) {
-                self.turn.record.push(&Item::Own(Change::Counters(self.state.own.counters)));
+                let own = &self.state.own;
+                self.turn.record.push(&Item::Own(Change::Counters(own.counters)));
+                if own.doubted().next().is_some() && self.settings.level.allows(Level::THREE) {
+                    self.turn.record.push(&Item::Own(Change::DoubtedUpTo(own.doubted_up_to)));
+                }
             } else if let Some(row) = self.checkpoint.replays.take()
                 && let Some((image, next)) = self.directory.replays.lock().image(row)
             {

@@ -1,6 +1,6 @@
 //! Peers coming and going, and how long payments wait for one that is away.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -41,6 +41,8 @@ pub(super) struct Contact {
     pub(super) presence: Presence,
     /// When payments ceased to wait for it, unless it has been back since.
     pub(super) given_up_at: Option<Duration>,
+    /// Its refuted channels whose old state it was shown when it last named them.
+    pub(super) shown_old: BTreeSet<ChannelKey>,
 }
 
 pub(super) struct Session {

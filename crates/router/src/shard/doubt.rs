@@ -86,7 +86,9 @@ impl Shard {
         });
         let exits =
             BTreeSet::from_iter(forwards).into_iter().map(|it| self.directory.doubted_exits(it));
-        self.directory.report_suspected(self.id, exits.chain(attempts).flatten().collect());
+        let any = (!self.retried.is_empty()).then(|| self.directory.hiding());
+        self.directory
+            .report_suspected(self.id, exits.chain(attempts).chain(any).flatten().collect());
         std::mem::take(&mut self.kept).into_iter().for_each(|key| self.remove_if_finished(key));
     }
 

@@ -10,7 +10,7 @@ use picket_history::Entry;
 use picket_sabotage::sabotaged;
 
 use super::Shard;
-use crate::admission::{Cause, Decision};
+use crate::admission::{Cause, Decision, Origin};
 use crate::mail::{Forward, Letter, Settle};
 use crate::own::{self, Part};
 
@@ -27,7 +27,9 @@ impl Shard {
         }
         for source in accepted {
             if !forwarded.contains(&source) || sabotaged("forward_twice") {
-                self.admission.receive(source, self.now.online, true);
+                let was_asked = self.state.links[&source.channel].asked.contains(&source.htlc);
+                let origin = if was_asked { Origin::Asked } else { Origin::Inherited };
+                self.admission.receive(source, self.now.online, origin);
             }
         }
         for (key, source, outcome) in outcomes {
@@ -58,6 +60,7 @@ impl Shard {
                 Decision::Fail(failure, cause) => self.settle_for(failed(failure), Some(cause)),
             }
         }
+        self.log_questions(key);
     }
 
     fn destination(

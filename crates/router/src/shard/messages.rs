@@ -137,8 +137,11 @@ impl Shard {
                 tracing::error!(%peer, channel = %id, reason, "stopped a channel");
                 self.decide(key, |channel, _, effects| channel.stop(effects));
             }
+            Violation::ProvenBehind { .. } if self.state.links[&key].is_as_imported => {
+                self.give_up_refuted(key);
+            }
             proof @ Violation::ProvenBehind { revoked, .. } => {
-                let reason = format!("on channel {id}, {proof}{}", self.give_up_if_refuted(key));
+                let reason = format!("on channel {id}, {proof}");
                 self.turn.output.halt =
                     Some(Stale { channel: key, reached: revoked.next(), reason });
             }

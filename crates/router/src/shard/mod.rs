@@ -16,6 +16,7 @@ mod gossip;
 mod holding;
 mod incoming;
 mod keysend;
+mod lost_attempts;
 mod messages;
 mod observing;
 mod onion_messages;
@@ -74,7 +75,7 @@ use self::trial::Trial;
 pub use self::turn::Logging;
 use self::turn::Turn;
 use self::unread::Unread;
-use crate::admission::Admission;
+use crate::admission::{Admission, Origin};
 use crate::mail::Letter;
 use crate::replica::Part;
 use crate::schedule::Scheduler;
@@ -109,6 +110,8 @@ pub struct Shard {
     callers: Callers,
     /// Attempts of our own that a predecessor logged, and that no channel has been given yet.
     inherited_attempts: Vec<u64>,
+    /// Payments that a lost state may have [tried again](lost_attempts).
+    retried: BTreeSet<PaymentHash>,
     /// See [`Shard::unknown_outcomes`].
     unknown: BTreeSet<PaymentHash>,
     /// Swept channels that are kept for a payment which a lost state may have sent over them.
@@ -180,6 +183,7 @@ impl Shard {
             delayed: Default::default(),
             callers: Callers::new(),
             inherited_attempts: Vec::new(),
+            retried: BTreeSet::new(),
             unknown: BTreeSet::new(),
             kept: BTreeSet::new(),
             receiving: Receiving::default(),
@@ -301,6 +305,7 @@ impl Shard {
             self.advance_proposals();
             self.give_up_on_verdicts();
             self.hand_over_inherited_attempts();
+            self.review_retried();
             self.review_unknown_outcomes();
             self.review_suspected();
             self.give_up_on_callers();
@@ -403,7 +408,7 @@ impl Shard {
                 self.channel_ready(key);
             }
             Notice::LockedIn(htlc) => {
-                self.admission.receive(Source { channel: key, htlc }, self.now.online, false)
+                self.admission.receive(Source { channel: key, htlc }, self.now.online, Origin::New)
             }
             Notice::Preimage { source, preimage, extras } => {
                 self.report_preimage(key, source, preimage, extras)

@@ -34,7 +34,9 @@ impl Shard {
     pub fn begin_payment(&mut self, order: Order, patience: Duration) -> Result<u64, Refused> {
         let hash = order.hash;
         // One that has no invoice may be made of routes that its caller still sends.
-        let is_orphan = !order.request.is_empty() && !self.callers.contains_key(&hash);
+        let is_orphan = !order.request.is_empty()
+            && !self.callers.contains_key(&hash)
+            && !self.retried.contains(&hash);
         match self.state.own.payments.get(&hash) {
             None => self.open_payment(order)?,
             Some(open) if is_orphan && open.order == order && open.preimage().is_none() => {}
@@ -91,6 +93,7 @@ impl Shard {
             }
             Some(payment) => match payment.admit(call, &path)? {
                 Some(id) => return Ok((payment.index, id)),
+                None if self.retried.contains(&hash) => return Err(Refused::InFlight),
                 None => self.check_room_for_payments()?,
             },
         }
@@ -227,7 +230,7 @@ impl Shard {
         }
     }
 
-    fn end_payment_if_idle(&mut self, hash: PaymentHash) {
+    pub(super) fn end_payment_if_idle(&mut self, hash: PaymentHash) {
         let Some(payment) = self.state.own.payments.get(&hash) else { return };
         if payment.attempts.iter().any(|attempt| attempt.end.is_none()) {
             return;
@@ -236,16 +239,22 @@ impl Shard {
         let last_code = payment.attempts.last().and_then(Attempt::fault).map(|fault| fault.code);
         let status = match (payment.preimage(), self.callers.get(&hash)) {
             (Some(preimage), _) => Status::Succeeded(preimage),
+            (None, _) if self.retried.contains(&hash) => return,
             (None, Some(Ok(_))) => return,
             (None, Some(Err(reason))) => Status::Failed(*reason),
             (None, None) if last_code == Some(unknown) => Status::Failed(Reason::IncorrectDetails),
             (None, None) => Status::Failed(Reason::Error),
         };
-        let ended = Payment { status, ..payment.clone() };
+        self.close_payment(hash, status);
+    }
+
+    pub(super) fn close_payment(&mut self, hash: PaymentHash, status: Status) {
+        let ended = Payment { status, ..self.state.own.payments[&hash].clone() };
         let entry = ended.entry(self.now.unix_ms, self.settings.keys.node_id());
         self.remember(Entry::Own(entry.into()));
         self.change_own(Change::Payment(hash, None));
         self.callers.remove(&hash);
+        self.retried.remove(&hash);
         self.turn.output.payments.push(hash);
     }
 

@@ -28,25 +28,27 @@ impl Link {
 }
 
 impl Shard {
-    /// Leaves it to the peer to close a channel whose imported state it has proved old, so that the
-    /// same proof halts the node only once. Returns what to add to that halt's reason.
-    pub(super) fn give_up_if_refuted(&mut self, key: ChannelKey) -> &'static str {
-        if !self.state.link(key).is_some_and(|it| it.may_have_come_old() && !it.channel.is_closed())
-        {
-            return "";
-        }
+    /// Leaves it to the peer to close a channel whose state it has proved old, as LND left it.
+    pub(super) fn give_up_refuted(&mut self, key: ChannelKey) {
+        tracing::error!(
+            channel = %self.state.links[&key].channel.terms().funding,
+            "LND had lost updates of this channel before it moved in, so its peer is asked to close it"
+        );
         // Unlike a stop, this is never undone, and nothing broadcasts our commitment after it.
         self.decide(key, |channel, _, effects| channel.closed_on_chain(effects));
-        self.turn.output.halts_after_commit = true;
-        ". This channel was moved in, and its peer will be asked to close it. Only if that peer \
-         has been away ever since the move was it LND that lost them: see the guide to moving in"
+        self.enforce(key);
+        self.reconnect(self.state.links[&key].channel.peer());
     }
 
-    /// LND closes on hearing of an old state, and not on an error.
+    /// LND closes on hearing of an old state, and not on an error. Core Lightning closes on an error,
+    /// but hangs up on an old state and drops what follows. So each gets every other connection.
     pub(super) fn show_refuted_state(&mut self, peer: NodeId, key: ChannelKey) {
         if let Some(link) = self.state.link(key).filter(|link| link.may_have_come_old())
             && link.channel.closure() == Some(&Closure::OnChain)
+            && let Some(contact) = self.peers.contacts.get_mut(&peer)
+            && !contact.shown_old.remove(&key)
         {
+            contact.shown_old.insert(key);
             self.send_all(peer, vec![encode(&link.channel.reestablish())]);
         }
     }

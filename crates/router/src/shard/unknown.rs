@@ -35,6 +35,10 @@ impl Shard {
         if preimage.is_some_and(|it| it.hash() != hash) {
             return invalid("that is not the preimage of this hash".into());
         }
+        if self.may_have_been_retried(hash) {
+            self.end_retried(hash, preimage);
+            return Ok(());
+        }
         if !self.has_unknown_attempt(hash) {
             return invalid("no payment with this hash has an unknown outcome".into());
         }
@@ -55,6 +59,7 @@ impl Shard {
             }
         }
         let failed = Outcome::Failed(FailureCode::PermanentChannelFailure.into());
+        self.retried.remove(&hash);
         self.end_unknown_attempts(hash, &failed);
         Ok(())
     }
@@ -116,7 +121,10 @@ impl Shard {
             self.end_unknown_attempts(preimage.hash(), &Outcome::Fulfilled(preimage));
         }
         let own::Book { payments, invoices, .. } = &self.state.own;
-        let sent = payments.keys().copied().filter(|hash| self.has_unknown_attempt(*hash));
+        let peers_are_due = self.now.online >= self.settings.reconnect_wait;
+        let sent = payments.keys().copied().filter(|hash| {
+            self.has_unknown_attempt(*hash) || peers_are_due && self.may_have_been_retried(*hash)
+        });
         let held = invoices.values().filter(|invoice| {
             let mut channels = invoice.parts().iter().map(|part| part.source.channel);
             matches!(invoice.state, InvoiceState::Held(_))
@@ -126,8 +134,8 @@ impl Shard {
         for hash in unknown.difference(&self.unknown) {
             tracing::error!(
                 ?hash,
-                "a payment's outcome is unknown, since its channel closed from a state that the \
-                 store has lost; ask its other end"
+                "a payment's outcome is unknown, since the store may have lost the state that \
+                 decided it; ask its other end"
             );
         }
         self.unknown = unknown;

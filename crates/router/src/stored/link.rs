@@ -23,7 +23,9 @@ frozen! {
         peer_update: Option<PeerUpdate>,
         swept: bool,
         in_doubt: bool,
-    } without { burn, bounds, doubted_below, outcome_extras, inbound_fees, probation }
+    } without {
+        burn, bounds, doubted_below, outcome_extras, inbound_fees, probation, is_as_imported, asked
+    }
 }
 
 frozen! {
@@ -45,6 +47,9 @@ pub(super) enum LinkField {
     OutcomeExtras(Source, Extras),
     InboundFees((i32, i32), Vec<((i32, i32), u32)>),
     Probation((Msat, Msat)),
+    // Level 3 begins here.
+    AsImported,
+    Asked(HtlcId),
 }
 
 impl LinkField {
@@ -64,10 +69,12 @@ impl LinkField {
             (link.burn > Msat::ZERO).then_some(Self::Burn(link.burn)),
             has_inbound.then_some(Self::InboundFees(inbound, earlier_inbound)),
             link.probation.filter(|_| link.is_on_probation()).map(Self::Probation),
+            link.is_as_imported.then_some(Self::AsImported),
         ];
         let extras = link.outcome_extras.clone().into_iter();
         (single.into_iter().flatten())
             .chain(ChannelField::all_of(&link.channel).map(Self::Channel))
+            .chain(link.asked.iter().copied().map(Self::Asked))
             .chain(extras.map(|(source, extras)| Self::OutcomeExtras(source, extras)))
             .collect()
     }
@@ -82,6 +89,8 @@ pub(super) fn restore(base: Link, fields: Vec<LinkField>) -> Box<crate::Link> {
             LinkField::DoubtedBelow(id) => link.doubted_below = id,
             LinkField::Burn(burn) => link.burn = burn,
             LinkField::Probation(counters) => link.probation = Some(counters),
+            LinkField::AsImported => link.is_as_imported = true,
+            LinkField::Asked(htlc) => _ = link.asked.insert(htlc),
             LinkField::Channel(field) => field.restore(&mut link.channel),
             LinkField::OutcomeExtras(source, it) => drop(link.outcome_extras.insert(source, it)),
             LinkField::InboundFees(current, earlier) => {
@@ -122,8 +131,10 @@ fn write_at_level_1(
             LinkField::Channel(_)
             | LinkField::OutcomeExtras(..)
             | LinkField::InboundFees(..)
-            | LinkField::Probation(_) => {
-                unreachable!("only level 2 has these, and the level never falls")
+            | LinkField::Probation(_)
+            | LinkField::AsImported
+            | LinkField::Asked(_) => {
+                unreachable!("only later levels have these, and the level never falls")
             }
         }
     }

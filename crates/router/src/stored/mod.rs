@@ -7,7 +7,7 @@ mod peer;
 
 use std::borrow::Cow::{self, Borrowed};
 
-use picket_channel::{ChannelKey, Event, Msat, NodeId, Source};
+use picket_channel::{ChannelKey, Event, HtlcId, Msat, NodeId, Source};
 use picket_format::Level;
 use picket_gossip::{PeerUpdate, Update};
 use serde::{Deserialize, Serialize};
@@ -52,6 +52,8 @@ enum Item<'a> {
     InboundFee(ChannelKey, (i32, i32), u32),
     Move(Cow<'a, crate::moving::Step>),
     Outdated(Cow<'a, [ChannelKey]>),
+    // Level 3 begins here.
+    Asked(ChannelKey, HtlcId),
 }
 
 impl Item<'_> {
@@ -87,6 +89,7 @@ pub(crate) fn write(item: &Live, level: Level, record: &mut Vec<u8>) {
         Live::Outdated(keys) => Item::Outdated(Borrowed(keys)),
         Live::Own(change) => Item::Own(Borrowed(change)),
         Live::Move(step) => Item::Move(Borrowed(step)),
+        Live::Asked(key, htlc) => Item::Asked(*key, *htlc),
     };
     stored.write(record);
 }
@@ -128,6 +131,7 @@ pub(crate) fn read(mut bytes: &[u8]) -> postcard::Result<Vec<Live>> {
             Item::Outdated(keys) => Live::Outdated(keys.into_owned()),
             Item::Own(change) => Live::Own(change.into_owned()),
             Item::Move(step) => Live::Move(step.into_owned()),
+            Item::Asked(key, htlc) => Live::Asked(key, htlc),
         };
         items.push(item);
     }

@@ -18,6 +18,7 @@ mod implementations;
 mod inbound_fees;
 mod interceptor;
 mod keysend;
+mod levels;
 mod moving;
 mod old_stores;
 mod onion_messages;

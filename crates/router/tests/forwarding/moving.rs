@@ -4,12 +4,15 @@ use picket_channel::{
     Channel, CommitmentNumber, Direction, Height, Message, Msat, Outcome, Preimage, RetiredHtlc,
     decode, encode,
 };
+use picket_format::Level;
 use picket_history::{Booking, Entry};
 use picket_router::moving::*;
 use picket_router::own::{self, Order};
-use picket_router::{Item, Link, Policy, PolicyChange, Record, State, Testimony};
+use picket_router::{Item, Limit, Link, Policy, PolicyChange, Record, State, Testimony};
 
+use crate::doubt::restart_in_doubt;
 use crate::fixture::*;
+use crate::waiting::limits;
 
 const REESTABLISH: u16 = 136;
 const ATTEMPT: Attempt = Attempt { id: [1; 16], digest: [2; 32], keys: [3; 32] };
@@ -73,6 +76,7 @@ fn revoked(channel: &Channel, since: Option<&Channel>) -> Past {
         from,
         to,
         htlcs: (from.next.0..to.next.0).map(CommitmentNumber).map(htlc).collect(),
+        burn: Msat::ZERO,
     };
     Past { revoked: vec![revoked], ..Past::default() }
 }
@@ -108,11 +112,15 @@ fn used() -> Fixture {
 fn go_live(node: &mut Fixture, arrivals: &[Arrival]) -> Vec<Entry> {
     let mut logged = Logged::proved(arrivals);
     logged.ask(|it| it.begin_trial(MARKED)).unwrap();
+    commit(node, logged)
+}
+
+fn commit(node: &mut Fixture, mut logged: Logged) -> Vec<Entry> {
     logged.ask(Move::commit).unwrap();
     assert!(logged.0.adopt(State::default().own(), 40, 0).is_none());
     logged.ask(|it| it.finish(FINAL)).unwrap();
     let (items, decision) = logged.0.adopt(State::default().own(), 40, 0).unwrap();
-    let mut record = Record::at(picket_format::Level::TWO.into());
+    let mut record = Record::at(Level::NEWEST.into());
     items.iter().for_each(|item| record.push(item));
     node.log = vec![record.bytes().to_vec()];
     node.take_over();
@@ -310,44 +318,108 @@ fn an_adopted_channel_is_named_only_to_a_peer_that_has_agreed() {
     assert!(link(&node, PAYER).is_in_doubt());
 }
 
-#[test]
-fn a_channel_that_came_old_halts_the_node_once_and_is_then_its_peers_to_close() {
+/// The payer's channel is exported one payment too early.
+fn with_an_old_export() -> (Fixture, [Arrival; 2]) {
     let mut node = used();
     let [old, _] = export(&node);
     forward(&mut node, 4);
     let [_, latest] = export(&node);
-    go_live(&mut node, &[old, latest]);
-    node.connect(PAYER);
-    let (proof, peer, key) = (node.take_raw(PAYER), node.channel(PAYER).peer(), node.key(PAYER));
-    node.shards[PAYER].handle_message(peer, &proof);
-    let output = node.finish_turn(PAYER);
-    assert!(output.halt.is_some() && output.halts_after_commit);
+    (node, [old, latest])
+}
 
+/// Whether a successor halts on the payer's `channel_reestablish`.
+fn halts(node: &mut Fixture) -> bool {
     node.take_over();
     node.connect(PAYER);
+    let (proof, peer) = (node.take_raw(PAYER), node.channel(PAYER).peer());
     node.shards[PAYER].handle_message(peer, &proof);
-    let output = node.finish_turn(PAYER);
-    let is_shown = output.messages.iter().any(|(_, it)| it.starts_with(&REESTABLISH.to_be_bytes()));
-    assert!(output.halt.is_none() && is_shown);
+    node.finish_turn(PAYER).halt.is_some()
+}
+
+#[test]
+fn a_channel_that_came_old_halts_nothing_and_is_its_peers_to_close() {
+    let (mut node, arrivals) = with_an_old_export();
+    go_live(&mut node, &arrivals);
+    node.checkpoint();
+    assert!(!halts(&mut node) && !halts(&mut node));
+    let key = node.key(PAYER);
     node.turn(PAYER, |shard| shard.vouch(key));
     node.turn(PAYER, |shard| shard.force_close(key, "the operator insists"));
     assert_eq!(node.channel(PAYER).closure(), Some(&picket_channel::Closure::OnChain));
 }
 
 #[test]
-fn a_loss_on_a_channel_that_was_used_since_the_move_is_not_put_down_to_lnd() {
-    let mut node = moved_in();
-    forward(&mut node, 4);
-    let (mut old, mut doubt) = (node.log.clone(), Record::default());
-    forward(&mut node, 6);
-    doubt.push(&Item::Doubt);
-    old.push(doubt.bytes().to_vec());
-    node.log = old;
-    node.take_over();
-    node.connect(PAYER);
-    let (proof, peer) = (node.take_raw(PAYER), node.channel(PAYER).peer());
-    node.shards[PAYER].handle_message(peer, &proof);
-    assert!(node.finish_turn(PAYER).halt.is_some() && !node.channel(PAYER).is_closed());
+fn its_peer_gets_the_old_state_on_one_connection_and_a_bare_error_on_the_next() {
+    const ERROR: u16 = 17;
+    let (mut node, arrivals) = with_an_old_export();
+    go_live(&mut node, &arrivals);
+    let mut answers = Vec::new();
+    for _ in 0..4 {
+        node.connect(PAYER);
+        let (proof, peer) = (node.take_raw(PAYER), node.channel(PAYER).peer());
+        node.shards[PAYER].handle_message(peer, &proof);
+        let first = node.finish_turn(PAYER).messages.into_iter().next();
+        answers.extend(first.map(|(_, it)| u16::from_be_bytes([it[0], it[1]])));
+        node.hang_up(PAYER);
+    }
+    assert_eq!(answers, [REESTABLISH, ERROR, REESTABLISH]);
+}
+
+#[test]
+fn a_store_that_lost_any_of_a_moved_channels_payments_halts_at_every_proof() {
+    for kept in 0..2 {
+        let mut node = used();
+        let arrivals = export(&node);
+        go_live(&mut node, &arrivals);
+        let mut records = vec![node.log.len()];
+        [PAYER, RECEIVER].into_iter().for_each(|peer| node.connect(peer));
+        node.settle();
+        forward(&mut node, 4);
+        records.push(node.log.len());
+        forward(&mut node, 6);
+        node.log.truncate(records[kept]);
+        restart_in_doubt(&mut node);
+        assert!(halts(&mut node) && halts(&mut node) && !node.channel(PAYER).is_closed());
+    }
+}
+
+#[test]
+fn so_does_one_that_may_have_been_live_before_this_adoption() {
+    for (mark, is_doubted, level) in
+        [(FINAL, false, Level::THREE), (MARKED, true, Level::THREE), (MARKED, false, Level::TWO)]
+    {
+        let (mut node, arrivals) = with_an_old_export();
+        let mut logged = Logged::proved(&arrivals);
+        logged.ask(|it| Ok(it.begin_trial(mark)?.at(level))).unwrap();
+        if is_doubted {
+            logged.0.put_in_doubt();
+        }
+        commit(&mut node, logged);
+        assert!(halts(&mut node) && halts(&mut node));
+    }
+}
+
+#[test]
+fn a_peer_cannot_pay_away_what_a_commitment_from_before_the_move_would_burn() {
+    for (level, refused) in [(Level::THREE, &[Limit::Burn][..]), (Level::TWO, &[])] {
+        let mut node = used();
+        let (arrivals, mut logged) = (export(&node), Logged::default());
+        for Arrival { channel, .. } in &arrivals {
+            let mut past = revoked(channel, None);
+            past.revoked[0].burn = Msat(400_000_000);
+            logged.ask(|it| Ok(it.remember(past, &PaidHashes::default())?.at(level))).unwrap();
+        }
+        logged.prove(&arrivals).unwrap();
+        logged.ask(|it| it.begin_trial(MARKED)).unwrap();
+        commit(&mut node, logged);
+        [PAYER, RECEIVER].into_iter().for_each(|peer| node.connect(peer));
+        node.settle();
+        forward(&mut node, 4);
+        let amount = Msat(200_000_000);
+        node.pay(Payment { amount, fee: POLICY.fee(amount), ..Payment::new(6) });
+        node.settle();
+        assert_eq!(limits(&node), refused);
+    }
 }
 
 #[test]

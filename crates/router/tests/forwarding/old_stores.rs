@@ -1,10 +1,12 @@
 //! After the store is put back, a doubt about an HTLC ends only on evidence about that HTLC.
 
-use picket_channel::{Height, Msat, Outcome, Path, Preimage};
-use picket_onchain::Finding;
-use picket_router::own::{HOME, NewInvoice, Refused, Status};
+use std::time::Duration;
 
-use crate::doubt::restart_in_doubt_after;
+use picket_channel::{FailureCode, Height, HtlcId, Msat, Outcome, Path, Preimage};
+use picket_onchain::Finding;
+use picket_router::own::{HOME, NewInvoice, Order, Refused, Status};
+
+use crate::doubt::{restart_in_doubt, restart_in_doubt_after};
 use crate::fixture::*;
 use crate::own::{AMOUNT, EXPIRY, HALF, statuses, to_node, to_receiver};
 
@@ -146,6 +148,80 @@ fn the_operator_cannot_fail_a_payment_that_may_yet_be_claimed() {
     node.mine(&close, EXPIRY.plus(1));
     end(&mut node, None).unwrap();
     assert!(matches!(statuses(&node)[..], [Status::Failed(_)]));
+}
+
+fn begin(node: &mut Fixture) -> Result<u64, Refused> {
+    let order = Order { hash: PREIMAGE.hash(), amount: AMOUNT, request: "an invoice".into() };
+    node.at_home(|shard| shard.begin_payment(order, Duration::from_secs(60)))
+}
+
+/// The store is put back to before a payment's attempt, which the receiver may hold.
+fn with_a_lost_attempt(holds: bool) -> (Fixture, Close) {
+    let mut node = Fixture::new();
+    node.peers[RECEIVER].holds = holds;
+    begin(&mut node).unwrap();
+    let records = node.log.len();
+    node.send(PREIMAGE.hash(), &to_receiver(&node, AMOUNT)).unwrap();
+    node.settle();
+    let close = node.close_by_peer(RECEIVER);
+    node.put_back(records);
+    node.checkpoint();
+    node.take_over();
+    node.connect(PAYER);
+    node.wait(91);
+    (node, close)
+}
+
+#[test]
+fn a_payment_whose_attempt_the_store_has_lost_is_neither_failed_nor_made_again() {
+    for preimage in [None, Some(PREIMAGE)] {
+        let (mut node, close) = with_a_lost_attempt(false);
+        node.mine(&close, LONG_AFTER);
+        assert!(!sweep(&mut node));
+        assert_eq!((statuses(&node), alerts(&node)), (vec![], 1));
+        assert_eq!(begin(&mut node), Err(Refused::InFlight));
+        assert_eq!(node.send(PREIMAGE.hash(), &to_receiver(&node, AMOUNT)), Err(Refused::InFlight));
+        end(&mut node, preimage).unwrap();
+        assert_eq!(node.ended()[0].amount_msat, preimage.map_or(0, |_| AMOUNT.0));
+        assert!(sweep(&mut node) && alerts(&node) == 0);
+    }
+}
+
+#[test]
+fn its_claim_on_chain_completes_it() {
+    let (mut node, mut close) = with_a_lost_attempt(true);
+    assert!(close.claim(AMOUNT, PREIMAGE, FINAL));
+    node.mine(&close, FINAL);
+    assert_eq!(statuses(&node), [Status::Succeeded(PREIMAGE)]);
+}
+
+#[test]
+fn a_payment_between_attempts_fails_once_every_peer_has_agreed() {
+    let mut node = Fixture::new();
+    begin(&mut node).unwrap();
+    restart_in_doubt(&mut node);
+    for peer in [PAYER, RECEIVER] {
+        assert_eq!(statuses(&node), []);
+        node.connect(peer);
+        node.wait(2);
+    }
+    assert!(matches!(statuses(&node)[..], [Status::Failed(_)]));
+}
+
+#[test]
+fn an_absent_peer_holds_no_payment_that_was_pending_elsewhere_or_is_newer_than_the_doubt() {
+    let mut node = paying();
+    node.peers[RECEIVER].holds = true;
+    node.settle();
+    restart_in_doubt(&mut node);
+    node.connect(RECEIVER);
+    node.settle();
+    let failed = Outcome::Failed(FailureCode::TemporaryNodeFailure.into());
+    node.as_peer(RECEIVER, |channel, _, fx| assert!(channel.settle(HtlcId(0), failed, fx)));
+    node.settle();
+    begin(&mut node).unwrap();
+    node.take_over();
+    assert!(matches!(statuses(&node)[..], [Status::Failed(_), Status::Failed(_)]));
 }
 
 /// A forward with 500 blocks is accepted, and waits for the receiver.

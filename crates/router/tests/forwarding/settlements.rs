@@ -3,6 +3,7 @@
 use std::sync::mpsc::Receiver;
 
 use picket_channel::*;
+use picket_format::Level;
 use picket_router::{Intercepted, Limit, PeerLimits, Ruling};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -140,8 +141,10 @@ fn after_a_close_a_successor_asks_again_only_if_the_htlc_has_an_output() {
 }
 
 /// The tool was asked about ten HTLCs of 300 sat, and a successor has room for so much dust.
-fn taken_over_with_room_for(dust_sat: u64) -> (Fixture, Receiver<Intercepted>) {
+fn taken_over_with_room_for(dust_sat: u64, level: Level) -> (Fixture, Receiver<Intercepted>) {
     let mut node = needing_tool();
+    node.reconfigure(|it| it.level = level.into());
+    take_over_and_reconnect(&mut node);
     let questions = seat_tool(&mut node);
     (0..10).for_each(|half| node.pay(payment(half, 300)));
     node.wait(2);
@@ -153,31 +156,44 @@ fn taken_over_with_room_for(dust_sat: u64) -> (Fixture, Receiver<Intercepted>) {
 
 #[test]
 fn a_successor_with_less_room_asks_again_as_room_comes_free() {
-    let (mut node, _) = taken_over_with_room_for(1_000);
+    let (mut node, _) = taken_over_with_room_for(1_000, Level::TWO);
     let questions = seat_tool(&mut node);
     assert_eq!((settle_all(&mut node, &questions), collected(&node)), (10, 10));
 }
 
 #[test]
 fn a_successor_with_no_room_takes_the_settlement_of_an_earlier_question() {
-    let (mut node, earlier) = taken_over_with_room_for(100);
+    let (mut node, earlier) = taken_over_with_room_for(100, Level::TWO);
     assert_eq!(seat_tool(&mut node).try_iter().count(), 0);
     assert_eq!((settle_all(&mut node, &earlier), collected(&node)), (10, 10));
 }
 
 #[test]
 fn without_one_it_fails_the_forward_after_the_longest_wait() {
-    let (mut node, _) = taken_over_with_room_for(100);
+    let (mut node, _) = taken_over_with_room_for(100, Level::TWO);
     node.wait(65);
     assert_eq!(limits(&node), [Limit::IncomingDust; 10]);
 }
 
 #[test]
-#[should_panic(expected = "known bug interceptor-settlement-undone")]
 fn a_successor_with_no_room_repeats_an_earlier_question() {
-    let (mut node, _) = taken_over_with_room_for(100);
-    let asked = seat_tool(&mut node).try_iter().count();
-    assert_eq!(asked, 10, "known bug interceptor-settlement-undone");
+    let (mut node, _) = taken_over_with_room_for(100, Level::THREE);
+    assert_eq!(seat_tool(&mut node).try_iter().count(), 10);
+    node.checkpoint();
+    take_over_and_reconnect(&mut node);
+    let questions = seat_tool(&mut node);
+    assert_eq!((settle_all(&mut node, &questions), collected(&node)), (10, 10));
+}
+
+#[test]
+fn takeovers_let_no_more_past_the_limits_than_was_asked_about() {
+    let (mut node, _) = taken_over_with_room_for(1_000, Level::THREE);
+    (10..15).for_each(|half| node.pay(payment(half, 300)));
+    for _ in 0..3 {
+        node.wait(2);
+        take_over_and_reconnect(&mut node);
+        assert_eq!(seat_tool(&mut node).try_iter().count(), 10);
+    }
 }
 
 /// The tool takes up to 80 s over each question, and is never away for longer than that.

@@ -136,17 +136,18 @@ async fn remember(
                 commitments,
                 secrets,
                 htlcs,
+                burn,
             }) => {
                 bytes += OTHER_BYTES + htlcs.len() * HTLC_BYTES;
                 let from = Cursor { funding, next: commitments.start, secrets: secrets[0] };
                 let to = Cursor { funding, next: commitments.end, secrets: secrets[1] };
-                let mut revoked = Revoked { key, from, to, htlcs };
+                let mut revoked = Revoked { key, from, to, htlcs, burn };
                 // Only the last piece of a long one moves the cursor.
                 while let Some(rest @ 1..) =
                     revoked.htlcs.len().checked_sub(PART_BYTES / HTLC_BYTES)
                 {
                     let htlcs = revoked.htlcs.split_off(rest);
-                    part.revoked.push(Revoked { key, from, to: from, htlcs });
+                    part.revoked.push(Revoked { key, from, to: from, htlcs, burn });
                     send(session, &mut part).await?;
                 }
                 part.revoked.push(revoked);
