@@ -1,6 +1,6 @@
 # mover 8: an imported inbound surcharge was charged
 
-Rank 3. Partly fixed.
+Rank 3. Fixed.
 
 **Found** by a tester, a model, on 0.7.0. A forward cost 96,100 msat in place of 1,100, and `picket fees` then refused changes for values that the operator had not given.
 
@@ -10,6 +10,9 @@ Rank 3. Partly fixed.
 
 **A failed attempt.** The changed terms first passed for those that LND had announced, so payers never heard of them, and went on paying the surcharge.
 
-**Left.** The node no longer asks for the surcharge, but LND still paid it in the tester's script. By reading, our update leaves out an inbound fee of zero, so LND keeps the one that it knew. No test shows that.
+**A second cause.** Our update left out an inbound fee of zero, and LND's cache of the graph then keeps the last one that it heard. So LND went on paying the surcharge.
+On any node, it would also go on taking a discount that had ended, and be refused. Every update now has the record.
 
-**Test.** `terms_that_no_operator_could_set_are_brought_into_range_and_named`.
+**Test.** `terms_that_no_operator_could_set_are_brought_into_range_and_named` and `the_end_of_a_discount_is_announced_as_a_fee_of_zero`.
+
+**Cost.** 12 bytes in each `channel_update`.

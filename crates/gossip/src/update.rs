@@ -60,7 +60,8 @@ impl Update {
     pub fn sign(&self, keys: &Keys, chain_hash: ChainHash, peer: NodeId) -> Vec<u8> {
         let flag = |is_set, flag| if is_set { flag } else { 0 };
         let fee = [self.inbound.0, self.inbound.1].map(i32::to_be_bytes).concat();
-        let inbound = (self.inbound != (0, 0)).then_some((INBOUND_FEE, &fee[..]));
+        // Also if it is zero, or LND goes on with the last one that it heard.
+        let inbound = Some((INBOUND_FEE, &fee[..]));
         let contents = UnsignedChannelUpdate {
             chain_hash,
             short_channel_id: self.scid.0,

@@ -70,7 +70,7 @@ fn a_refusal_by_policy_carries_our_update_under_the_name_that_the_payer_used() {
         node.settle();
         let message = node.last_failure();
         // The code and the incoming amount, then the update's length and type.
-        assert_eq!((&message[..2], &message[10..14]), (&[0x10, 12][..], &[0, 138, 1, 2][..]));
+        assert_eq!((&message[..2], &message[10..14]), (&[0x10, 12][..], &[0, 150, 1, 2][..]));
         let ChannelUpdate { contents, signature } = read(&message[14..]).unwrap();
         assert_eq!((contents.short_channel_id, contents.fee_base_msat), (scid.0, POLICY.base_msat));
         let digest =

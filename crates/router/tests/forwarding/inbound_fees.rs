@@ -53,6 +53,16 @@ fn a_discount_that_has_ended_is_honoured_for_ten_minutes() {
     assert!(!pays(&mut node, 0));
 }
 
+/// LND keeps the last inbound fee that it heard.
+#[test]
+fn the_end_of_a_discount_is_announced_as_a_fee_of_zero() {
+    let mut node = Fixture::new();
+    set(&mut node, (-9_000, 0));
+    set(&mut node, (0, 0));
+    let update: ChannelUpdate = read(node.heard(PAYER, 258).last().unwrap()).unwrap();
+    assert_eq!(update.contents.excess_data, [&[0xfd, 0xd9, 0x03, 8][..], &[0; 8]].concat());
+}
+
 #[test]
 fn no_discount_lets_more_leave_than_came_in() {
     let (mut node, total) = (Fixture::new(), Msat(5_000_000));
