@@ -60,6 +60,10 @@ pub struct Channel {
     pub is_given_up: bool,
     /// It was force-closed from a state that may be old, so the node does not broadcast that.
     pub is_close_withheld: bool,
+    /// The network has been told of it.
+    pub is_announced: bool,
+    /// It moved in from LND, so its terms have the balance with which it came in place of a push.
+    pub is_imported: bool,
     /// The closing transaction that both sides have signed.
     pub agreed_close: Option<Txid>,
     /// For how long its peer has been there.

@@ -79,11 +79,11 @@ async fn open(
     })
 }
 
-/// The private channels that can bring the most. An invoice outlasts an absence, so those whose
+/// The unannounced channels that can bring the most. An invoice outlasts an absence, so those whose
 /// peers are away fill the places that are left, first those that may only be reconnecting.
 fn own_hints(view: &View) -> Vec<bolt11::RouteHint> {
     let is_usable = |channel: &&Channel| {
-        channel.stage != Stage::ShuttingDown && (!channel.terms.public || channel.scid.is_none())
+        channel.stage != Stage::ShuttingDown && !(channel.terms.public && channel.is_announced)
     };
     let mut channels: Vec<_> = view.open_channels().filter(is_usable).collect();
     channels.sort_by_key(|it| {

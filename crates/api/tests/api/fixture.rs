@@ -430,6 +430,8 @@ fn channel(index: u64, stage: Stage, fees: Fees) -> Channel {
         stage,
         is_given_up: false,
         is_close_withheld: false,
+        is_announced: index != 1 && stage != Stage::Opening,
+        is_imported: false,
         agreed_close: None,
         uptime: picket_api::model::Uptime {
             watched: Duration::from_secs(90),

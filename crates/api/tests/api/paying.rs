@@ -519,7 +519,6 @@ fn pay_cannot_tell_after_any_error_that_follows_the_payments_start() {
 }
 
 #[test]
-#[should_panic(expected = "known bug branch-9")]
 fn an_invoice_names_a_public_channel_until_it_can_be_announced() {
     let cluster = Cluster::start(&[Stage::Active; 2]);
     cluster.world.lock().edit = Some(|it| {
@@ -528,5 +527,17 @@ fn an_invoice_names_a_public_channel_until_it_can_be_announced() {
     });
     let request = picket_api::proto::lnrpc::Invoice { private: true, ..Default::default() };
     cluster.wait(cluster.lnd(0).add_invoice(request)).unwrap_err();
-    assert_eq!(cluster.world.lock().till.hinted.len(), 1, "known bug branch-9");
+    assert_eq!(cluster.world.lock().till.hinted.len(), 1);
+}
+
+#[test]
+fn the_balance_with_which_a_channel_moved_in_is_not_shown_as_pushed() {
+    let cluster = Cluster::start(&[Stage::Active; 2]);
+    cluster.world.lock().edit = Some(|it| {
+        it.channels.iter_mut().for_each(|it| it.terms.pushed = picket_channel::Msat(7_000));
+        it.channels[1].is_imported = true;
+    });
+    let request = picket_api::proto::lnrpc::ListChannelsRequest::default();
+    let listed = cluster.wait(cluster.lnd(0).list_channels(request)).unwrap().channels;
+    assert_eq!(Vec::from_iter(listed.iter().map(|it| it.push_amount_sat)), [7, 0]);
 }

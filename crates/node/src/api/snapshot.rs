@@ -148,6 +148,8 @@ fn channel(shard: &Shard, link: &Link) -> Channel {
         stage: stage(shard, link),
         is_given_up: false,
         is_close_withheld: link.is_close_withheld(),
+        is_announced: link.is_announced(),
+        is_imported: shard.settings().keys.is_imported(channel.key()),
         agreed_close: agreed_close(channel),
         uptime: shard.uptime(channel),
         balances: channel.balances(),

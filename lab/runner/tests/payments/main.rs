@@ -306,12 +306,14 @@ fn an_invoice_names_private_channels_on_request_and_a_bad_one_is_refused() {
         let _entered = runtime.enter();
         let host = standby(&scenario, 0);
         let add = |invoice| runtime.block_on(host.lnd().add_invoice(invoice));
-        let hop = scenario.eventually("the peer's fees", || {
+        let hinted = |count| {
             let added = add(Invoice { private: true, ..Invoice::default() }).unwrap().into_inner();
-            let mut hints = runtime.block_on(host.look_up(&added.r_hash)).route_hints;
-            assert!(hints.len() <= 1);
-            hints.pop()?.hop_hints.pop()
-        });
+            let hints = runtime.block_on(host.look_up(&added.r_hash)).route_hints;
+            Some(hints).filter(|hints| hints.len() == count)?.pop()?.hop_hints.pop()
+        };
+        scenario.eventually("both peers' fees", || hinted(2));
+        scenario.chain.mine(6).unwrap();
+        let hop = scenario.eventually("the announcement", || hinted(1));
         assert_eq!(hop.node_id, scenario.swarm.identity(PeerIndex(1)).0.to_string());
         assert_eq!(i64::from(hop.fee_base_msat), FEE_MSAT);
 
