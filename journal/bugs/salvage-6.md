@@ -1,6 +1,6 @@
 # salvage-6: a lost answer makes `import commit` blame a sound store
 
-Rank 3. Open.
+Rank 3. Fixed.
 
 **Found** by an independent tester, a model.
 
@@ -8,6 +8,6 @@ Rank 3. Open.
 
 **Cause.** It does not allow for an exporter that finished without its answer arriving.
 
-**Fix.** Not attempted.
+**Fix.** A final mark of the very attempt that is being committed is taken without that warning.
 
-**Test.** None yet.
+**Test.** `a_commit_whose_answer_is_lost_goes_live_and_does_not_blame_the_store`.

@@ -119,6 +119,20 @@ fn a_node_moves_in_through_a_kill_at_each_step_and_then_forwards_and_closes() {
 }
 
 #[test]
+fn a_commit_whose_answer_is_lost_goes_live_and_does_not_blame_the_store() {
+    isolated(|| {
+        let (_server, hub) = (start_chain(), Site::new(1));
+        let lnd = &real(&hub);
+        hub.import_keys(lnd);
+        hub.prove("hub", lnd);
+        hub.ask("import try --wait 0", lnd);
+        let mute = within(&at_finish("\"$@\" >/dev/null; exit 255"), lnd);
+        let (is_done, _, said) = hub.run("import commit", &mute);
+        assert!(is_done && !said.contains("forgotten"), "{said}");
+    });
+}
+
+#[test]
 fn an_old_export_and_an_old_receipt_are_refused() {
     isolated(|| {
         let (server, hub) = (start_chain(), Site::new(1));

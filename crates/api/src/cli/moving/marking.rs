@@ -77,10 +77,15 @@ fn unless_final(
     verb: &str,
     request: proto::Request,
 ) -> Result<Vec<u8>> {
+    // The exporter may have finished this very attempt, and only its answer be lost.
+    let own = (verb == FINISH).then(|| request.attempt.clone());
     let receipt = exporter.receipt(config, verb, request).or_else(|error| {
         let found = exporter.receipt(config, "receipt", Default::default()).ok();
         let found = found.filter(|(_, receipt)| receipt.stage() == Stage::Final);
-        found.inspect(|_| eprintln!("{ALREADY_FINAL}. {EARLIER_COINS}.")).ok_or(error)
+        if found.as_ref().is_some_and(|(_, it)| Some(&it.attempt) != own.as_ref()) {
+            eprintln!("{ALREADY_FINAL}. {EARLIER_COINS}.");
+        }
+        found.ok_or(error)
     });
     Ok(receipt?.0)
 }
