@@ -15,3 +15,5 @@ A sibling that closes while it is in doubt holds them until that close has six c
 A later doubt then holds its own too. The lost state may have paid them there, so no earlier end is safe.
 
 **Test.** `a_sibling_that_closed_before_the_last_batch_holds_no_forward` and `a_forward_waits_for_as_long_as_a_lost_state_may_have_offered_it_and_no_longer`.
+The one that says `known bug closed-sibling-holds-forwards` is expected to fail. Its log is just that of a store which has lost the offer, and there the peer claims the HTLC
+at its last block. Logging a move to a sibling would not help, since that record can be lost with the offer.

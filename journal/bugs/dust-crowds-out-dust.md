@@ -1,6 +1,6 @@
 # Dust fails because other dust takes its room first
 
-Rank 3. The first case is fixed, and the second is open. Both came with [the fixed half for each direction](../admission.md#dust).
+Rank 3. Fixed. Both cases came with [the fixed half for each direction](../admission.md#dust).
 
 **Found** by an independent tester, a model, on dc69d00.
 
@@ -25,6 +25,10 @@ Rank 3. The first case is fixed, and the second is open. Both came with [the fix
 
 **Showed** in the router. 24 HTLCs of 200 sat are pending, and each that ends is replaced. One of 520 sat never fits, and fails after 10 s.
 
-**Cause.** Freed room goes to the oldest that fits. [Mints 2](mints-2.md) kept room for the oldest, and that rule went with the scheduler. No other was tried.
+**Cause.** Freed room goes to the oldest that fits. [Mints 2](mints-2.md) kept room for the oldest, and that rule went with the scheduler.
 
-**Test.** `a_stream_of_small_dust_starves_no_large_dust` is expected to fail.
+**Fix.** In each line, the oldest dust that waits keeps its room once the pending dust that has passed it is worth as much. Until then older HTLCs keep it out, and those may be held.
+
+**Test.** `a_stream_of_small_dust_starves_no_large_dust` was expected to fail, and now passes.
+
+**Cost.** If the dust that passed is held too, younger dust waits until the oldest fails.

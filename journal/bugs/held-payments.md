@@ -11,3 +11,7 @@
 **A moved funding.** In 0.7.0 a reorganisation that only moved a funding cancelled the payments held on it, though their HTLCs could still be
 claimed. The shard was told the same for a funding that had moved as for one that was gone. Now the payment stays held, and settling is refused only
 while a funding that had confirmed is in no block. The test is `a_payment_waits_while_the_funding_of_a_part_is_out_of_the_chain`.
+
+**What stays.** A payment cannot be settled while its absent payer's channel is in doubt. The same log is left by a current store, and by one that has lost the payment's
+cancellation. In the second the payer has its money back, and our commitment is revoked: settling gives away the preimage, and enforcing loses the channel. Only the payer, the
+chain or the operator can tell the two apart. The test that says `known bug held-payments` is expected to fail.

@@ -1,6 +1,6 @@
 # A limit undoes an interceptor's settlement
 
-Rank 1 for a tool that pays out on the question, as a swap service does. Fixed before any release had it, but for what stays.
+Rank 1 for a tool that pays out on the question, as a swap service does. Fixed.
 
 **Found** by an independent tester, a model, with LND at both ends and a Python client of `HtlcInterceptor`.
 
@@ -33,6 +33,13 @@ the router's `settlements.rs` failed without the fix.
 
 **Cost.** A forward on a closed channel counts as pending until 40 blocks before its expiry.
 
-**What stays.** A successor that has no room for the HTLC for a whole 90 s, as after a limit was lowered or fees leapt, does not repeat the question. A tool
-that only answers questions then loses the payment. Asking regardless would let a peer that keeps its line full pass the limits at every takeover. Telling
-the two apart needs a logged question, and so a new format level. `a_successor_with_no_room_repeats_an_earlier_question` is expected to fail.
+## With no room
+
+A successor that had no room for the HTLC for a whole 90 s, as after a limit was lowered or fees leapt, did not repeat the question. Asking regardless would let a peer
+that keeps its line full pass the limits at every takeover.
+
+**Fix.** From format level 3, a question is logged where a tool is required, and the HTLC keeps its room through takeovers.
+
+**Tests.** `a_successor_with_no_room_repeats_an_earlier_question` was expected to fail, and now passes. The test after it guards the limits.
+
+**Cost.** About 12 bytes of log for each question, which already waited for a commit.

@@ -1,6 +1,6 @@
 # lines 2: a doubled fee rate makes ldk-node force-close, beside dust that it took under a higher estimate
 
-Rank 2. Partly fixed. It is what [plugs 1](plugs-1.md) named as its limit, shown with a stock ldk-node.
+Rank 2. Fixed on the default settings. It is what [plugs 1](plugs-1.md) named as its limit, shown with a stock ldk-node.
 
 **Found** by an independent tester, a model, on 6cbdf33.
 
@@ -26,7 +26,10 @@ By reading, a pinned rate can also close the channel: LDK gives up one whose rat
 
 **Cost.** Such a channel of over 10,000,000 sat has less room for dust, by half at most.
 
-**What stays.** The node cannot stop LDK offering more, and fails that back after about 10 s. LDK's estimate would have to fall, and ours to double, in that time. A higher `channels.max_dust_sat` brings the whole bug back.
+The node cannot stop LDK offering more, and that dust waited 10 s for room, while a pressing rise waits 4. Now it is failed back as soon as it holds such a rise.
+The test is `dust_that_waits_for_room_is_failed_back_ahead_of_a_pressing_rise`.
+
+**What stays.** A higher `channels.max_dust_sat` brings the whole bug back.
 
 **Test.** `ldk_stays_open_beside_dust_that_it_took_under_a_higher_estimate`, in `crates/channel`, says `known bug lines 2` and is expected to fail. Its control passes while LDK's estimate stays high.
 It has no router, and so no bound on dust. `a_channel_that_we_fund_forwards_no_more_dust_than_ldk_takes_beside_a_new_rate` has the default. The tester's case with ldk-node was not run again.

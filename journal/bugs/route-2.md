@@ -15,3 +15,6 @@ Rank 1. Fixed.
 **Cost.** Where a tool is required, a successor with a stale tip keeps inherited forwards for the whole outage.
 
 **Rejected.** Collecting up to the expiry lets the payer have both the preimage and its timeout. So an outage of every chain source that begins between question and answer, and lasts 22 blocks or more, can still cost the payment, as it can any HTLC.
+
+Collecting an answer that comes within 90 s of a question on a fresh tip was weighed too. That would rest the money on a clock: the node cannot tell whether
+no block or every block has come meanwhile. The test that says `known bug route-2` is expected to fail.

@@ -1,14 +1,17 @@
 # salvage 3: a store's loss was put down to LND
 
-Rank 1. Fixed but for the case below, and in no release.
+Rank 1. Fixed, and in no release.
 
 **Found** by a tester, a model, in the fix of [mover 4](mover-4.md). All disks lost writes on a moved channel that had been used one way. The halt advised clearing it, did not
 come again, and an invoice was paid twice.
 
 **Cause.** Probation lasts for ever on such a channel, and the flag of doubt is also the store's.
 
-**Fix.** Only a channel with no payment since its import is given up. The halt says that LND is to blame only if that peer has been away since the move.
+**A first fix** gave up only a channel with no payment since its import. A store that had lost all of a channel's payments looked just the same, and halted only once.
 
-**Left.** If the lost writes hold all of a channel's payments, and the operator clears the halt against that advice, that channel does not halt the node again.
+**Fix.** A fact of its own says that a channel is as LND left it. The move logs it on seeing a mark that is not final, since no store can have been live before then.
+Any doubt ends it, and so does the peer's agreement. Without that fact every proof halts the node, each time. See [mover 4](mover-4.md).
 
-**Test.** `a_loss_on_a_channel_that_was_used_since_the_move_is_not_put_down_to_lnd`.
+**Test.** `a_store_that_lost_any_of_a_moved_channels_payments_halts_at_every_proof`, the test after it, and the world `Losses` of `moving_model.rs`.
+
+**Cost.** Format level 3.

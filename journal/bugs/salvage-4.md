@@ -1,13 +1,13 @@
 # salvage-4: Core Lightning does not close a refuted channel that moved in
 
-Rank 2. Open.
+Rank 2. Fixed.
 
 **Found** by an independent tester, a model.
 
 **Showed.** Our balance stayed locked, and `picket status` exited 0.
 
-**Cause.** Probably that the peer drops our `error`, which comes behind the old `channel_reestablish`.
+**Cause.** The peer only warns of the old `channel_reestablish`, and drops the `error` behind it. LND closes only on the first.
 
-**Fix.** Not attempted.
+**Fix.** Every other connection gets the error alone, and the node hangs up on that warning. A first attempt lacked the hang-up, and the real peer stayed on the first connection.
 
-**Test.** None yet.
+**Test.** `its_peer_gets_the_old_state_on_one_connection_and_a_bare_error_on_the_next`.

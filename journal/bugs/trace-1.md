@@ -12,7 +12,8 @@ Rank 2. Fixed.
 
 **Rejected.** Stopping the clock while no peer answers. A small node whose few dialable peers are down would then never count any peer as away.
 
-**What stays.** During a cut of over 75 s, peers are still logged as away and their channels disabled, until the uplink returns. A successor that takes over in that time inherits it.
+**Disabled channels.** A cut of over 75 s also disabled every channel, and those updates went out as the peers returned. Now absence disables a channel only once the node has had
+some connection for 90 s on end. Without one, nobody could hear of it. The test is `a_long_cut_of_the_uplink_disables_only_the_channels_whose_peers_then_stay_away`.
 
 **Test.** `only_a_peer_that_a_cut_uplink_may_have_lost_gets_the_whole_wait`.
 

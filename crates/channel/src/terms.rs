@@ -108,14 +108,15 @@ impl Terms {
         scid.or(self.is_zero_conf().then_some(alias))
     }
 
-    /// What a commitment of the peer's pays to neither side, given its balances and HTLC outputs.
-    pub fn remote_burn(
+    /// What a commitment of the peer's pays to either side, given its balances and HTLC outputs.
+    pub fn remote_payout(
         &self,
         balances: [Amount; 2],
         htlcs: impl Iterator<Item = Amount>,
     ) -> Amount {
         let outputs = balances.into_iter().filter(|paid| *paid >= self.remote.dust_limit);
-        outputs.chain(htlcs).try_fold(self.capacity, Amount::checked_sub).unwrap_or_default()
+        let sat = outputs.chain(htlcs).map(Amount::to_sat).fold(0, u64::saturating_add);
+        Amount::from_sat(sat).min(Amount::MAX_MONEY)
     }
 
     /// The higher of the two sides' dust limits.

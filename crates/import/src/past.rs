@@ -46,8 +46,8 @@ pub struct Revoked {
     pub secrets: [[u8; 32]; 2],
     /// The HTLCs, all within the range.
     pub htlcs: Vec<RetiredHtlc>,
-    /// The most that one of them gives to miners, as far as LND has kept their amounts.
-    pub burn: Msat,
+    /// The least that one of them pays to the two sides together, if LND has kept their amounts.
+    pub least_payout: Option<Msat>,
 }
 
 /// A payment that the node made.
@@ -147,7 +147,7 @@ fn prove_revoked(keys: &Keys, record: &proto::Revoked) -> Result<Revoked> {
             .with_context(|| format!("revoked commitment {number}"))
     };
     let used = record.commitments.par_iter().enumerate().map(prove).sum::<Result<u64>>()?;
-    let burns = record.commitments.iter().filter_map(|logged| burn(&terms, logged));
+    let payouts = record.commitments.iter().filter_map(|logged| payout(&terms, logged));
     ensure!(
         used == htlcs.iter().map(|htlc| htlc.last.0 + 1 - htlc.first.0).sum::<u64>(),
         "an old HTLC has no output in a commitment that it names"
@@ -158,15 +158,14 @@ fn prove_revoked(keys: &Keys, record: &proto::Revoked) -> Result<Revoked> {
         secrets: [range.start, range.end].map(|next| secrets.digest(next)),
         commitments: range,
         htlcs,
-        burn: burns.max().unwrap_or_default().into(),
+        least_payout: payouts.min().map(Msat::from),
     })
 }
 
-/// What a proved commitment pays to neither side.
-fn burn(terms: &Terms, logged: &proto::RevokedCommitment) -> Option<Amount> {
+fn payout(terms: &Terms, logged: &proto::RevokedCommitment) -> Option<Amount> {
     let proto::Amounts { ours_sat, theirs_sat } = logged.amounts?;
     let htlcs = logged.htlcs.iter().map(|it| Amount::from_sat(it.amount_sat));
-    Some(terms.remote_burn([ours_sat, theirs_sat].map(Amount::from_sat), htlcs))
+    Some(terms.remote_payout([ours_sat, theirs_sat].map(Amount::from_sat), htlcs))
 }
 
 fn row(row: &proto::RetiredHtlc, range: &Range<CommitmentNumber>) -> Result<RetiredHtlc> {

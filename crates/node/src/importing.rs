@@ -200,7 +200,7 @@ impl<'a> Importer<'a> {
         if let Some((channel, _)) = refuted
             && self.change(|it| it.refute(channel)).is_ok()
         {
-            tracing::error!("{}", Phase::Refuted(channel).advice());
+            tracing::error!("{}", self.instance.moving.read(Move::advice).unwrap_or_default());
         }
     }
 
@@ -259,7 +259,7 @@ impl<'a> Importer<'a> {
         };
         Ok(ImportStatus {
             phase: progress.phase.name().into(),
-            advice: refuted.map_or(progress.phase, Phase::Refuted).advice(),
+            advice: keeper.read(Move::advice).context(NO_MOVE)?,
             revoked_states,
             payments: payments.count,
             channels,

@@ -16,7 +16,7 @@ use smallvec::SmallVec;
 use crate::admission::{Allowance, Burdens};
 use crate::changes::Changes;
 use crate::trust::Trust;
-use crate::{Link, Replays, own};
+use crate::{Link, Replays, Ruling, own};
 
 /// The index of a shard and of its worker.
 pub type ShardId = usize;
@@ -47,6 +47,8 @@ pub struct Directory {
     /// The size of each shard's state.
     bytes: Mutex<Vec<usize>>,
     pub(crate) trust: Trust,
+    /// Whether each shard had a connected peer at its last tick.
+    company: Mutex<Vec<bool>>,
     /// Each shard's channels whose peers are away, and waited for.
     awaited: RwLock<Vec<HashSet<ChannelKey>>>,
     /// The channels over which each shard's payments may have left in a lost state, once it has said.
@@ -55,6 +57,10 @@ pub struct Directory {
     closed_with: RwLock<HashMap<Source, ChannelKey>>,
     /// Channels with an unknown close, whose incoming HTLCs the operator has given up.
     written_off: RwLock<HashSet<ChannelKey>>,
+    /// Channels that were closed at the takeover, until the chain service has said how.
+    pub(crate) unreviewed: RwLock<HashSet<ChannelKey>>,
+    /// The channel that each id has meant in a question to an interceptor.
+    asked_as: Mutex<HashMap<ShortChannelId, ChannelKey>>,
 }
 
 #[derive(Debug)]
@@ -174,10 +180,13 @@ impl Directory {
             proposed,
             changes: (0..shards).map(|_| Mutex::default()).collect(),
             bytes: Mutex::new(vec![0; shards]),
+            company: Mutex::new(vec![false; shards]),
             awaited: RwLock::new(vec![HashSet::new(); shards]),
             suspected: RwLock::new(vec![None; shards]),
             closed_with: RwLock::default(),
             written_off: RwLock::default(),
+            unreviewed: RwLock::default(),
+            asked_as: Mutex::default(),
         }
     }
 
@@ -225,6 +234,26 @@ impl Directory {
         self.entries.read().bearer(scid)
     }
 
+    /// What an interceptor is to call a channel: its usable id, unless that could mean another.
+    pub(crate) fn name_for_tool(&self, channel: &Channel) -> ShortChannelId {
+        let (key, id) = (channel.key(), channel.usable_id().unwrap_or(channel.alias()));
+        let is_shared = self.entries.read().bearers(id).any(|it| it != key);
+        let mut asked_as = self.asked_as.lock();
+        let is_own = asked_as.get(&id).map_or(!is_shared, |it| *it == key);
+        let name = if is_own { id } else { channel.alias() };
+        asked_as.insert(name, key);
+        name
+    }
+
+    /// The channels for a ruling that names `scid`. A settlement may answer a predecessor's question,
+    /// and its preimage fits no other payment.
+    pub fn ruled_on(&self, scid: ShortChannelId, ruling: &Ruling) -> Vec<(ShardId, ChannelKey)> {
+        let mut keys = BTreeSet::from_iter(self.asked_as.lock().get(&scid).copied());
+        let entries = self.entries.read();
+        keys.extend(entries.bearers(scid).filter(|_| matches!(ruling, Ruling::Settle(_))));
+        keys.into_iter().filter_map(|key| Some((*entries.owners.get(&key)?, key))).collect()
+    }
+
     /// Whether a forward to `scid` is sure to have left by a channel that is still open, and
     /// that the node may close at an HTLC's deadline.
     pub(crate) fn has_only_enforceable_exits(&self, scid: ShortChannelId) -> bool {
@@ -270,6 +299,13 @@ impl Directory {
     /// Takes the size of one shard's state.
     pub(crate) fn report_bytes(&self, shard: ShardId, own: usize) {
         self.bytes.lock()[shard] = own;
+    }
+
+    /// Takes whether a shard has a connected peer, and says whether any has.
+    pub(crate) fn report_company(&self, shard: ShardId, has_any: bool) -> bool {
+        let mut all = self.company.lock();
+        all[shard] = has_any;
+        all.contains(&true)
     }
 
     pub(crate) fn report_awaited(&self, shard: ShardId, own: HashSet<ChannelKey>) {
@@ -358,6 +394,7 @@ impl Directory {
         let spent = &mut self.entries.write().spent;
         spent.remove(&key);
         spent.extend(evidence.map(|evidence| (key, evidence)));
+        self.unreviewed.write().remove(&key);
     }
 
     /// Whether the confirmed close of an incoming HTLC's channel, if it has one, lets us claim it.
@@ -487,6 +524,7 @@ impl Directory {
         self.trust.release(channel.key());
         self.closed_with.write().retain(|_, key| *key != channel.key());
         self.written_off.write().remove(&channel.key());
+        self.asked_as.lock().retain(|_, key| *key != channel.key());
         let mut entries = self.entries.write();
         entries.owners.remove(&channel.key());
         entries.peers.remove(&channel.key());

@@ -41,6 +41,8 @@ impl Replica {
         let offered = self.busy_links().flat_map(|link| link.channel.outgoing());
         let unanswered = offered.filter(|htlc| !htlc.is_removed()).map(|htlc| htlc.source);
         let unanswered = Arc::new(unanswered.filter(Source::is_own).collect());
+        let closed = self.busy_links().filter(|link| link.is_unswept() && link.has_htlcs());
+        self.directory.unreviewed.write().extend(closed.map(|link| link.channel.key()));
         let directory = Arc::new(self.directory);
         let share = |(id, part)| Share {
             id,

@@ -1,7 +1,8 @@
 //! A model check of moving in from LND: every interleaving of two operators' commands, each of which
 //! may be killed at any step, with LND starting whenever it can, and a store that is put back.
 //! A second world has one operator, who may give any command a copy of LND's database, and a peer that
-//! may prove any state old. In a third, that peer races both operators.
+//! may prove any state old. In a third, that peer races both operators. In a fourth, one operator's
+//! store is put back around channels that are in use.
 //!
 //! This is a model of the design and shares no code with the node. All channels are one number, which
 //! each update raises, and which also serves as the digest.
@@ -16,6 +17,7 @@ const ONE_COMMAND: &str = "one command does, unless the store was put back";
 const NEVER_AGAIN: &str = "a refuted state is never proved again";
 const NO_PERMIT: &str = "no commit that begins after a refutation makes the mark final";
 const GOOD_ADVICE: &str = "an undo advises starting LND only if it can start, and is not refuted";
+const BLAME: &str = "a proof is put down to LND only if Picket has never changed the channels";
 
 /// One rule of the design, left out.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -39,6 +41,8 @@ enum Flaw {
     PermitsWhatWasRefuted,
     VoidsALateRefutationFirst,
     RefusesARefutedFinalMark,
+    BlamesLndUnderAFinalMark,
+    BlamesLndAfterADoubt,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -46,6 +50,7 @@ enum World {
     Races,
     Copies,
     Refutations,
+    Losses,
 }
 
 type Attempt = u8;
@@ -79,6 +84,7 @@ struct Log {
     digest: Digest,
     /// No undo drops this.
     refuted: Option<Digest>,
+    is_as_imported: bool,
 }
 
 impl Log {
@@ -133,6 +139,7 @@ struct State {
     has_seen_refuted: bool,
     was_misled: bool,
     has_permitted_refuted: bool,
+    was_used: bool,
 }
 
 impl State {
@@ -157,6 +164,7 @@ enum Action {
     CopyDatabase,
     RunOnTheCopy(Step),
     PeerRefutes,
+    PeerAgrees,
 }
 
 #[derive(Clone, Copy)]
@@ -219,6 +227,8 @@ impl Moving {
                 let is_marked = mark == Mark::Marked(log.attempt) || is_final(mark);
                 if is_marked || self.has(Flaw::TriesWithoutAMark) {
                     state.log.phase = Phase::Trial;
+                    state.log.is_as_imported |= self.1 == World::Losses
+                        && (!is_final(mark) || self.has(Flaw::BlamesLndUnderAFinalMark));
                 }
             }
             (Step::Commit, Phase::Committing)
@@ -301,7 +311,8 @@ impl Moving {
         {
             return None;
         }
-        state.log = Log { refuted: log.refuted, ..Log::default() };
+        state.log =
+            Log { refuted: log.refuted, is_as_imported: log.is_as_imported, ..Log::default() };
         let of = match mark {
             Mark::Absent => return self.advice(),
             Mark::Final(_) => return None,
@@ -335,13 +346,15 @@ impl Model for Moving {
     }
 
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
-        for operator in 0..if self.1 == World::Copies { 1 } else { 2 } {
+        for operator in 0..if matches!(self.1, World::Copies | World::Losses) { 1 } else { 2 } {
             actions.extend(COMMANDS.map(|command| Action::Run(operator, command)));
             actions.push(Action::Continue(operator));
         }
         actions.push(Action::LndUpdates);
         if self.1 == World::Races {
             actions.extend([Action::BackUpStore, Action::PutBackStore]);
+        } else if self.1 == World::Losses {
+            actions.extend([Action::BackUpStore, Action::PutBackStore, Action::PeerAgrees]);
         } else if self.1 == World::Refutations {
             actions.push(Action::PeerRefutes);
         } else {
@@ -370,7 +383,13 @@ impl Model for Moving {
                 state.channels += 1;
             }
             Action::BackUpStore if state.backup.is_none() => state.backup = Some(state.log),
-            Action::PutBackStore => (state.log, state.was_put_back) = (state.backup?, true),
+            Action::PutBackStore => {
+                (state.log, state.was_put_back) = (state.backup?, true);
+                state.log.is_as_imported &= self.has(Flaw::BlamesLndAfterADoubt);
+            }
+            Action::PeerAgrees if state.log.phase == Phase::Live => {
+                (state.log.is_as_imported, state.was_used) = (false, true);
+            }
             Action::CopyDatabase => state.copy = Some((state.mark, state.marked, state.channels)),
             Action::PeerRefutes if state.log.phase == Phase::Trial => {
                 (state.log.phase, state.log.refuted) = (Phase::Refuted, Some(state.log.digest));
@@ -407,6 +426,9 @@ impl Model for Moving {
             }),
             Property::always(GOOD_ADVICE, |_, state: &State| !state.was_misled),
             Property::always(NO_PERMIT, |_, state: &State| !state.has_permitted_refuted),
+            Property::always(BLAME, |_, state: &State| {
+                !(state.log.is_as_imported && state.was_used)
+            }),
             Property::sometimes("a second import goes live", |_, state: &State| {
                 state.log == Log { phase: Phase::Live, attempt: 2, digest: 1, ..state.log }
             }),
@@ -416,7 +438,7 @@ impl Model for Moving {
 
 #[test]
 fn never_two_act_and_one_always_can() {
-    for world in [World::Races, World::Copies, World::Refutations] {
+    for world in [World::Races, World::Copies, World::Refutations, World::Losses] {
         let checker = Moving(None, world).checker().spawn_bfs().join();
         println!("{world:?}: {} states", checker.unique_state_count());
         checker.assert_properties();
@@ -452,6 +474,8 @@ fn each_rule_is_needed() {
     ];
     let races = races.map(|it| (World::Races, it)).into_iter();
     let races = races.chain(refutations.map(|it| (World::Refutations, it)));
+    let losses = [Flaw::BlamesLndUnderAFinalMark, Flaw::BlamesLndAfterADoubt];
+    let races = races.chain(losses.map(|it| (World::Losses, (it, BLAME))));
     for (world, (flaw, broken)) in races.chain(copies.map(|it| (World::Copies, it))) {
         let checker = Moving(Some(flaw), world).checker();
         let checker =

@@ -25,7 +25,8 @@ pub(super) struct Case {
     pub enforcer: Enforcer,
     reported: HashSet<HtlcId>,
     claimed: Vec<HtlcId>,
-    evidence: Option<Evidence>,
+    /// As last reported. A successor's shard also waits to hear that there is none.
+    evidence: Option<Option<Evidence>>,
     is_reported_resolved: bool,
     /// The tip at which its closing transaction was last broadcast.
     sent_at: Option<Height>,
@@ -179,8 +180,8 @@ impl Case {
             }
             journal.record(Record::Progressed(key, close));
         }
-        if evidence != self.evidence {
-            self.evidence.clone_from(&evidence);
+        if self.evidence.as_ref() != Some(&evidence) {
+            self.evidence = Some(evidence.clone());
             journal.node.report(key, Finding::Closed(evidence));
         }
         if claimed != self.claimed {

@@ -62,7 +62,7 @@ impl Channel {
         let contents = self.contents(View::RemoteNewest);
         let balances = [Side::Local, Side::Remote].map(|side| contents.payout(&self.terms, side));
         let htlcs = contents.untrimmed(&self.terms).map(|htlc| htlc.amount.floor());
-        self.terms.remote_burn(balances, htlcs).into()
+        (self.terms.capacity - self.terms.remote_payout(balances, htlcs)).into()
     }
 
     /// What the peer would lose to a penalty, if each undecided HTLC went against it.

@@ -112,6 +112,11 @@ impl Channel {
         self.session.held_ticks >= HELD_TICKS
     }
 
+    /// Whether dust held back a pressing rise at the last tick.
+    pub fn is_rise_held(&self) -> bool {
+        self.session.held_ticks > 0
+    }
+
     /// Whether an `offer` of dust must wait for a pressing rise, which it would hold back.
     pub(super) fn pauses_dust(&self, env: &Env, offer: Msat) -> bool {
         self.due_feerate(env).is_some_and(|due| self.is_pressing(env, due))

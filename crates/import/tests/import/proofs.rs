@@ -106,7 +106,9 @@ fn the_history_bounds_what_a_real_cheat_gives_to_miners() {
         let paid = cheat.output.iter().map(|it| it.value).filter(|it| *it != ANCHOR);
         let burnt = terms.capacity - paid.sum();
         let bounds = past.iter().filter_map(|it| match it {
-            Past::Revoked(it) if it.funding == terms.funding => Some(it.burn.floor()),
+            Past::Revoked(it) if it.funding == terms.funding => {
+                Some(terms.capacity - it.least_payout?.floor())
+            }
             _ => None,
         });
         let bound = bounds.max().unwrap();

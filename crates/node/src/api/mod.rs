@@ -279,9 +279,8 @@ impl Node for Ties {
 
     fn rule(&self, scid: ShortChannelId, htlc: HtlcId, ruling: Ruling) {
         let workers = &self.active().workers;
-        if let Some(channel) = workers.directory.bearer(scid)
-            && let Some(owner) = workers.directory.shard_of_channel(channel)
-        {
+        for (owner, channel) in workers.directory.ruled_on(scid, &ruling) {
+            let ruling = ruling.clone();
             workers.tell(owner, move |shard| shard.rule(Source { channel, htlc }, ruling));
         }
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use picket_channel::{Channel, ChannelKey, Direction, HtlcId, IncomingHtlc, Msat, Route, Source};
-use picket_onchain::exposure::{Burden, Exposure, Lack, Shape};
+use picket_onchain::exposure::{Bands, Burden, Exposure, Lack, Shape};
 
 use super::verdict::Verdict;
 use super::{Admission, Context, DIRECTIONS, Limit, Wait};
@@ -24,6 +24,10 @@ pub(super) struct Gauge {
     in_line: Option<(Duration, Burden)>,
     /// How many have failed for want of cover.
     pub unfunded: usize,
+    /// What is dust, until the oldest that waits has been seen.
+    dust_limit: Msat,
+    /// The limits without the room that is kept for it.
+    unkept: Option<Bands>,
 }
 
 impl Gauge {
@@ -84,13 +88,31 @@ impl Gauge {
         self.wait.went(since);
     }
 
+    /// Whether an HTLC that waits is the oldest dust to do so.
+    pub fn may_keep_room(&self, amount: Msat) -> bool {
+        amount < self.dust_limit
+    }
+
+    /// Keeps room for that one once the dust that has `passed` it is worth as much, so that a stream of
+    /// smaller dust cannot starve it. Until then only older HTLCs keep it out, and those may be held.
+    pub fn keep_room(&mut self, amount: Msat, passed: impl Iterator<Item = Msat>) -> bool {
+        let limit = std::mem::take(&mut self.dust_limit);
+        let is_due = passed.filter(|it| *it < limit).sum::<Msat>() >= amount;
+        if is_due {
+            self.unkept = Some(self.exposure.bands.clone());
+            self.exposure.bands.add(amount);
+        }
+        is_due
+    }
+
     /// Tells the other channels what this one holds.
     pub fn publish(&self) {
         let (capacity, htlcs) = (self.exposure.capacity(), self.exposure.htlcs());
         let mut burdens = self.directory.burdens.lock();
         burdens.lane(self.direction).set(self.key, capacity, htlcs);
         if self.direction == Direction::Outgoing {
-            burdens.set_excluded_dust(self.key, self.exposure.bands.excluded_dust());
+            let bands = self.unkept.as_ref().unwrap_or(&self.exposure.bands);
+            burdens.set_excluded_dust(self.key, bands.excluded_dust());
         }
     }
 }
@@ -129,6 +151,8 @@ impl Admission {
             wait: self.wait(context, direction),
             in_line: None,
             unfunded: 0,
+            unkept: None,
+            dust_limit: channel.map(|it| it.dust_limit().into()).unwrap_or_default(),
         }
     }
 
@@ -186,7 +210,7 @@ fn at_stake(
 }
 
 /// Whether the node has paid for the HTLC, or may come to.
-fn is_at_stake(htlc: &IncomingHtlc) -> bool {
+pub(super) fn is_at_stake(htlc: &IncomingHtlc) -> bool {
     let is_wanted = htlc.route().is_some_and(|route| !matches!(route, Route::Reject(_)));
     htlc.is_locked_in() && (is_wanted || htlc.preimage().is_some())
 }

@@ -143,6 +143,7 @@ impl Interception {
         }
         if let Some(tool) = self.tool.as_ref().filter(|_| lacks_question && can_collect) {
             (it.hearing, it.since) = (Hearing::Asked(self.number), now);
+            question.scids[0] = directory.name_for_tool(channel);
             tool(question);
         }
         None

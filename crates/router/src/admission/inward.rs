@@ -10,7 +10,7 @@ use picket_channel::{
 };
 use picket_history::Reason;
 
-use super::gauge::Gauge;
+use super::gauge::{Gauge, is_at_stake};
 use super::interceptor::{Hearing, Interception};
 use super::peers::Quota;
 use super::verdict::Verdict;
@@ -135,6 +135,7 @@ impl Admission {
             pending,
             refilled_at: peer.and_then(|peer| self.refilled_at.remove(&peer)).unwrap_or_default(),
         };
+        let waiting = Vec::from_iter(line.0.iter().filter(|it| !it.is_admitted).map(|it| it.id));
         line.0.retain_mut(|it| {
             let htlc = context.channel().and_then(|channel| channel.incoming_htlc(it.id));
             let Some(htlc) = htlc.filter(|htlc| !htlc.is_settled()) else { return false };
@@ -155,6 +156,19 @@ impl Admission {
             let stays = decision.is_none();
             if stays {
                 gauge.unfunded = unfunded;
+            }
+            if stays
+                && !it.is_admitted
+                && gauge.may_keep_room(htlc.amount)
+                && obstacle_ahead(htlc, &self.directory).is_none()
+            {
+                let all = context.channel().into_iter().flat_map(Channel::incoming);
+                let passed = all.filter(|other| {
+                    other.id > it.id
+                        && is_at_stake(other)
+                        && waiting.binary_search(&other.id).is_err()
+                });
+                gauge.keep_room(htlc.amount, passed.map(|other| other.amount));
             }
             decided.extend(decision.map(|decision| (it.id, decision)));
             stays
@@ -186,7 +200,14 @@ fn decide(
         if let Some(limit) = quota.refusal(now).filter(|_| is_forward && !may_have_been_asked) {
             return Some(Decision::Fail(FailureCode::TemporaryChannelFailure.into(), limit.into()));
         }
-        match try_route(gauge, context, htlc, it.since) {
+        let verdict = match try_route(gauge, context, htlc, it.since) {
+            // LDK closes a channel whose fee rate rises beside too much dust.
+            Verdict::Wait(limit @ Limit::IncomingDust) => {
+                Verdict::past(limit, !context.channel().is_some_and(Channel::is_rise_held))
+            }
+            verdict => verdict,
+        };
+        match verdict {
             Verdict::Wait(_) => return None,
             Verdict::Fail(_) if is_spared => return None,
             Verdict::Fail(Grounds(code, cause)) => return Some(Decision::Fail(code.into(), cause)),

@@ -24,11 +24,13 @@ pub(super) struct Waiting {
     pub since: Duration,
     /// What held it up at its last try.
     pub limit: Option<Limit>,
+    /// The number of the channel's next HTLC when it was first held up.
+    passed_from: Option<u64>,
 }
 
 impl Waiting {
     pub fn new(forward: Forward, since: Duration) -> Self {
-        Self { forward, since, limit: None }
+        Self { forward, since, limit: None, passed_from: None }
     }
 
     /// Takes it out of this line. Its time here counts in any other.
@@ -187,7 +189,7 @@ impl Round {
     /// they lack the same.
     pub fn offer(&mut self, channel: &mut Channel, env: &Env) {
         let mut untried = std::mem::take(&mut self.line);
-        while let Some(it) = untried.pop_front() {
+        while let Some(mut it) = untried.pop_front() {
             match self.try_offer(channel, env, &it) {
                 Verdict::Go => {
                     self.outcome.source_expiries.push(it.forward.source_expiry);
@@ -197,6 +199,9 @@ impl Round {
                     self.outcome.refused.push((it.leave(self.gauge.now), grounds))
                 }
                 Verdict::Wait(limit) => {
+                    if matches!(limit, Limit::OutgoingDust | Limit::PeerShare) {
+                        self.keep_room(channel, &mut it);
+                    }
                     let held_up = |it| Waiting { limit: Some(limit), ..it };
                     self.line.push_back(held_up(it));
                     if matches!(limit, Limit::Slots | Limit::NewOutputs) {
@@ -204,6 +209,17 @@ impl Round {
                     }
                 }
             }
+        }
+    }
+
+    fn keep_room(&mut self, channel: &Channel, it: &mut Waiting) {
+        let next = channel.counters().outgoing_htlcs + self.outcome.source_expiries.len() as u64;
+        let (first, htlc) = (*it.passed_from.get_or_insert(next), &it.forward.htlc);
+        let passed = channel.outgoing().filter(|it| it.id.0 >= first && !it.is_resolved());
+        if self.gauge.may_keep_room(htlc.amount)
+            && self.gauge.keep_room(htlc.amount, passed.map(|it| it.amount))
+        {
+            self.shares.take(htlc.source.channel, htlc.amount);
         }
     }
 

@@ -20,7 +20,7 @@ impl Move {
         let mut items = vec![Item::Own(Change::Counters(counters))];
         let mut decision = Decision::from(Progress { phase: Phase::Live, ..self.progress });
         for arrival in self.arrivals() {
-            let (burn, is_as_imported) = (self.burn(arrival.channel.key()), self.was_never_live);
+            let (burn, is_as_imported) = (self.burn(&arrival.channel), self.was_never_live);
             items.extend(arrival.items_with(Link {
                 burn,
                 is_as_imported,
@@ -29,6 +29,11 @@ impl Move {
             decision.entries.extend(opening_line(&arrival.channel, unix_ms));
         }
         Some((items, decision))
+    }
+
+    fn burn(&self, channel: &Channel) -> Msat {
+        let capacity = Msat::from(channel.terms().capacity);
+        capacity.saturating_sub(*self.least_payouts.get(&channel.key()).unwrap_or(&capacity))
     }
 }
 

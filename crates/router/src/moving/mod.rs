@@ -31,7 +31,7 @@ pub struct Move {
     cursors: BTreeMap<ChannelKey, Cursor>,
     payments: Payments,
     refuted: BTreeMap<OutPoint, CommitmentNumber>,
-    burns: BTreeMap<ChannelKey, Msat>,
+    least_payouts: BTreeMap<ChannelKey, Msat>,
     was_never_live: bool,
 }
 
@@ -73,7 +73,10 @@ impl Move {
             Step::Paid(payments) => self.payments = payments,
             Step::Refuted(channel, number) => drop(self.refuted.insert(channel, number)),
             Step::NeverLive => self.was_never_live = true,
-            Step::Burn(key, burn) => drop(self.burns.insert(key, burn.max(self.burn(key)))),
+            Step::Payout(key, payout) => {
+                let least = self.least_payouts.entry(key).or_insert(payout);
+                *least = payout.min(*least);
+            }
         }
     }
 
@@ -85,12 +88,8 @@ impl Move {
             .chain(self.arrivals.values().map(|it| Step::Stage(it.clone().into())))
             .chain(cursors)
             .chain(self.refuted.iter().map(|(channel, number)| Step::Refuted(*channel, *number)))
-            .chain(self.burns.iter().map(|(key, burn)| Step::Burn(*key, *burn)))
+            .chain(self.least_payouts.iter().map(|(key, least)| Step::Payout(*key, *least)))
             .chain(self.was_never_live.then_some(Step::NeverLive))
-    }
-
-    fn burn(&self, key: ChannelKey) -> Msat {
-        self.burns.get(&key).copied().unwrap_or_default()
     }
 
     /// How far it has come.

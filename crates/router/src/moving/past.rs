@@ -69,8 +69,8 @@ pub struct Revoked {
     pub to: Cursor,
     /// Their HTLCs.
     pub htlcs: Vec<RetiredHtlc>,
-    /// The most that one of them gives to miners.
-    pub burn: Msat,
+    /// The least that one of them pays out, if that is known. Miners would get the rest.
+    pub least_payout: Option<Msat>,
 }
 
 /// A payment that LND made. Its route does not come along.
@@ -100,13 +100,13 @@ impl Move {
     pub fn remember(&self, past: Past, known: &PaidHashes) -> Result<Decision, Refusal> {
         self.require(&[Phase::Awaiting])?;
         let (mut steps, mut entries, mut cursors) = (Vec::new(), Vec::new(), BTreeMap::new());
-        for Revoked { key, from, to, htlcs, burn } in past.revoked {
+        for Revoked { key, from, to, htlcs, least_payout } in past.revoked {
             let cursor = cursors.entry(key).or_insert_with(|| self.cursor(key, from.funding));
             if from == *cursor {
                 let entry = |htlc| Entry::RetiredHtlc { channel: key.0, htlc: encode(htlc) };
                 entries.extend(htlcs.iter().map(entry));
                 steps.push(Step::Revoked(key, to));
-                steps.extend((burn > self.burn(key)).then_some(Step::Burn(key, burn)));
+                steps.extend(least_payout.map(|payout| Step::Payout(key, payout)));
                 *cursor = to;
             } else if from.next == cursor.next {
                 return Err(Refusal::Secrets(from.funding));

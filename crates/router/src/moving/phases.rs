@@ -162,6 +162,18 @@ impl Move {
         old.next().map(|(funding, _)| funding)
     }
 
+    /// What the operator can do next. While committing, only LND's database knows if the mark is final.
+    pub fn advice(&self) -> String {
+        match (self.progress.phase, self.refuted_arrival()) {
+            (Phase::Committing, Some(channel)) => format!(
+                "the peer of channel {channel} has proved its state to be old; run `picket import \
+                 commit` again, which goes on only if LND's mark is final already, and otherwise \
+                 says to undo"
+            ),
+            (phase, _) => phase.advice(),
+        }
+    }
+
     /// A peer has proved that the state of `channel` is old. While committing the phase stays, since
     /// the mark may be final already.
     pub fn refute(&self, channel: OutPoint) -> Answer {

@@ -98,8 +98,8 @@ pub enum Step {
     Refuted(OutPoint, CommitmentNumber),
     /// LND's mark is not final, so no store has had the channels live. A doubt ends this knowledge.
     NeverLive,
-    /// A commitment that this channel's peer has revoked gives miners so much.
-    Burn(ChannelKey, Msat),
+    /// A commitment that this channel's peer has revoked pays out so much, and the rest to miners.
+    Payout(ChannelKey, Msat),
 }
 
 impl Step {
@@ -111,7 +111,7 @@ impl Step {
             | Self::Revoked(..)
             | Self::Paid(_)
             | Self::Refuted(..) => Level::TWO,
-            Self::NeverLive | Self::Burn(..) => Level::THREE,
+            Self::NeverLive | Self::Payout(..) => Level::THREE,
         }
     }
 }

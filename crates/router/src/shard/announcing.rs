@@ -170,25 +170,32 @@ impl Shard {
             && self.directory.bearer(ours.scid) == Some(channel.key())
     }
 
+    /// The peer chooses its alias, and could pass off an update under another channel's id as that one's.
+    fn id_for_updates(&self, channel: &Channel) -> Option<ShortChannelId> {
+        let (terms, alias) = (channel.terms(), channel.peer_alias());
+        let is_free = |id: &_| self.directory.bearer(*id).is_none_or(|key| key == channel.key());
+        // Every LND counts its aliases from the same number, as did the one that moved in.
+        let counted = alias.filter(|id| id.is_counted_alias());
+        let real = channel.scid().filter(|_| !terms.alias_only || counted.is_some());
+        if terms.is_zero_conf() && (!terms.public || channel.scid().is_none()) {
+            // LND knows such a channel by its alias alone.
+            counted.or(alias.filter(is_free)).or(real)
+        } else if terms.alias_only {
+            alias.filter(is_free).or(real)
+        } else {
+            real.or_else(|| alias.filter(is_free))
+        }
+    }
+
     fn current_update(&self, link: &Link) -> Option<Update> {
         let (channel, terms, unix_s) = (&link.channel, link.channel.terms(), self.gossip_time());
-        // The peer chooses it, and could pass off an update under another channel's id as that one's.
-        // But every LND counts its aliases from the same number, as did the one that moved in.
-        let is_free = |id: &ShortChannelId| {
-            id.is_counted_alias()
-                || self.directory.bearer(*id).is_none_or(|key| key == channel.key())
-        };
-        let alias = || channel.peer_alias().filter(is_free);
-        // LND knows a private zero-conf channel by its alias for good.
-        let scid = match (terms.alias_only, terms.is_zero_conf() && !terms.public) {
-            (true, _) => alias(),
-            (_, true) => alias().or(channel.scid()),
-            _ => channel.scid().or_else(alias),
-        };
+        let scid = self.id_for_updates(channel);
         let policy = link.policy().unwrap_or(self.settings.policy);
         let is_absent = self.state.peers.get(&channel.peer()).is_some_and(|peer| peer.absent);
+        // Nobody hears a node that is cut off, and by the time that they do, its peers are returning.
+        let is_heard = self.now.online >= self.peers.alone_at + self.settings.reconnect_wait;
         let may_disable = link.update.is_none_or(|last| {
-            last.disabled || unix_s.abs_diff(last.timestamp) >= DISABLE_DAMPING_S
+            last.disabled || is_heard && unix_s.abs_diff(last.timestamp) >= DISABLE_DAMPING_S
         });
         // A chain source that lags after a takeover does not make an announced channel private.
         let was_public = link.update.is_some_and(|last| last.public);

@@ -28,6 +28,8 @@ pub(super) struct Peers {
     pub(super) awaited: BTreeMap<NodeId, Duration>,
     /// When this instance was last parked, or got its uplink back.
     pub(super) cut_off_at: Option<Duration>,
+    /// When no shard last had a connected peer.
+    pub(super) alone_at: Duration,
     pub(super) stalls: Stalls,
     pub(super) renewals: Renewals,
 }
@@ -223,6 +225,9 @@ impl Shard {
 
     pub(super) fn give_up_on_peers(&mut self) {
         let now = self.now.online;
+        if !self.directory.report_company(self.id, self.connected_peers().next().is_some()) {
+            self.peers.alone_at = now;
+        }
         let gone: Vec<_> = self.peers.awaited.extract_if(.., |_, until| *until <= now).collect();
         for (peer, _) in gone {
             self.peers.contacts.entry(peer).and_modify(|contact| contact.given_up_at = Some(now));

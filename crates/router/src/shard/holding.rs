@@ -15,12 +15,16 @@ impl Shard {
         self.cancel_untenable_holds();
         let Some(invoice) = self.state.own.invoices.get(&preimage.hash()) else { return Ok(()) };
         let InvoiceState::Held(held) = invoice.state.clone() else { return Ok(()) };
-        // Either may hide that the payer has its money back.
+        // Each may hide that the payer has its money back.
         if !self.chain.is_fresh {
             return Err(Refused::Unsure("the node trusts its chain tip"));
         }
         if held.parts.iter().any(|part| self.directory.is_stuck_in_doubt(part.source.channel)) {
             return Err(Refused::Unsure("its channels are out of doubt"));
+        }
+        if held.parts.iter().any(|it| self.directory.unreviewed.read().contains(&it.source.channel))
+        {
+            return Err(Refused::Unsure("the node has looked at how its channels closed"));
         }
         // A zero-conf channel's part was taken on trust, and must not block the rest once it is late.
         let is_missing = |it: &Part| self.directory.funding(it.source.channel) == Standing::Missing;

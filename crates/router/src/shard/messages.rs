@@ -53,6 +53,7 @@ impl Shard {
                 if self.channel(key).is_some_and(|it| it.is_closed() || it.is_shutting_down()) {
                     self.decide(key, Channel::raise_close);
                 }
+                self.retry_refuted(peer, key);
             }
             (Message::Warning(warning), None) => {
                 tracing::debug!(%peer, channel = %id, text = ?warning.data, "a peer warned");

@@ -41,7 +41,7 @@ impl Shard {
     }
 
     /// LND closes on hearing of an old state, and not on an error. Core Lightning closes on an error,
-    /// but hangs up on an old state and drops what follows. So each gets every other connection.
+    /// but only warns of an old state, and drops what follows. So each gets every other connection.
     pub(super) fn show_refuted_state(&mut self, peer: NodeId, key: ChannelKey) {
         if let Some(link) = self.state.link(key).filter(|link| link.may_have_come_old())
             && link.channel.closure() == Some(&Closure::OnChain)
@@ -50,6 +50,13 @@ impl Shard {
         {
             contact.shown_old.insert(key);
             self.send_all(peer, vec![encode(&link.channel.reestablish())]);
+        }
+    }
+
+    /// A peer that only warns of that old state needs the next connection.
+    pub(super) fn retry_refuted(&mut self, peer: NodeId, key: ChannelKey) {
+        if self.peers.contacts[&peer].shown_old.contains(&key) {
+            self.reconnect(peer);
         }
     }
 

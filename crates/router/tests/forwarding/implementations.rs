@@ -509,6 +509,31 @@ fn a_pressing_rise_pauses_dust_for_ldk_to_fail_its_excess_and_then_goes_out() {
     }
 }
 
+/// LDK counts the dust that it has offered, whether or not the node has room for it.
+#[test]
+fn dust_that_waits_for_room_is_failed_back_ahead_of_a_pressing_rise() {
+    let _lifted = lift_limits();
+    let mut node = Fixture::without_channels([usual_limits(), usual_limits()], |settings| {
+        settings.limits.max_dust_sat = None
+    });
+    node.open_by_peer(RECEIVER, Proposal { capacity: Amount::from_sat(16_000_000), ..halved() });
+    node.confirm(RECEIVER, scid(RECEIVER));
+    node.propose(PAYER, Proposal { capacity: Amount::from_sat(16_000_000), ..halved() });
+    node.settle();
+    node.confirm(PAYER, scid(PAYER));
+    node.peers[RECEIVER].holds = true;
+    (0..110).for_each(|number| pay_dust(&mut node, number));
+    node.wait(2);
+    let dust = |node: &Fixture| node.channel(PAYER).incoming().map(|it| it.amount).sum::<Msat>();
+    assert!(dust(&node) > Msat(30_000_000));
+    let mut view = view(TIP, true);
+    view.feerates.normal = FeeRate::from_sat_per_kwu(600);
+    node.turn(PAYER, |shard| shard.set_chain(view));
+    node.wait(6);
+    assert_eq!(node.channel(PAYER).balances().feerate, Feerate(600));
+    assert!(dust(&node) <= Msat(25_000_000));
+}
+
 /// The receiver has funded 40,000,000 sat, keeps to Core Lightning's bound on dust, and holds `count`
 /// payments of 300 sat, or as many as the node's default bound lets through.
 fn large_with_held_dust(count: u8) -> Fixture {

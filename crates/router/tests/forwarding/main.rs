@@ -19,6 +19,7 @@ mod inbound_fees;
 mod interceptor;
 mod keysend;
 mod levels;
+mod lost_rulings;
 mod moving;
 mod old_stores;
 mod onion_messages;

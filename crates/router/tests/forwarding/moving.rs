@@ -76,7 +76,7 @@ fn revoked(channel: &Channel, since: Option<&Channel>) -> Past {
         from,
         to,
         htlcs: (from.next.0..to.next.0).map(CommitmentNumber).map(htlc).collect(),
-        burn: Msat::ZERO,
+        least_payout: None,
     };
     Past { revoked: vec![revoked], ..Past::default() }
 }
@@ -174,7 +174,9 @@ fn a_refutation_while_committing_gives_no_more_permits_and_leaves_the_rest_to_th
         assert_eq!(logged.0.progress().phase, Phase::Committing);
         if is_final {
             assert_eq!(logged.undo(FINAL), Err(Refusal::PastUndoing));
+            assert!(!logged.0.advice().contains("import undo"));
             logged.ask(|it| it.finish(FINAL)).unwrap();
+            assert!(!logged.0.advice().contains("import undo"));
         } else {
             logged.undo(Mark::Incomplete).unwrap();
             assert_eq!(logged.prove(&arrivals), Err(Refusal::Refuted(funding)));
@@ -360,6 +362,11 @@ fn its_peer_gets_the_old_state_on_one_connection_and_a_bare_error_on_the_next() 
         node.shards[PAYER].handle_message(peer, &proof);
         let first = node.finish_turn(PAYER).messages.into_iter().next();
         answers.extend(first.map(|(_, it)| u16::from_be_bytes([it[0], it[1]])));
+        if answers.last() == Some(&REESTABLISH) {
+            let warning = picket_channel::warning(node.channel(PAYER).id(), "bad reestablish");
+            node.turn(PAYER, |shard| shard.handle_message(peer, &warning));
+            assert!(!node.is_connected(PAYER));
+        }
         node.hang_up(PAYER);
     }
     assert_eq!(answers, [REESTABLISH, ERROR, REESTABLISH]);
@@ -400,13 +407,22 @@ fn so_does_one_that_may_have_been_live_before_this_adoption() {
 }
 
 #[test]
+#[should_panic(expected = "known bug mover-4")]
+fn a_channel_that_came_old_halts_nothing_after_a_power_loss() {
+    let (mut node, arrivals) = with_an_old_export();
+    go_live(&mut node, &arrivals);
+    restart_in_doubt(&mut node);
+    assert!(!halts(&mut node), "known bug mover-4");
+}
+
+#[test]
 fn a_peer_cannot_pay_away_what_a_commitment_from_before_the_move_would_burn() {
     for (level, refused) in [(Level::THREE, &[Limit::Burn][..]), (Level::TWO, &[])] {
         let mut node = used();
         let (arrivals, mut logged) = (export(&node), Logged::default());
         for Arrival { channel, .. } in &arrivals {
             let mut past = revoked(channel, None);
-            past.revoked[0].burn = Msat(400_000_000);
+            past.revoked[0].least_payout = Some(Msat(600_000_000));
             logged.ask(|it| Ok(it.remember(past, &PaidHashes::default())?.at(level))).unwrap();
         }
         logged.prove(&arrivals).unwrap();
@@ -422,9 +438,11 @@ fn a_peer_cannot_pay_away_what_a_commitment_from_before_the_move_would_burn() {
     }
 }
 
-#[test]
-fn a_peer_is_told_our_fees_under_an_alias_that_the_old_lnd_gave_another_channel() {
-    const FIRST: u64 = 16_000_000 << 40;
+const FIRST: u64 = 16_000_000 << 40;
+
+/// The id of our update for the channel of `node` with the receiver, whose alias the old LND gave
+/// to another channel.
+fn id_beside_a_taken_alias(mut node: Fixture) -> Option<u64> {
     let [mut arrival, _] = export(&Fixture::new());
     let [own, lnds] =
         [arrival.channel.alias().0, FIRST].map(|it| postcard::to_stdvec(&it).unwrap());
@@ -433,9 +451,6 @@ fn a_peer_is_told_our_fees_under_an_alias_that_the_old_lnd_gave_another_channel(
     stored.splice(at..at + own.len(), lnds);
     arrival.channel = postcard::from_bytes(&stored).unwrap();
 
-    let mut node = Fixture::without_channels([usual_limits(), usual_limits()], |_| ());
-    node.open_as_usual(PAYER);
-    node.open_alias_only(RECEIVER);
     let [_, wallets] = export(&node);
     go_live(&mut node, &[arrival, wallets]);
     node.connect(RECEIVER);
@@ -448,7 +463,20 @@ fn a_peer_is_told_our_fees_under_an_alias_that_the_old_lnd_gave_another_channel(
     node.send_raw(RECEIVER, encode(&ready));
     node.settle();
     node.wait(3600);
-    assert_eq!(link(&node, RECEIVER).update().map(|it| it.scid.0), Some(FIRST));
+    link(&node, RECEIVER).update().map(|it| it.scid.0)
+}
+
+#[test]
+fn a_peer_whose_alias_names_a_moved_channel_is_told_our_fees_under_the_real_id() {
+    let mut node = Fixture::without_channels([usual_limits(), usual_limits()], |_| ());
+    node.open_as_usual(PAYER);
+    node.open_alias_only(RECEIVER);
+    assert_eq!(id_beside_a_taken_alias(node), Some(scid(RECEIVER).0));
+}
+
+#[test]
+fn a_private_zero_conf_channel_gets_them_under_that_alias_since_lnd_takes_no_other() {
+    assert_eq!(id_beside_a_taken_alias(crate::zero_conf::unconfirmed()), Some(FIRST));
 }
 
 /// Has the payer offer an HTLC with a number that the node does not expect.

@@ -37,7 +37,7 @@ fn sweep(node: &mut Fixture) -> bool {
 
 /// Runs what `start` begins for each number of steps. For each record that this has logged, `finish`
 /// gets such a node, and the length of the log up to that record.
-fn at_each_step_and_record(start: impl Fn() -> Fixture, finish: impl Fn(Fixture, usize)) {
+pub fn at_each_step_and_record(start: impl Fn() -> Fixture, finish: impl Fn(Fixture, usize)) {
     for steps in 0.. {
         for kept in 0.. {
             let mut node = start();
@@ -260,6 +260,16 @@ fn a_forward_waits_for_as_long_as_a_lost_state_may_have_offered_it_and_no_longer
     }
 }
 
+#[test]
+#[should_panic(expected = "known bug closed-sibling-holds-forwards")]
+fn a_forward_that_was_never_offered_fails_soon_although_its_next_peer_stays_away_in_doubt() {
+    let mut node = forwarding();
+    restart_in_doubt(&mut node);
+    node.connect(PAYER);
+    node.wait(200);
+    assert_eq!(node.peers[PAYER].outcomes.len(), 1, "known bug closed-sibling-holds-forwards");
+}
+
 /// A payment is held, with a part of each amount on the receiver's channel and then the payer's.
 fn holding(parts: &[Msat]) -> Fixture {
     let (mut node, total) = (Fixture::new(), parts.iter().copied().sum());
@@ -309,6 +319,30 @@ fn a_held_payment_is_settled_only_with_its_money_wherever_the_store_is_put_back(
             );
         });
     }
+}
+
+#[test]
+#[should_panic(expected = "known bug held-payments")]
+fn a_held_payment_is_settled_after_a_power_loss_although_its_payer_stays_away() {
+    let mut node = holding(&[AMOUNT]);
+    restart_in_doubt(&mut node);
+    assert_eq!(settle(&mut node), Ok(()), "known bug held-payments");
+}
+
+#[test]
+fn a_successor_settles_nothing_on_a_closed_channel_before_the_chain_has_said_how_it_closed() {
+    let mut node = holding(&[AMOUNT]);
+    let (records, key) = (node.log.len(), node.key(RECEIVER));
+    node.at_home(|shard| shard.cancel_invoice(PREIMAGE.hash()));
+    node.settle();
+    let close = node.close_by_peer(RECEIVER);
+    node.put_back(records);
+    node.turn(RECEIVER, |shard| shard.vouch(key));
+    node.mine(&close, TIP);
+    node.take_over();
+    assert!(matches!(settle(&mut node), Err(Refused::Unsure(_))));
+    node.mine(&close, TIP);
+    assert_eq!(settle(&mut node), Err(Refused::Gone));
 }
 
 #[test]

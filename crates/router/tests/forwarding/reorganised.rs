@@ -4,9 +4,10 @@ use picket_channel::*;
 use picket_history::Reason;
 use picket_onchain::Finding;
 use picket_router::own::Status;
-use picket_router::{Item, Record};
+use picket_router::{Item, Record, Ruling};
 
 use crate::fixture::*;
+use crate::interceptor::{intercept, seat_tool};
 use crate::own::{statuses, to_receiver};
 use crate::waiting::ends;
 
@@ -67,4 +68,37 @@ fn a_payment_that_a_lost_state_may_have_sent_waits_for_its_channel_whoever_has_i
     node.turn(RECEIVER, |shard| shard.handle_finding(key, claimed));
     node.wait(5);
     assert_eq!(statuses(&node), [Status::Succeeded(preimage)]);
+}
+
+#[test]
+fn a_ruling_reaches_the_channel_that_was_asked_about_whoever_has_its_id_now() {
+    let ruled = |node: &Fixture, id| node.shards[PAYER].directory().ruled_on(id, &Ruling::Resume);
+    for has_moved in [false, true] {
+        let mut node = Fixture::new();
+        let [id, _] = intercept(&mut node, Payment::new(2)).scids;
+        if has_moved {
+            node.confirm(PAYER, scid(5));
+        }
+        node.confirm(RECEIVER, id);
+        assert_eq!(ruled(&node, id), [(PAYER, node.key(PAYER))]);
+    }
+}
+
+#[test]
+fn a_successor_asks_about_a_shared_id_by_its_alias_and_takes_a_settlement_under_either() {
+    let mut node = crate::settlements::needing_tool();
+    let [id, _] = intercept(&mut node, Payment::new(2)).scids;
+    node.confirm(RECEIVER, id);
+    crate::take_over_and_reconnect(&mut node);
+    let [alias, _] = seat_tool(&mut node).try_recv().unwrap().scids;
+    assert_eq!(alias, node.channel(PAYER).alias());
+    for name in [id, alias] {
+        let settle = Ruling::Settle(Payment::new(2).preimage);
+        assert!(
+            node.shards[PAYER]
+                .directory()
+                .ruled_on(name, &settle)
+                .contains(&(PAYER, node.key(PAYER)))
+        );
+    }
 }

@@ -15,7 +15,7 @@ use crate::peer_limits::limited;
 use crate::take_over_and_reconnect;
 use crate::waiting::{limits, payment};
 
-fn needing_tool() -> Fixture {
+pub fn needing_tool() -> Fixture {
     limited(PeerLimits { needs_interceptor: true, ..PeerLimits::default() })
 }
 
@@ -68,6 +68,18 @@ fn a_settlement_that_a_stale_tip_held_back_is_collected_while_it_could_be_claime
         node.wait(1);
         assert_eq!((collected(&node), node.peers[PAYER].outcomes.len()), (paid, 1));
     }
+}
+
+#[test]
+#[should_panic(expected = "known bug route-2")]
+fn a_settlement_is_collected_although_the_chain_is_away_from_the_question_to_the_expiry() {
+    let mut node = Fixture::new();
+    let question = intercept(&mut node, swap());
+    show(&mut node, TIP, false);
+    rule(&mut node, &question, Ruling::Settle(swap().preimage));
+    show(&mut node, question.legs.incoming.1, true);
+    node.wait(1);
+    assert_eq!(collected(&node), 1, "known bug route-2");
 }
 
 #[test]

@@ -288,6 +288,42 @@ fn only_a_peer_that_a_cut_uplink_may_have_lost_gets_the_whole_wait() {
 }
 
 #[test]
+fn a_long_cut_of_the_uplink_disables_only_the_channels_whose_peers_then_stay_away() {
+    let is_disabled = |node: &Fixture, peer: usize| {
+        node.shards[peer].state().link(node.key(peer)).unwrap().update().unwrap().disabled
+    };
+    for takes_over in [false, true] {
+        let mut node = Fixture::new();
+        node.wait(1_200);
+        [PAYER, RECEIVER].into_iter().for_each(|peer| node.hang_up(peer));
+        node.wait(300);
+        if takes_over {
+            node.take_over();
+        }
+        node.wait(300);
+        node.connect(PAYER);
+        node.wait(85);
+        assert!(!is_disabled(&node, PAYER) && !is_disabled(&node, RECEIVER));
+        node.wait(10);
+        assert!(is_disabled(&node, RECEIVER));
+    }
+}
+
+#[test]
+fn takeovers_that_keep_restarting_a_wait_never_carry_a_forward_near_its_expiry() {
+    let mut node = Fixture::new();
+    node.hang_up(RECEIVER);
+    node.pay(Payment::new(2));
+    node.settle();
+    for (blocks, failed) in [(0, 0), (96, 0), (97, 1)] {
+        node.take_over_at(TIP.plus(blocks));
+        node.connect(PAYER);
+        node.wait(80);
+        assert_eq!(node.peers[PAYER].outcomes.len(), failed);
+    }
+}
+
+#[test]
 fn a_peer_whose_connection_a_proxy_may_have_ended_gets_the_whole_wait() {
     for is_behind_proxy in [false, true] {
         let mut node = Fixture::configured(|it| it.is_behind_proxy = is_behind_proxy);

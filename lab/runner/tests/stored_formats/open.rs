@@ -54,7 +54,6 @@ fn a_troubled_cluster_of_0_6_0() {
         // 0.6.0 listed a close that is held back as `closing`.
         cluster.recorded.answers.get_mut("channels --pending").unwrap()[0]["stage"] =
             "in-doubt".into();
-        cluster.expect_disabled(1);
         cluster.opens_whole();
     });
 }
@@ -74,11 +73,7 @@ fn an_aged_cluster_of_0_7_0() {
 
 #[test]
 fn a_troubled_cluster_of_0_7_0() {
-    isolated(|| {
-        let mut cluster = Unpacked::new("0.7.0-troubled");
-        cluster.expect_disabled(0);
-        cluster.opens_whole();
-    });
+    isolated(|| Unpacked::new("0.7.0-troubled").opens_whole());
 }
 
 fn opens_whole(name: &str) {
@@ -105,11 +100,6 @@ impl Unpacked {
 
     pub fn config(&self, host: Host) -> Config {
         Config::load(&self.scratch.path().join(host.to_string()).join("picket.toml")).unwrap()
-    }
-
-    /// The channel of a peer that was away is disabled once its last update is 20 minutes old.
-    fn expect_disabled(&mut self, row: usize) {
-        self.recorded.answers.get_mut("fees").unwrap()[row]["disabled"] = true.into();
     }
 
     /// Requires the recorded answers, the same after a raise of the level, a restart and the conversion

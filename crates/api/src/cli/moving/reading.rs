@@ -136,18 +136,18 @@ async fn remember(
                 commitments,
                 secrets,
                 htlcs,
-                burn,
+                least_payout,
             }) => {
                 bytes += OTHER_BYTES + htlcs.len() * HTLC_BYTES;
                 let from = Cursor { funding, next: commitments.start, secrets: secrets[0] };
                 let to = Cursor { funding, next: commitments.end, secrets: secrets[1] };
-                let mut revoked = Revoked { key, from, to, htlcs, burn };
+                let mut revoked = Revoked { key, from, to, htlcs, least_payout };
                 // Only the last piece of a long one moves the cursor.
                 while let Some(rest @ 1..) =
                     revoked.htlcs.len().checked_sub(PART_BYTES / HTLC_BYTES)
                 {
                     let htlcs = revoked.htlcs.split_off(rest);
-                    part.revoked.push(Revoked { key, from, to: from, htlcs, burn });
+                    part.revoked.push(Revoked { key, from, to: from, htlcs, least_payout });
                     send(session, &mut part).await?;
                 }
                 part.revoked.push(revoked);

@@ -22,7 +22,6 @@ fn dust_that_waits_for_a_full_channel_keeps_out_no_other() {
 
 /// The receiver ends one of 200 sat each second, and the payer sends another.
 #[test]
-#[should_panic(expected = "known bug dust crowds out dust")]
 fn a_stream_of_small_dust_starves_no_large_dust() {
     let mut node = Fixture::new();
     node.wait(100);
@@ -35,5 +34,5 @@ fn a_stream_of_small_dust_starves_no_large_dust() {
         pay(&mut node, (PAYER, RECEIVER), 48 + 2 * half, 200);
     }
     let large = Preimage([98; 32]).hash();
-    assert!(node.peers[RECEIVER].received.contains(&large), "known bug dust crowds out dust");
+    assert!(node.peers[RECEIVER].received.contains(&large));
 }
