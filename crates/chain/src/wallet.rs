@@ -37,6 +37,13 @@ pub fn descriptors(seed: &[u8; 32], network: Network) -> [String; 2] {
     })
 }
 
+/// The keys of all the wallet's addresses for change, and then of as many for deposits.
+pub fn first_keys(seed: &[u8; 32], network: Network) -> Vec<SecretKey> {
+    let wallet = Wallet::load(seed, network, &State::default());
+    let places = |keychain| (0..CHANGE_ADDRESSES).map(move |index| (keychain, index));
+    KEYCHAINS.into_iter().rev().flat_map(places).map(|place| wallet.derive(place).0).collect()
+}
+
 pub(crate) struct Wallet {
     master: Xpriv,
     bdk: bdk_wallet::Wallet,

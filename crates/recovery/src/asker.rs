@@ -1,7 +1,7 @@
 //! Asks peers to close the listed channels, for as long as the process runs.
 
 use std::collections::{HashMap, HashSet, VecDeque};
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread;
@@ -12,6 +12,8 @@ use bitcoin::Network;
 use bitcoin::constants::ChainHash;
 use bitcoin::secp256k1::PublicKey;
 use lightning::ln::msgs::ChannelReestablish;
+use nix::ifaddrs::getifaddrs;
+use nix::sys::socket::SockaddrStorage;
 use picket_channel::{ChannelId, ChannelKey, Keys, Side, encode, error};
 use picket_config::{Config, Service};
 use picket_log::{Gate, Held, Position};
@@ -96,7 +98,6 @@ impl Turns {
 
 /// Where to listen. Dials come from there too, so it must be this machine's, which may be a new one.
 pub fn address(given: Option<SocketAddr>, config: &Config) -> Result<SocketAddr> {
-    let is_here = |at: &SocketAddr| TcpListener::bind((at.ip(), 0)).is_ok();
     if let Some(given) = given {
         ensure!(
             is_here(&given),
@@ -107,6 +108,17 @@ pub fn address(given: Option<SocketAddr>, config: &Config) -> Result<SocketAddr>
     }
     let own = config.member().listen(Service::Peers).ok().filter(is_here);
     Ok(own.unwrap_or((Ipv4Addr::UNSPECIFIED, config.ports.of(Service::Peers)).into()))
+}
+
+/// With `ip_nonlocal_bind`, any address can be bound.
+fn is_here(at: &SocketAddr) -> bool {
+    let has_it = |own: SockaddrStorage| match at.ip() {
+        IpAddr::V4(ip) => own.as_sockaddr_in().is_some_and(|own| own.ip() == ip),
+        IpAddr::V6(ip) => own.as_sockaddr_in6().is_some_and(|own| own.ip() == ip),
+    };
+    let is_assigned = getifaddrs().map(|all| all.filter_map(|it| it.address).any(has_it));
+    (at.ip().is_unspecified() || at.ip().is_loopback() || is_assigned.unwrap_or(true))
+        && TcpListener::bind((at.ip(), 0)).is_ok()
 }
 
 /// Accepts the peers that dial `listen`. It dials and asks those of the channels that it was last
@@ -226,6 +238,19 @@ mod tests {
         assert!(address(Some((hosts[0], 9735).into()), &lost).is_err());
         let here = ([127, 0, 0, 1], 1).into();
         assert_eq!(address(Some(here), &lost).unwrap(), here);
+    }
+
+    #[test]
+    fn an_address_that_can_only_be_bound_is_not_this_machines() {
+        let in_a_network_of_its_own = || {
+            nix::sched::unshare(nix::sched::CloneFlags::CLONE_NEWNET).ok()?;
+            std::fs::write("/proc/sys/net/ipv4/ip_nonlocal_bind", "1").ok()?;
+            Some(is_here(&([203, 0, 113, 1], 9735).into()))
+        };
+        match thread::spawn(in_a_network_of_its_own).join().unwrap() {
+            Some(is_here) => assert!(!is_here),
+            None => println!("NOT RUN: it needs a network namespace"),
+        }
     }
 
     #[test]

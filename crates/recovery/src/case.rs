@@ -34,7 +34,7 @@ pub struct Case {
 
 enum Kind {
     /// A copy has it as current, with these HTLCs.
-    Known(BTreeMap<OutPoint, (Direction, Height)>),
+    Known(BTreeMap<OutPoint, (Direction, Height, PaymentHash)>),
     Revoked,
     Unknown {
         is_ours: bool,
@@ -49,8 +49,6 @@ pub enum Why {
     /// The same, and the peer's balance cannot be told from them.
     InNoCopyWithBalance,
     NoPreimage,
-    /// An HTLC transaction cannot pay its own fee.
-    NeedsCoin,
     TooSmall,
     /// A cheat's delay has passed.
     TooLate,
@@ -90,7 +88,10 @@ impl Case {
         let kind = match commitments.find(|it| it.txid == trail.txid) {
             _ if is_revoked => Kind::Revoked,
             Some(known) => Kind::Known(BTreeMap::from_iter(known.htlcs.iter().map(|it| {
-                (OutPoint::new(known.txid, it.vout), (it.htlc.direction, it.htlc.expiry))
+                (
+                    OutPoint::new(known.txid, it.vout),
+                    (it.htlc.direction, it.htlc.expiry, it.htlc.hash),
+                )
             }))),
             None => Kind::Unknown { is_ours },
         };
@@ -212,7 +213,8 @@ impl Case {
     }
 
     /// What may be ours, and is neither won nor among the inputs of `claims`.
-    pub fn left(&self, claims: &[Claim]) -> Vec<Left> {
+    /// The incoming HTLCs of forwards that are `undone` are the payer's.
+    pub fn left(&self, claims: &[Claim], undone: &HashSet<PaymentHash>) -> Vec<Left> {
         let inputs = claims.iter().flat_map(|claim| &claim.inputs);
         let claimed = HashSet::<_>::from_iter(inputs.map(|input| input.outpoint));
         let is_only_balance = self.contested().count() == 1 && self.peer_has_balance();
@@ -221,11 +223,12 @@ impl Case {
             let (why, until) = match &self.kind {
                 _ if claimed.contains(&at) || self.won.contains(&at) => return None,
                 Kind::Known(htlcs) => match htlcs.get(&at)? {
-                    (Direction::Incoming, expiry) => {
+                    (Direction::Incoming, _, hash) if undone.contains(hash) => return None,
+                    (Direction::Incoming, expiry, _) => {
                         let is_paid = is_spent && self.trail.spends[&at].preimage.is_some();
                         (!is_paid).then_some((Why::NoPreimage, Some(*expiry)))?
                     }
-                    (Direction::Outgoing, _) => return None,
+                    (Direction::Outgoing, ..) => return None,
                 },
                 Kind::Revoked if is_spent => return None,
                 // The cheat can take it only through an output that needs no history.
@@ -248,6 +251,21 @@ impl Case {
         let least = local.reserve.max(remote.reserve).max(remote.dust_limit);
         *funder == Side::Remote || balances.chain([*pushed]).any(|it| it.floor() >= least)
     }
+}
+
+/// The payments of which as many outgoing HTLCs have come back to us as there are incoming ones.
+pub fn undone_forwards<'a>(cases: impl Iterator<Item = &'a Case>) -> HashSet<PaymentHash> {
+    let mut unrefunded = HashMap::<_, i32>::new();
+    for case in cases {
+        let Kind::Known(htlcs) = &case.kind else { continue };
+        for (at, (direction, _, hash)) in htlcs {
+            *unrefunded.entry(*hash).or_default() += match direction {
+                Direction::Incoming => 1,
+                Direction::Outgoing => -i32::from(case.won.contains(at)),
+            };
+        }
+    }
+    unrefunded.into_iter().filter_map(|(hash, count)| (count <= 0).then_some(hash)).collect()
 }
 
 fn is_peers_balance_on_ours(terms: &Terms, output: &TxOut) -> bool {

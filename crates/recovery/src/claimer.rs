@@ -8,25 +8,32 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
-use bitcoin::{Amount, OutPoint, Script, Transaction, TxOut};
+use bitcoin::{Amount, OutPoint, Script, Transaction, TxOut, Txid};
 use picket_chain::{Breaches, Retired};
 use picket_channel::{ChannelKey, Height, Keys};
 use picket_onchain::deadlines::{FINAL, is_buried};
-use picket_onchain::{Bid, Claim, Feerates, Market, Spend, Trail};
+use picket_onchain::{Bid, Claim, Feerates, Input, Market, Spend, Trail};
 
 use crate::ChannelList;
-use crate::case::{Case, Left, Preimages, Why};
+use crate::case::{Case, Left, Preimages, Why, undone_forwards};
 use crate::old_data::OldData;
+use crate::purse::Purse;
 use crate::sweeper::{payout, weight};
 
 /// A height at which every HTLC has expired.
 const IN_THE_END: Height = Height(499_999_999);
+
+/// Twice the least that an HTLC transaction and the sweep of its output cost.
+const LEAST_WITH_COIN: Amount = Amount::from_sat(1_000);
 
 pub struct Claimer<'a> {
     list: &'a ChannelList,
     old: &'a Arc<OldData>,
     keys: &'a Keys,
     to: &'a Script,
+    purse: Purse,
+    /// What the last claims left out for want of a coin.
+    unfunded: Amount,
     /// A stranger's channel may name another's output.
     open: HashMap<OutPoint, Vec<ChannelKey>>,
     cases: BTreeMap<ChannelKey, Case>,
@@ -51,6 +58,7 @@ impl<'a> Claimer<'a> {
         old: &'a Arc<OldData>,
         keys: &'a Keys,
         to: &'a Script,
+        purse: Purse,
     ) -> Self {
         let preimages = old.preimages().map(|preimage| (preimage.hash(), preimage)).collect();
         let (open, cases, displaced, watched, bids, lookup, claimed) = Default::default();
@@ -60,6 +68,8 @@ impl<'a> Claimer<'a> {
             old,
             keys,
             to,
+            purse,
+            unfunded: Amount::ZERO,
             open,
             cases,
             displaced,
@@ -78,13 +88,14 @@ impl<'a> Claimer<'a> {
     pub fn forget_chain(&mut self) {
         (self.open, self.watched, self.claimed) = Default::default();
         self.last_change = Height(0);
+        self.purse.forget_chain();
         for (key, listed) in &self.list.channels {
             self.open.entry(listed.terms.funding).or_default().push(*key);
         }
         self.displaced.extend(std::mem::take(&mut self.cases));
     }
 
-    /// Takes in a confirmed transaction. Returns whether it concerns one of the channels.
+    /// Takes in a confirmed transaction. Returns whether it concerns a channel or the wallet.
     pub fn connect(&mut self, height: Height, tx: &Transaction) -> bool {
         let is_close = tx.input.iter().any(|input| self.open.contains_key(&input.previous_output));
         let received = tx.output.iter().find(|output| *output.script_pubkey == *self.to);
@@ -104,7 +115,7 @@ impl<'a> Claimer<'a> {
             }
         }
         self.claimed += received.filter(|_| is_claim).map_or(Amount::ZERO, |it| it.value);
-        is_close || is_claim
+        self.purse.connect(tx) || is_close || is_claim
     }
 
     fn open_case(&mut self, key: ChannelKey, tx: &Transaction, height: Height) -> Option<()> {
@@ -146,17 +157,66 @@ impl<'a> Claimer<'a> {
     }
 
     /// What the block after `tip` may hold. Each pays more for each block that has left it out.
-    pub fn claims(&mut self, tip: Height, market: &Market) -> Vec<Transaction> {
+    /// `spenders` names the mempool's spends of some outputs.
+    pub fn claims(
+        &mut self,
+        tip: Height,
+        market: &Market,
+        spenders: impl FnOnce(&[OutPoint]) -> HashMap<OutPoint, Txid>,
+    ) -> Vec<Transaction> {
         self.cases.values_mut().for_each(|case| case.learn_preimages(&self.preimages));
-        let mut claims = Vec::from_iter(self.cases.values_mut().flat_map(|case| case.claims(tip)));
-        claims.retain(|claim| !claim.needs_coin());
+        let claims = self.cases.values_mut().flat_map(|case| case.claims(tip));
+        let (needy, claims): (Vec<_>, Vec<_>) = claims.partition(Claim::needs_coin);
         let needs = |(key, case): (&_, &Case)| Some((*key, case.needs_history()?));
         let breaches = Breaches::from_iter(self.cases.iter().filter_map(needs));
         if !self.awaits_history() && !breaches.is_empty() {
             let (old, asked) = (self.old.clone(), breaches.clone());
             self.lookup = Some((breaches, thread::spawn(move || old.retired_htlcs(&asked))));
         }
-        claims.iter().filter_map(|claim| self.offer(claim, tip, market)).collect()
+        let mut txs = self.offer_with_coins(needy, tip, market, spenders);
+        txs.extend(claims.iter().filter_map(|claim| self.offer(claim, tip, market)));
+        txs
+    }
+
+    /// No claim takes a coin from another unconfirmed transaction, such as the node's last withdrawal.
+    fn offer_with_coins(
+        &mut self,
+        mut claims: Vec<Claim>,
+        tip: Height,
+        market: &Market,
+        spenders: impl FnOnce(&[OutPoint]) -> HashMap<OutPoint, Txid>,
+    ) -> Vec<Transaction> {
+        let (mut coins, mut txs) = (self.purse.coins(), Vec::new());
+        self.unfunded = Amount::ZERO;
+        if claims.is_empty() {
+            return txs;
+        }
+        let inputs = claims.iter().flat_map(|claim| &claim.inputs).chain(coins.iter().copied());
+        let spenders = spenders(&Vec::from_iter(inputs.map(|input| input.outpoint)));
+        let spender = |input: &Input| spenders.get(&input.outpoint);
+        claims.sort_by_key(|claim| (claim.is_timeout(), claim.deadline));
+        for (place, claim) in claims.iter().enumerate() {
+            let is_own = |txid| claim.inputs.iter().any(|input| spender(input) == Some(txid));
+            let mut free = coins.clone();
+            free.retain(|coin| spender(coin).is_none_or(is_own));
+            free.sort_by_key(|coin| spender(coin).is_none());
+            let (first, waiting) =
+                (claim.inputs[0].outpoint, (claims.len() - place).saturating_sub(coins.len()));
+            let last = self.bids.get(&first).copied();
+            let bid = |weight| claim.bid(weight, last, tip, false, market);
+            let funded = self.purse.fund(claim, &free, waiting, bid);
+            let is_spent_out = |tx: &Transaction| {
+                tx.output.last().is_some_and(|it| it.value <= it.script_pubkey.minimal_non_dust())
+            };
+            if free.is_empty() || funded.as_ref().is_some_and(|(tx, _)| is_spent_out(tx)) {
+                self.unfunded += claim.stake;
+            }
+            let Some((tx, bid)) = funded else { continue };
+            coins.retain(|coin| tx.input.iter().all(|it| it.previous_output != coin.outpoint));
+            self.bids.insert(first, bid);
+            txs.push(tx);
+        }
+        txs
     }
 
     fn offer(&mut self, claim: &Claim, tip: Height, market: &Market) -> Option<Transaction> {
@@ -171,16 +231,21 @@ impl<'a> Claimer<'a> {
     /// Where the claims stand, once [`Claimer::claims`] has been called for `tip`.
     pub fn progress(&mut self, tip: Height) -> Claims {
         let mut all = Claims { claimed: self.claimed, ..Claims::default() };
+        let (has_coin, mut needy) = (!self.purse.coins().is_empty(), Amount::ZERO);
+        let undone = undone_forwards(self.cases.values());
         for (key, case) in &mut self.cases {
             let claims = case.claims(IN_THE_END);
-            let mut left = case.left(&claims);
+            let mut left = case.left(&claims, &undone);
             for claim in claims {
-                let is_worth = payout(&claim.inputs, Feerates::LEAST, self.to).is_some();
-                let mut leave = |why| left.push(Left { why, value: claim.stake, until: None });
-                match is_worth {
-                    false => leave(Why::TooSmall),
-                    true if claim.needs_coin() => leave(Why::NeedsCoin),
-                    true => all.unclaimed += claim.stake,
+                let is_worth = match claim.needs_coin() {
+                    true => claim.stake >= LEAST_WITH_COIN * claim.inputs.len() as u64,
+                    false => payout(&claim.inputs, Feerates::LEAST, self.to).is_some(),
+                };
+                if is_worth {
+                    all.unclaimed += claim.stake;
+                    needy += if claim.needs_coin() { claim.stake } else { Amount::ZERO };
+                } else {
+                    left.push(Left { why: Why::TooSmall, value: claim.stake, until: None });
                 }
             }
             for Left { why, value, until } in left {
@@ -193,6 +258,7 @@ impl<'a> Claimer<'a> {
                 }
             }
         }
+        all.unfunded = if has_coin { self.unfunded } else { needy };
         let is_final = self.last_change == Height(0) || is_buried(self.last_change, FINAL, tip);
         let is_idle = all.unclaimed == Amount::ZERO && all.awaited.is_empty();
         Claims { is_done: is_idle && !self.awaits_history() && is_final, ..all }
@@ -206,6 +272,8 @@ pub struct Claims {
     pub claimed: Amount,
     /// What is yet to confirm, or to expire.
     pub unclaimed: Amount,
+    /// The part of that whose fees the wallet cannot pay.
+    pub unfunded: Amount,
     /// What a block up to that height may yet make claimable.
     pub awaited: BTreeMap<(ChannelKey, Why), (Amount, Height)>,
     /// All else that may be ours, and was not got.

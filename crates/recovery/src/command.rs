@@ -15,6 +15,7 @@ use picket_log::Gate;
 use crate::case::Why;
 use crate::claimer::Claims;
 use crate::old_data::OldData;
+use crate::purse::Purse;
 use crate::scan::{Scan, Standing};
 use crate::sweeper::Sweeper;
 use crate::{ChannelList, Damaged, asker, guard};
@@ -52,7 +53,7 @@ struct CloseAll {
     #[arg(long, value_name = "FILE", required_unless_present = "old_data", num_args = 1..)]
     channels: Vec<PathBuf>,
     /// Copies of any machine's <data_dir>, of any age. They are only read, for penalties and for claims on
-    /// the peers' commitments
+    /// pending payments
     #[arg(long, value_name = "FOLDER", num_args = 1..)]
     old_data: Vec<PathBuf>,
     /// The address that receives the money
@@ -101,7 +102,10 @@ fn close_all(config: &Config, network: Network, args: CloseAll) -> Result<()> {
 
     // No state is left that could be stale, so there is no lease to hold.
     let (gate, _keeper) = Gate::detached();
-    let mut scan = Scan::new((&list, &old, &keys, &to), &config.chain, network, gate.clone())?;
+    let purse = Purse::new(&picket_chain::first_keys(config.seed()?.expose(), network));
+    let wallet = Address::from_script(&purse.script, network)?;
+    let mut scan =
+        Scan::new((&list, &old, &keys, &to), purse, &config.chain, network, gate.clone())?;
     scan.try_calls().iter().for_each(|fault| eprintln!("Warning: a chain source fails: {fault}"));
     let (listen, proxy) = (asker::address(args.listen, config)?, config.node.tor_proxy);
     let asker = asker::start(&list, &keys, network, (listen, proxy), gate)?;
@@ -130,7 +134,7 @@ fn close_all(config: &Config, network: Network, args: CloseAll) -> Result<()> {
                 );
                 return standing.behind.map_or(Ok(()), Err);
             }
-            let text = progress(&list, &scan.sweeper, &standing, proxy.is_some());
+            let text = progress(&list, &scan.sweeper, &standing, &wallet, proxy.is_some());
             if text != shown {
                 print!("{text}");
                 shown = text;
@@ -141,7 +145,13 @@ fn close_all(config: &Config, network: Network, args: CloseAll) -> Result<()> {
     }
 }
 
-fn progress(list: &ChannelList, sweeper: &Sweeper, standing: &Standing, has_proxy: bool) -> String {
+fn progress(
+    list: &ChannelList,
+    sweeper: &Sweeper,
+    standing: &Standing,
+    wallet: &Address,
+    has_proxy: bool,
+) -> String {
     let progress = sweeper.progress();
     let mut text = format!(
         "{} channels open, {} sat to sweep, {} sat swept.\n",
@@ -153,11 +163,18 @@ fn progress(list: &ChannelList, sweeper: &Sweeper, standing: &Standing, has_prox
         let sat = standing.awaiting_lower_fees.to_sat();
         text += &format!("  {sat} sat wait for lower fees: a sweep would take over half\n");
     }
-    let Claims { claimed, unclaimed, .. } = standing.claims;
+    let Claims { claimed, unclaimed, unfunded, .. } = standing.claims;
     if claimed + unclaimed > Amount::ZERO {
         let (unclaimed, claimed) = (unclaimed.to_sat(), claimed.to_sat());
         text +=
             &format!("  penalties and HTLCs: {unclaimed} sat to claim, {claimed} sat claimed\n");
+    }
+    if unfunded > Amount::ZERO {
+        text += &format!(
+            "  the wallet cannot pay the fees for {} sat in HTLCs; send a coin to {wallet} now, and \
+             get the rest back with `picket recover wallet`\n",
+            unfunded.to_sat()
+        );
     }
     for ((key, why), (value, until)) in &standing.claims.awaited {
         let (funding, sat) = (list.channels[key].terms.funding, value.to_sat());
@@ -207,7 +224,6 @@ pub(crate) fn last_words(
                 "outputs that the old data cannot claim, of which one may be the peer's balance"
             }
             Why::NoPreimage => "HTLCs offered to us whose preimages did not show in time",
-            Why::NeedsCoin => "HTLCs on our own commitment, which the old data cannot claim",
             Why::TooSmall => "outputs too small to pay for their claim",
             Why::TooLate => "a revoked commitment, whose delay passed before the penalty",
         };

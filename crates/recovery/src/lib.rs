@@ -4,7 +4,7 @@
 //! seed, `picket recover` asks every peer to close, and sweeps our balances.
 //!
 //! An old copy of the state holds revoked commitments of ours, so no node may start from it. A
-//! recovery uses one only to spend the outputs of a commitment of the peer's that is in a block.
+//! recovery uses one only to spend the outputs of a commitment that is in a block.
 
 mod asker;
 mod case;
@@ -14,6 +14,7 @@ mod guard;
 mod keeper;
 mod list;
 mod old_data;
+mod purse;
 mod rows;
 mod scan;
 mod sweeper;

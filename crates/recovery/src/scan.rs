@@ -17,6 +17,7 @@ use picket_onchain::{Feerates, Market};
 use crate::ChannelList;
 use crate::claimer::{Claimer, Claims};
 use crate::old_data::OldData;
+use crate::purse::Purse;
 use crate::sweeper::Sweeper;
 
 const HASHES_AT_ONCE: usize = 100;
@@ -57,6 +58,7 @@ impl<'a> Scan<'a> {
     /// Fails unless a source has the oldest block that is needed.
     pub fn new(
         (list, old, keys, to): (&'a ChannelList, &'a Arc<OldData>, &'a Keys, &'a Script),
+        purse: Purse,
         endpoints: &[ChainEndpoint],
         network: Network,
         gate: Gate,
@@ -65,7 +67,7 @@ impl<'a> Scan<'a> {
         let (sources, sweeper) =
             (endpoints.iter().map(source).collect(), Sweeper::new(list, keys, to));
         let (claimer, (read, found, swept_at, stuck_at)) =
-            (Claimer::new(list, old, keys, to), Default::default());
+            (Claimer::new(list, old, keys, to, purse), Default::default());
         let scan = Scan {
             list,
             keys,
@@ -240,7 +242,10 @@ impl<'a> Scan<'a> {
         let quotes = Vec::from_iter(all.iter().filter_map(|(rpc, _)| rpc.quote()));
         let market = Market::of(&quotes).unwrap_or(Market::logged(Feerates::default()));
         let rates = market.within_reason();
-        let mut txs = self.claimer.claims(tip, &market);
+        let spenders = |outputs: &[_]| {
+            all.iter().rev().flat_map(|(rpc, _)| rpc.spenders(outputs)).flatten().collect()
+        };
+        let mut txs = self.claimer.claims(tip, &market, spenders);
         txs.extend(self.sweeper.sweeps(tip, rates.normal));
         let release = |tx: Transaction| self.gate.release(Held::new(Position::default(), vec![tx]));
         let released = txs.into_iter().map(|tx| release(tx).expect("a detached gate is open"));

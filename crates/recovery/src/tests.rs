@@ -1,6 +1,7 @@
 mod closed;
 mod copies;
 mod histories;
+mod own_commitments;
 mod reorganisations;
 
 use bitcoin::absolute::LockTime;
@@ -14,6 +15,7 @@ use picket_config::ChainEndpoint;
 use picket_log::Gate;
 use picket_simchain::{Args, Failure, Method, Server, Service};
 
+use crate::purse::Purse;
 use crate::scan::{Scan, Standing};
 use crate::sweeper::Sweeper;
 use crate::{ChannelList, Listed};
@@ -24,6 +26,10 @@ const CHEAP: FeeRate = FeeRate::from_sat_per_kwu(500);
 
 fn keys() -> Keys {
     Keys::from_seed(&[1; 32])
+}
+
+fn purse() -> Purse {
+    Purse::new(&[curve::secret([3; 32])])
 }
 
 fn to() -> ScriptBuf {
@@ -209,7 +215,8 @@ fn scanning<T>(
     let endpoints = Vec::from_iter(servers.iter().map(endpoint));
     let ((gate, _keeper), keys, to) = (Gate::detached(), keys(), to());
     let old = Default::default();
-    let mut scan = Scan::new((list, &old, &keys, &to), &endpoints, Network::Regtest, gate)?;
+    let mut scan =
+        Scan::new((list, &old, &keys, &to), purse(), &endpoints, Network::Regtest, gate)?;
     Ok(work(&mut scan))
 }
 

@@ -17,6 +17,12 @@ use crate::case::Why;
 use crate::claimer::{Claimer, Claims};
 use crate::old_data::OldData;
 
+pub fn list_of(pairs: &[Pair]) -> ChannelList {
+    let mut list = ChannelList::default();
+    pairs.iter().for_each(|it| _ = list.add(it.ends[US].key(), Listed::of(&it.ends[US], None)));
+    list
+}
+
 /// Runs until it is done, with `later` mined after 20 blocks. Returns what it took, and its last word.
 fn recover(
     pairs: &[Pair],
@@ -25,9 +31,9 @@ fn recover(
     later: &[Transaction],
 ) -> (BTreeSet<OutPoint>, Claims) {
     let (old, keys, to) = (Arc::new(OldData::of(copies)), keys(), to());
-    let mut list = ChannelList::default();
-    pairs.iter().for_each(|it| _ = list.add(it.ends[US].key(), Listed::of(&it.ends[US], None)));
-    let (mut claimer, mut taken) = (Claimer::new(&list, &old, &keys, &to), BTreeSet::new());
+    let list = list_of(pairs);
+    let (mut claimer, mut taken) =
+        (Claimer::new(&list, &old, &keys, &to, purse()), BTreeSet::new());
     closes.iter().for_each(|tx| _ = claimer.connect(NOW, tx));
     let market = Market::logged(Feerates::default());
     for tip in
@@ -39,11 +45,12 @@ fn recover(
         {
             claimer.connect(tip, tx);
         }
-        claimer.claims(tip, &market);
+        claimer.claims(tip, &market, |_| [].into());
         while claimer.awaits_history() && !claimer.learn_history() {
             std::thread::yield_now();
         }
-        let (claims, progress) = (claimer.claims(tip, &market), claimer.progress(tip));
+        let (claims, progress) =
+            (claimer.claims(tip, &market, |_| [].into()), claimer.progress(tip));
         if progress.is_done {
             return (taken, progress);
         }
@@ -55,7 +62,7 @@ fn recover(
     panic!("it never ended");
 }
 
-fn output(tx: &Transaction, sat: u64) -> Option<OutPoint> {
+pub fn output(tx: &Transaction, sat: u64) -> Option<OutPoint> {
     let vout = tx.output.iter().position(|it| it.value.to_sat() == sat)?;
     Some(OutPoint::new(tx.compute_txid(), vout as u32))
 }
@@ -193,12 +200,13 @@ fn the_channels_of_a_move_that_never_ended_are_recovered() {
 }
 
 #[test]
-#[should_panic(expected = "known bug edge 18")]
-fn an_htlc_on_our_own_commitment_is_taken_back() {
-    let mut pairs = [Pair::open(1)];
-    pairs[0].offer(US, 1, 70_000);
-    pairs[0].rest();
-    let (taken, last) = recover(&pairs, vec![back_up(&pairs)], &[pairs[0].commitment(US)], &[]);
-    assert_eq!(last.given_up, [((ChannelKey(1), Why::NeedsCoin), Amount::from_sat(70_000))].into());
-    assert!(!taken.is_empty(), "known bug edge 18");
+fn a_forward_whose_outgoing_htlc_came_back_is_not_given_up() {
+    let mut pairs = [1, 2].map(Pair::open);
+    pairs[0].offer(PEER, 1, 70_000);
+    pairs[1].offer(US, 1, 60_000);
+    pairs.iter_mut().for_each(Pair::rest);
+    let closes = pairs.each_ref().map(|pair| pair.commitment(PEER));
+    let (taken, last) = recover(&pairs, vec![back_up(&pairs)], &closes, &[]);
+    assert_eq!(taken, [output(&closes[1], 60_000).unwrap()].into());
+    assert_eq!(last.given_up, [].into());
 }

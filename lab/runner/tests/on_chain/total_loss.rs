@@ -73,13 +73,14 @@ fn command(stage: &Stage, copies: &[&Path]) -> Command {
 /// Runs a recovery to its end, mining once `meanwhile` has returned. Returns what it printed.
 fn recover(stage: &Stage, copies: &[&Path], meanwhile: impl FnOnce()) -> String {
     let before = Vec::from_iter(copies.iter().copied().map(contents));
+    let by_the_node = stage.chain.broadcasts().unwrap().len();
     let mut running = command(stage, copies).stdout(Stdio::piped()).spawn().unwrap();
     meanwhile();
     stage.chain.set_mining(true).unwrap();
     assert!(stage.eventually("the recovery", || running.try_wait().unwrap()).success());
     assert!(copies.iter().copied().map(contents).eq(before), "a copy was changed");
     let fundings = Vec::from_iter(stage.channels.iter().map(|channel| channel.funding));
-    for sent in stage.chain.broadcasts().unwrap() {
+    for sent in &stage.chain.broadcasts().unwrap()[by_the_node..] {
         let is_commitment = fundings.contains(&sent.tx.input[0].previous_output);
         assert!(!is_commitment || matches!(sent.from, Sender::Lab), "it sent a commitment");
     }
@@ -163,6 +164,30 @@ fn an_old_copy_claims_the_payments_that_are_pending_on_commitments_that_it_knows
         let given_up = said.lines().filter(|line| line.contains("the old data cannot claim"));
         let given_up = given_up.map(|line| line.split(' ').next().unwrap().parse().unwrap());
         assert_eq!(HashSet::from_iter(given_up), HashSet::from([3, 4].map(|it| stage.funding(it))));
+    });
+}
+
+#[test]
+fn the_wallet_pays_for_the_htlcs_of_a_commitment_that_the_node_had_broadcast() {
+    with_peers(2, |stage| {
+        let unpaid = stage.hold_for(0, 1, 70_000, 200, Answer::Fail);
+        stage.wait_for_rest(1, 1);
+        stage.set_presence(1, Presence::Offline);
+        stage.force_close(1);
+        let htlc = output(&stage.await_spend(stage.funding(1)), 70_000);
+        stage.mine(1);
+        let backup = back_up(stage);
+        lose_all(stage);
+
+        let said = recover(stage, &[backup.path()], || {
+            stage.await_spend(stage.funding(0));
+            stage.mine_to(unpaid.expiry);
+            stage.await_spend(htlc);
+            stage.mine(2016);
+        });
+        let timeout = stage.spender(htlc).unwrap().tx;
+        received(stage, [output(&timeout, 70_000)]);
+        assert!(!said.contains("given up"), "{said}");
     });
 }
 

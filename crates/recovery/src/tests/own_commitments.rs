@@ -1,0 +1,81 @@
+//! The HTLCs of a commitment that the node had broadcast, whose fees the wallet pays.
+
+use std::sync::Arc;
+
+use picket_onchain::{Feerates, Market};
+
+use super::copies::{list_of, output};
+use super::histories::{EXPIRY, NOW, Pair, US, back_up};
+use super::*;
+use crate::claimer::Claimer;
+
+/// Our commitment has confirmed, with outgoing HTLCs of these amounts.
+fn with_htlcs(sats: &[u64], test: impl FnOnce(&mut Claimer, Vec<OutPoint>)) {
+    let mut pairs = [Pair::open(1)];
+    for (payment, sat) in (1..).zip(sats) {
+        pairs[0].offer(US, payment, *sat);
+        pairs[0].rest();
+    }
+    let old = Arc::new(crate::old_data::OldData::of(vec![back_up(&pairs)]));
+    let (list, keys, to, close) = (list_of(&pairs), keys(), to(), pairs[0].commitment(US));
+    let mut claimer = Claimer::new(&list, &old, &keys, &to, purse());
+    claimer.connect(NOW, &close);
+    test(&mut claimer, sats.iter().map(|sat| output(&close, *sat).unwrap()).collect());
+}
+
+fn deposit(claimer: &mut Claimer, sat: u64) -> OutPoint {
+    let coin = TxOut { value: Amount::from_sat(sat), script_pubkey: purse().script };
+    let tx = spend(OutPoint::null(), vec![coin]);
+    assert!(claimer.connect(NOW, &tx));
+    first_output(&tx)
+}
+
+fn claims(claimer: &mut Claimer, blocks: u32, mempool: &[Transaction]) -> Vec<Transaction> {
+    let spends = |tx| Vec::from_iter(spent(tx).into_iter().map(|at| (at, tx.compute_txid())));
+    let spenders = |_: &[_]| mempool.iter().flat_map(spends).collect();
+    claimer.claims(EXPIRY.plus(blocks), &Market::logged(Feerates::default()), spenders)
+}
+
+fn spent(tx: &Transaction) -> Vec<OutPoint> {
+    tx.input.iter().map(|input| input.previous_output).collect()
+}
+
+#[test]
+fn an_htlc_on_our_own_commitment_is_taken_back_once_the_wallet_has_a_coin() {
+    with_htlcs(&[70_000], |claimer, htlcs| {
+        assert!(claims(claimer, 0, &[]).is_empty());
+        let waiting = claimer.progress(NOW);
+        assert_eq!((waiting.unfunded.to_sat(), waiting.is_done), (70_000, false));
+        let coin = deposit(claimer, 30_000);
+        let first = claims(claimer, 0, &[]);
+        let raised = claims(claimer, 1, &first).remove(0);
+        assert_eq!(spent(&raised), [htlcs[0], coin]);
+        assert!(raised.output[1].value < first[0].output[1].value);
+        assert_eq!(claimer.progress(EXPIRY.plus(1)).unfunded, Amount::ZERO);
+        claimer.connect(EXPIRY.plus(2), &raised);
+        let last = claimer.progress(EXPIRY.plus(10));
+        assert!(last.is_done && last.given_up.is_empty());
+    });
+}
+
+#[test]
+fn one_coin_is_split_so_that_all_claims_go_in_two_blocks() {
+    with_htlcs(&[20_000, 70_000, 150_000, 600_000], |claimer, _| {
+        deposit(claimer, 200_000);
+        let counts = [0, 1, 2].map(|blocks| {
+            let txs = claims(claimer, blocks, &[]);
+            txs.iter().filter(|tx| claimer.connect(EXPIRY.plus(blocks + 1), tx)).count()
+        });
+        assert_eq!(counts, [1, 3, 0]);
+    });
+}
+
+#[test]
+fn a_claim_takes_no_coin_from_an_unconfirmed_withdrawal_and_asks_for_more_if_it_is_short() {
+    with_htlcs(&[70_000], |claimer, htlcs| {
+        let [large, small] = [900_000, 400].map(|sat| deposit(claimer, sat));
+        let txs = claims(claimer, 0, &[spend(large, Vec::new())]);
+        assert_eq!(spent(&txs[0]), [htlcs[0], small]);
+        assert_eq!(claimer.progress(EXPIRY).unfunded.to_sat(), 70_000);
+    });
+}
