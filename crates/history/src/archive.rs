@@ -16,6 +16,7 @@ use crate::keeping::Kept;
 use crate::loss;
 use crate::manifest::Listing;
 use crate::others::OtherHosts;
+use crate::paid::PaidHashes;
 use crate::segment::{Segment, Tip};
 use crate::shelf::Shelf;
 use crate::state::History;
@@ -112,6 +113,8 @@ pub struct Archive {
     pub(crate) listing: Mutex<Arc<Listing>>,
     /// Whether this disk had all that both other hosts keep for penalties, when it last asked them.
     pub(crate) has_gathered: AtomicBool,
+    /// What stands in for each run of hashes that is written off, by its root.
+    pub(crate) paid: Mutex<HashMap<[u8; 32], PaidHashes>>,
 }
 
 impl Archive {
@@ -126,6 +129,7 @@ impl Archive {
             summaries: Mutex::default(),
             listing: Mutex::default(),
             has_gathered: false.into(),
+            paid: Mutex::default(),
         }
     }
 

@@ -78,6 +78,13 @@ impl Disk {
         })
     }
 
+    pub(crate) fn write_named(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        self.writing(|| {
+            self.synced_draft(bytes)?.persist(self.folder.join(name))?;
+            File::open(&self.folder)?.sync_all()
+        })
+    }
+
     /// What is recorded of those segments.
     pub(crate) fn read_hashes(&self, numbers: &[u64]) -> impl Iterator<Item = Tip> {
         numbers.chunks(HASHES_PER_READ).flat_map(|numbers| {

@@ -31,6 +31,7 @@ mod loss;
 mod manifest;
 mod others;
 mod own;
+mod paid;
 mod parcel;
 mod query;
 mod refold;

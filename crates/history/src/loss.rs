@@ -1,5 +1,6 @@
 //! Segments and runs that no host has, and that the operator has given up.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use picket_format::Level;
@@ -45,6 +46,8 @@ pub struct WriteOff {
     pub losses: Vec<Loss>,
     /// The runs that lack a block.
     pub runs: Vec<Run>,
+    /// The segments that it keeps although no hash vouches for them.
+    pub unverified: Vec<u64>,
 }
 
 impl WriteOff {
@@ -76,8 +79,8 @@ impl Archive {
         let runs = self.lost_runs(history)?;
         let last = runs.iter().map(|run| run.label.last).max();
         let of_runs = last.map(|segment| Loss { segment, unix_ms, change_msat: 0, previous: None });
-        let losses = of_runs.into_iter().chain(self.lost_segments(history, unix_ms)?).collect();
-        let mut write_off = WriteOff { losses, runs };
+        let mut write_off = WriteOff { runs, ..self.lost_segments(history, unix_ms)? };
+        write_off.losses.splice(..0, of_runs);
 
         let mut after = Some(history.clone());
         write_off
@@ -108,13 +111,15 @@ impl Archive {
         Ok(all)
     }
 
-    /// Only those are read that this host lacks, or in which a query or the scrub has met damage.
+    /// Only those are read that this host lacks, or in which any host has met damage.
     fn lost_runs(&self, history: &History) -> Result<Vec<Run>, Error> {
         let is_loss = |error: &Error| matches!(error, Error::Gap(Gap { cause: Cause::Lost, .. }));
         let (shelf, mut lost) = (self.shelf(), Vec::new());
+        let doubted = self.others.flawed_runs();
         let is_lost = |run: &Run| {
+            let is_doubted = !shelf.seems_sound(run) || doubted.contains(&run.root.hash);
             let read = |block: Result<_, _>| shelf.get(run, &block?).map(drop);
-            match (!shelf.seems_sound(run)).then(|| run.pointers(shelf).try_for_each(read)) {
+            match is_doubted.then(|| run.pointers(shelf).try_for_each(read)) {
                 Some(Err(error)) => is_loss(&error).then_some(true).ok_or(error),
                 _ => Ok(false),
             }
@@ -131,11 +136,13 @@ impl Archive {
         Ok(lost)
     }
 
-    fn lost_segments(&self, history: &History, unix_ms: u64) -> Result<Vec<Loss>, Error> {
+    fn lost_segments(&self, history: &History, unix_ms: u64) -> Result<WriteOff, Error> {
         let (mut lost, mut hashes) = (Vec::new(), BTreeMap::new());
-        let mut unrecorded = Vec::new();
+        let (mut unrecorded, unverified) = (Vec::new(), RefCell::new(Vec::new()));
         // The hash below each gap is logged for good, so this host's word for it is not enough.
-        let steps = self.steps_trusting(history, |number| self.agreed(number).map(Some));
+        let steps = self.steps_trusting(history, |number| {
+            self.agreed(number).inspect(|_| unverified.borrow_mut().push(number)).map(Some)
+        });
         for step in steps.filter_map(|(_, step)| step) {
             // A summary outlives its segment.
             let checked = step.and_then(|(summary, found)| {
@@ -159,6 +166,6 @@ impl Archive {
         let again = unrecorded.into_iter().map(|it| Loss { unix_ms, change_msat: 0, ..it });
         let mut losses = Vec::from_iter(lost.into_iter().map(loss).chain(again));
         losses.sort_unstable_by_key(|loss| loss.segment);
-        Ok(losses)
+        Ok(WriteOff { losses, runs: Vec::new(), unverified: unverified.take() })
     }
 }

@@ -34,6 +34,16 @@ pub trait OtherHosts: Send + Sync {
         None
     }
 
+    /// The [`Shelf::flawed`](crate::Shelf::flawed) of the hosts that answer.
+    fn flawed_runs(&self) -> Vec<[u8; 32]> {
+        Vec::new()
+    }
+
+    /// Each arbiter that answers, with the names of its files.
+    fn deposits(&self) -> Vec<(Box<dyn Source>, Vec<String>)> {
+        Vec::new()
+    }
+
     /// Those that may have runs.
     fn sources(&self) -> Vec<Box<dyn Source>> {
         Vec::new()

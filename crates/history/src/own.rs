@@ -218,7 +218,14 @@ impl Archive {
         }
         let folded = gap.map_or_else(|| self.folded(history), Err)?;
         let read = |it: Mark| table::get(&folded, (kind, it.name.index), (it.segment, it.segment));
-        last(table::trace(&folded, kind, hash)?, &read)
+        let trace = table::trace(&folded, kind, hash)?;
+        let may_be_lost = trace.unknown.is_some() && (kind, index) == (OwnKind::Payment, None);
+        let found = last(trace, &read)?;
+        let is_paid = found.as_ref().is_some_and(|(mark, _)| mark.is_paid);
+        if may_be_lost && !is_paid && self.remains_show_paid(&folded, hash)? {
+            return Err(Error::PaidWrittenOff);
+        }
+        Ok(found)
     }
 
     /// The segments after the newest that cannot be had, what they say of a hash, and why it cannot.

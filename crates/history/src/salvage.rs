@@ -144,6 +144,10 @@ impl Archive {
             if !gaps.is_empty() || !self.has_gathered.load(Relaxed) {
                 all.extend(self.others.unlisted(first, last));
             }
+            if !gaps.is_empty() {
+                let (runs, segments) = self.deposited(first, last);
+                all.push(Unlisted { runs, segments, ..Unlisted::default() });
+            }
             all
         });
         let manifests = strays.iter().filter_map(|files| files.first()).unique();

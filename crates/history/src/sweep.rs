@@ -94,7 +94,8 @@ impl Archive {
         line.push(manifest.clone());
         let mut needed = HashSet::from_iter(logged.roots());
         self.strays(history).iter().for_each(|stray| needed.extend(stray.roots()));
-        self.sweep_line(&logged, &line, &needed, grace).map_err(|source| self.failed(source))
+        self.sweep_line(&logged, &line, &needed, grace).map_err(|source| self.failed(source))?;
+        history.manifest().filter(|it| *it == manifest).map_or(Ok(()), |it| self.keep_spare(it))
     }
 
     /// Each of `line` replaced the one before it, and its own segments.

@@ -293,17 +293,3 @@ fn a_blank_host_is_not_whole_while_the_manifest_is_lost() {
     let holding = blank.holding(&history);
     assert_eq!((holding.runs.lost, holding.is_complete()), (1, false));
 }
-
-#[test]
-#[should_panic(expected = "known bug keeper-10")]
-fn a_disk_that_is_short_of_room_keeps_the_files_that_a_query_reads() {
-    let host = Host::new();
-    let before = host.fold(&host.grow(at_level_2(), 16, 1));
-    let (after, archive) = (host.fold(&before), host.start());
-    let query = archive.folded(&before).unwrap();
-    archive.sweep(&after, Grace::NONE).unwrap();
-    assert!(archive.holds_whole(&query), "known bug keeper-10");
-    drop(query);
-    archive.sweep(&after, Grace::NONE).unwrap();
-    assert_eq!(host.files(), host.files_named_by(&after));
-}

@@ -458,3 +458,14 @@ fn a_write_off_can_be_repeated_if_a_lost_segment_had_undone_the_block_already() 
     let history = grown(history, again.iter().flat_map(logged));
     assert_eq!(archive.books(&history, 0..u64::MAX).unwrap().total_msat(), 1_000_000);
 }
+
+#[test]
+fn a_write_off_names_the_segments_that_it_keeps_without_a_hash() {
+    let folder = TempDir::new().unwrap();
+    let history = saved(&folder, forwards(0..200_000, 1));
+    fs::remove_file(file(&folder, 3)).unwrap();
+    let unverified = || archive(&folder).write_off(&history, 0, |_| 0).unwrap().unverified;
+    assert!(unverified().is_empty());
+    forget_hashes(&folder);
+    assert_eq!(unverified(), [2]);
+}

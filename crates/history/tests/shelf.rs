@@ -294,3 +294,16 @@ fn a_blank_host_copies_what_remains_of_runs_that_are_written_off() {
     assert!(hosts.shelf().holds(remains));
     assert_eq!(hosts.blank.holding(&history).remarks().count(), 0);
 }
+
+#[test]
+fn a_last_copy_that_cannot_be_opened_is_a_fault_and_not_a_loss() {
+    let hosts = Hosts::new(1);
+    // Root opens any file, but not a folder.
+    let (mut run, shelf) = (hosts.runs[0].clone(), hosts.shelf());
+    fs::create_dir_all(shelf.path(&run).join("so that it has a size")).unwrap();
+    (run.root.offset, run.root.length) = (fs::metadata(shelf.path(&run)).unwrap().len(), 0);
+    hosts.ways.iter().for_each(|way| way.to.shelf().remove(&run).unwrap());
+    let hosts = Hosts { runs: vec![run], ..hosts };
+    assert_eq!(hosts.restock(), (1, 0));
+    assert!(hosts.shelf().stock().fault.unwrap().contains("permissions"));
+}

@@ -47,8 +47,68 @@ impl Historian {
         Holding { fold_fault, ..self.archive.holding(&self.snapshot()) }
     }
 
+    /// Repeats a query that fails while the history is folded further, since a disk with little room
+    /// deletes replaced files at once. Each `attempt` takes its own snapshot.
+    pub fn despite_folding<T, E>(&self, mut attempt: impl FnMut() -> Result<T, E>) -> Result<T, E> {
+        loop {
+            let (before, outcome) = (self.look(History::manifest_root), attempt());
+            if outcome.is_ok() || self.look(History::manifest_root) == before {
+                return outcome;
+            }
+        }
+    }
+
     /// A copy to query the archive with, so that no disk is read under the lock.
     pub fn snapshot(&self) -> History {
         self.state.lock().clone().unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io;
+
+    use picket_history::{Change, Entry, Grace, OtherHosts};
+
+    use super::*;
+
+    struct Alone;
+
+    impl OtherHosts for Alone {
+        fn copies(&self, _: u64) -> Box<dyn Iterator<Item = io::Result<Vec<u8>>> + '_> {
+            Box::new(std::iter::empty())
+        }
+    }
+
+    fn fold_and_sweep(historian: &Historian) {
+        let apply = |change| History::apply(&mut historian.state.lock(), change);
+        let filler = Entry::RetiredHtlc { channel: 0, htlc: vec![0xff; 1 << 20] };
+        std::iter::repeat_n(Change::Add(filler), 8).for_each(apply);
+        historian.archive.save(&historian.snapshot()).unwrap();
+        let saved = Change::Saved(historian.look(History::tip).number);
+        [saved, Change::BeganFolding].into_iter().for_each(apply);
+        apply(Change::Adopted(historian.archive.fold(&historian.snapshot()).unwrap().unwrap()));
+        historian.archive.sweep(&historian.snapshot(), Grace::NONE).unwrap();
+    }
+
+    #[test]
+    fn a_query_whose_files_are_deleted_under_it_is_answered_from_their_successors() {
+        let folder = tempfile::tempdir().unwrap();
+        let historian = Historian {
+            state: Some(History::default()).into(),
+            archive: Archive::new(folder.path().into(), Box::new(Alone)),
+            archived: 0.into(),
+            last_step: Ok(None).into(),
+        };
+        fold_and_sweep(&historian);
+        let mut failures = 0;
+        let earned = historian.despite_folding(|| {
+            let history = historian.snapshot();
+            if failures == 0 {
+                fold_and_sweep(&historian);
+            }
+            historian.archive.earned_msat(&history, 0).inspect_err(|_| failures += 1)
+        });
+        assert_eq!((earned.unwrap(), failures), (0, 1));
     }
 }

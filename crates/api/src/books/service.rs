@@ -103,7 +103,13 @@ impl Books for Bookkeeper {
         let done = self.instance.active()?.change(|node| node.accounts().write_off()).await?;
         let change_msat = done.losses.iter().map(|loss| loss.change_msat).sum();
         let files = done.runs.iter().map(|run| run.file_name()).collect();
-        Ok(WriteOff { segments: done.segments().collect(), change_msat, files }.into())
+        Ok(WriteOff {
+            segments: done.segments().collect(),
+            change_msat,
+            files,
+            unverified_segments: done.unverified,
+        }
+        .into())
     }
 
     async fn book_deposit(&self, request: Request<MissedDeposit>) -> Answer<MissedDeposit> {

@@ -211,6 +211,12 @@ pub async fn transactions(span: Span, mut session: Session, printer: Printer<'_>
 
 pub async fn write_off(mut session: Session, printer: Printer<'_>) -> Result<()> {
     let done = session.books.write_off_history(WriteOffRequest {}).await?.into_inner();
+    for segment in &done.unverified_segments {
+        eprintln!(
+            "Warning: segment {segment} is kept unverified, since its hash is lost too. Compare its \
+             file with a backup, or its period with your exported reports."
+        );
+    }
     let segments = Vec::from_iter(done.segments.iter().map(u64::to_string)).join(" ");
     printer.print(
         ["segments", "change_msat", "files"],

@@ -3,6 +3,7 @@
 //! They get them encrypted, byte for byte, so a host reads any block from an arbiter as it would from
 //! another host. No tag is needed, since each reader has a hash from the log.
 
+mod replaced;
 mod vault;
 
 use std::io;
@@ -11,6 +12,7 @@ use chacha20::ChaCha20;
 use chacha20::cipher::{KeyIvInit, StreamCipher, StreamCipherSeek};
 use ring::hmac;
 
+pub use self::replaced::stands_in;
 pub use self::vault::Vault;
 use crate::run::{Blocks, Run};
 use crate::{Archive, Error, History, Standing, Tip, disk};

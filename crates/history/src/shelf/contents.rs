@@ -8,7 +8,7 @@ use super::{Shelf, read_range};
 use crate::run::{Run, TableId};
 
 /// No root of a manifest or of penalty data is as long.
-const TAIL_BYTES: u64 = 64 << 10;
+pub(crate) const TAIL_BYTES: u64 = 64 << 10;
 
 impl Shelf {
     /// Every run of a table that says what it is, oldest first.

@@ -16,6 +16,7 @@ use std::sync::{Arc, Once};
 use parking_lot::Mutex;
 use tempfile::NamedTempFile;
 
+pub(crate) use self::contents::TAIL_BYTES;
 use self::reading::ReadAhead;
 use self::stock::Findings;
 pub use self::stock::Stock;

@@ -159,6 +159,11 @@ impl Shelf {
         self.findings.lock().stock.clone()
     }
 
+    /// The roots of the runs in which this host has met damage that is not mended.
+    pub fn flawed(&self) -> Vec<[u8; 32]> {
+        self.findings.lock().flaws.keys().copied().collect()
+    }
+
     pub(super) fn is_flawed(&self, run: &Run) -> bool {
         self.flaw(run).is_some()
     }
@@ -199,10 +204,12 @@ impl Shelf {
             let mut has_fetched = false;
             for &run in lacking {
                 match self.holds(run).then(|| self.scrub(run, |_| {})) {
-                    None | Some(Err(Error::Disk { .. })) => {
+                    own @ (None | Some(Err(Error::Disk { .. }))) => {
                         match self.fetch_part(&mut download, run, has_room) {
                             Ok(part) => has_fetched = fetched.send((run, part)).is_ok(),
-                            Err(error) => outcomes.push((run, Err(error))),
+                            // A file that cannot be opened may be the last copy, and sound.
+                            Err(error) => outcomes
+                                .push((run, own.filter(|_| is_loss(&error)).unwrap_or(Err(error)))),
                         }
                     }
                     Some(outcome) => outcomes.push((run, outcome)),

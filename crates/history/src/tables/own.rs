@@ -2,11 +2,14 @@
 //!
 //! A paid hash outlasts its segment, since the log keeps it until it is [folded](Hashes).
 
+use std::collections::HashSet;
+use std::ops::RangeInclusive;
+
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::fold::Step;
-use crate::run::{self, Label, Place, Span, Sums, Table, TableId, Times};
+use crate::run::{self, Blocks, Label, Place, Run, Span, Sums, Table, TableId, Times};
 use crate::{Entry, Error, Folded, Own, OwnKind, OwnPage, Part, Standing};
 
 pub(crate) fn fold(step: &mut Step) -> Result<(), Error> {
@@ -121,8 +124,29 @@ pub(crate) struct Trace {
     pub(crate) unknown: Option<u64>,
 }
 
-pub(crate) fn trace(folded: &Folded, kind: OwnKind, hash: [u8; 32]) -> Result<Trace, Error> {
+fn keys(kind: OwnKind, hash: [u8; 32]) -> RangeInclusive<Hashed<Name>> {
     let [first, last] = [0, u64::MAX].map(|index| Hashed::Ended(Name { kind, hash, index }));
+    first..=last
+}
+
+/// Whether what can be read of that run has a successful payment of `hash`.
+pub(crate) fn shows_paid(run: &Run, blocks: &dyn Blocks, hash: [u8; 32]) -> bool {
+    let mut rows = run.range::<Hashes>(blocks, keys(OwnKind::Payment, hash));
+    rows.any(|row| matches!(row, Ok(Hashed::Ended(mark)) if mark.is_paid))
+}
+
+/// Those of the successful payments in the runs that overlap these segments.
+pub(crate) fn paid_hashes(folded: &Folded, of: Label) -> Result<HashSet<[u8; 32]>, Error> {
+    let parts =
+        folded.parts(ByIndex::ID).iter().filter(|it| it.run.label.overlaps(of.first, of.last));
+    let is_wanted =
+        |span: &Span<ByIndex>| span.first.0 == OwnKind::Payment && span.sums.is_any_paid;
+    let rows = parts.flat_map(|part| folded.scan(part, false, is_wanted));
+    rows.filter_map_ok(|own| (own.kind == OwnKind::Payment && own.is_paid()).then_some(own.hash))
+        .collect()
+}
+
+pub(crate) fn trace(folded: &Folded, kind: OwnKind, hash: [u8; 32]) -> Result<Trace, Error> {
     let mut trace = Trace::default();
     for part in folded.parts(Hashes::ID) {
         let is_written_off = part.standing == Standing::WrittenOff;
@@ -132,7 +156,7 @@ pub(crate) fn trace(folded: &Folded, kind: OwnKind, hash: [u8; 32]) -> Result<Tr
             None if is_written_off => trace.unknown = Some(part.run.label.last),
             _ => {}
         }
-        for row in part.run.range::<Hashes>(folded.blocks(), first..=last) {
+        for row in part.run.range::<Hashes>(folded.blocks(), keys(kind, hash)) {
             match row {
                 Ok(Hashed::Ended(mark)) => trace.marks.push(mark),
                 Err(Error::Gap(_)) if is_written_off => trace.unknown = Some(part.run.label.last),

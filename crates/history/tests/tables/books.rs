@@ -227,7 +227,7 @@ fn lines_that_are_written_off_leave_their_exact_sum_in_their_place() {
     host.restart();
     assert!(host.archive.books(&host.history, ALL).is_err());
 
-    let WriteOff { losses, runs } = host.write_off_all(2_007);
+    let WriteOff { losses, runs, .. } = host.write_off_all(2_007);
     assert_eq!((runs, losses[0].change_msat), (vec![run], 0));
     host.fold(24);
     let (_, lines, total_msat) = host.export(0..2_000);

@@ -5,6 +5,7 @@ mod books;
 #[path = "../common/mod.rs"]
 mod common;
 mod ledger;
+mod others;
 mod own;
 mod penalty;
 mod put_back;

@@ -137,6 +137,8 @@ fn no_lost_run_makes_a_paid_hash_look_new() {
             TableId::Hashes => {
                 let lost = host.archive.lost_payment_unix_s(&host.history, 4, [(3, 0)]).unwrap();
                 assert_eq!((host.forgotten(4), lost), (Some(9000), Some(9)));
+                assert!(matches!(host.payment(4), Err(Error::PaidWrittenOff)));
+                assert_eq!([2, 5].map(|hash| host.payment(hash).unwrap()), [None; 2]);
             }
             TableId::Own => assert!(matches!(host.payment(4), Err(Error::PaidWrittenOff))),
             _ => assert_eq!((host.payment(4).unwrap(), host.forgotten(5)), (Some(4), None)),
@@ -144,11 +146,14 @@ fn no_lost_run_makes_a_paid_hash_look_new() {
     }
 }
 
-/// Hash 1 was paid. All hosts then lost the manifest, and the run of that table.
-fn after_the_manifests_write_off(also_lost: Option<TableId>) -> Host {
+/// Hash 1 was paid. All hosts then lost the manifest, the run of that table, and perhaps the spare manifest.
+fn after_the_manifests_write_off(also_lost: Option<TableId>, has_spare: bool) -> Host {
     let mut host = Host::new();
     host.end(own(Payment, 1, 1, true));
     host.fold(8);
+    if !has_spare {
+        fs::remove_file(host.folder.path().join("spare-manifest")).ok();
+    }
     also_lost.map(|table| host.lose(table, 0));
     fs::remove_file(host.archive.shelf().path(host.history.manifest().unwrap())).unwrap();
     host.restart();
@@ -160,22 +165,30 @@ fn after_the_manifests_write_off(also_lost: Option<TableId>) -> Host {
 
 #[test]
 fn a_lost_manifest_makes_no_paid_hash_look_new() {
-    let mut host = after_the_manifests_write_off(Some(TableId::Forwards));
+    let mut host = after_the_manifests_write_off(Some(TableId::Forwards), false);
     for segments in [8, 16, 64] {
         host.fold(segments);
         assert_eq!(host.forgotten(1), Some(9000));
+        assert!(matches!(host.payment(1), Err(Error::PaidWrittenOff)));
+        assert_eq!(host.payment(2).unwrap(), None);
     }
 }
 
 #[test]
 fn a_manifest_that_is_lost_alone_is_made_again_and_not_written_off() {
-    let host = after_the_manifests_write_off(None);
+    let host = after_the_manifests_write_off(None, false);
+    assert_eq!((host.payment(1).unwrap(), host.forgotten(2)), (Some(1), None));
+}
+
+#[test]
+fn a_manifest_that_is_lost_with_a_run_costs_only_that_run() {
+    let host = after_the_manifests_write_off(Some(TableId::Forwards), true);
     assert_eq!((host.payment(1).unwrap(), host.forgotten(2)), (Some(1), None));
 }
 
 #[test]
 #[should_panic(expected = "known bug: a manifest's write-off gives up its runs")]
 fn a_lost_manifests_payments_are_still_found_in_its_runs() {
-    let found = after_the_manifests_write_off(Some(TableId::Forwards)).payment(1).ok();
+    let found = after_the_manifests_write_off(Some(TableId::Forwards), false).payment(1).ok();
     assert_eq!(found, Some(Some(1)), "known bug: a manifest's write-off gives up its runs");
 }

@@ -11,7 +11,7 @@ use crate::*;
 type Htlc = (u8, [u8; 20], u32, u64, u64);
 
 impl Host {
-    fn retire(&mut self, channel: u64, htlc: Htlc) {
+    pub fn retire(&mut self, channel: u64, htlc: Htlc) {
         self.add(Entry::RetiredHtlc { channel, htlc: postcard::to_stdvec(&htlc).unwrap() });
     }
 
@@ -20,7 +20,7 @@ impl Host {
     }
 
     /// The HTLCs of a commitment, and whether that is all of them.
-    fn htlcs(&self, channel: u64, number: u64) -> (BTreeSet<Htlc>, bool) {
+    pub fn htlcs(&self, channel: u64, number: u64) -> (BTreeSet<Htlc>, bool) {
         let mut found = BTreeSet::new();
         let visit = |owner, htlc: &[u8]| {
             found.extend((owner == channel).then(|| postcard::from_bytes::<Htlc>(htlc).unwrap()));

@@ -38,10 +38,13 @@ fn in_transit_msat(holdings: &Holdings, books: &Books) -> i64 {
 
 impl Accounts for Ties {
     fn statement(&self, unix_ms: Range<u64>) -> Result<Statement, Failure> {
-        let (worth, holdings, history) = self.count()?;
-        let books = background::report(|| self.0.history.archive.books(&history, unix_ms));
-        let books = books.map_err(refused)?;
-        Ok(Statement { worth, in_transit_msat: in_transit_msat(&holdings, &books), books })
+        self.0.history.despite_folding(|| {
+            let (worth, holdings, history) = self.count()?;
+            let books =
+                background::report(|| self.0.history.archive.books(&history, unix_ms.clone()));
+            let books = books.map_err(refused)?;
+            Ok(Statement { worth, in_transit_msat: in_transit_msat(&holdings, &books), books })
+        })
     }
 
     fn write_off(&self) -> Result<WriteOff, Failure> {

@@ -113,10 +113,12 @@ impl Ties {
 
     fn ledger<T: Send>(
         &self,
-        query: impl FnOnce(&Archive, &History) -> Result<T, picket_history::Error> + Send,
+        query: impl Fn(&Archive, &History) -> Result<T, picket_history::Error> + Sync,
     ) -> Result<T, Failure> {
-        let history = self.committed(async { self.0.history.snapshot() })?;
-        background::report(|| query(&self.0.history.archive, &history)).map_err(refused)
+        self.0.history.despite_folding(|| {
+            let history = self.committed(async { self.0.history.snapshot() })?;
+            background::report(|| query(&self.0.history.archive, &history)).map_err(refused)
+        })
     }
 }
 

@@ -95,7 +95,7 @@ impl Cashier {
 
     async fn past<T: Send + 'static>(
         &self,
-        query: impl FnOnce(&Archive, &History) -> Result<T, picket_history::Error> + Send + 'static,
+        query: impl Fn(&Archive, &History) -> Result<T, picket_history::Error> + Send + 'static,
     ) -> Result<T, Failure> {
         let history = self.history.clone();
         let pass = move || history.archive.summarize(&history.snapshot()).map_err(refused);
@@ -103,7 +103,11 @@ impl Cashier {
         self.first_pass.get_or_init(async || _ = self.lookups.run(pass).await).await;
         let history = self.history.clone();
         self.lookups
-            .run(move || query(&history.archive, &history.snapshot()).map_err(refused))
+            .run(move || {
+                history
+                    .despite_folding(|| query(&history.archive, &history.snapshot()))
+                    .map_err(refused)
+            })
             .await
     }
 
@@ -132,8 +136,8 @@ impl Cashier {
         let page = OwnPage { kind, indices, created_unix_s, only_paid, limit, from_end };
         let history = self.history.clone();
         let entries = self.lists.run(move || {
-            let (archive, past) = (&history.archive, &history.snapshot());
-            background::report(|| archive.own_page(past, &page)).map_err(refused)
+            let list = || history.archive.own_page(&history.snapshot(), &page);
+            background::report(|| history.despite_folding(list)).map_err(refused)
         });
         Ok(entries.await?.into_iter().map(T::from).collect())
     }
@@ -221,7 +225,8 @@ impl Cashier {
             (book.counters.payments, Vec::from_iter(open))
         });
         let (count, open) = payments.await;
-        let lost = self.past(move |archive, past| archive.lost_payment_unix_s(past, count, open));
+        let lost =
+            self.past(move |archive, past| archive.lost_payment_unix_s(past, count, open.clone()));
         let after_lost_payments = lost.await?.map_or(0, |unix_s| unix_s + PAYEE_AHEAD_S + 1);
         let safe_unix_s = after_lost_payments.max(lost_unix_ms.div_ceil(1000));
         if dated_unix_s >= Some(safe_unix_s) {

@@ -73,6 +73,10 @@ pub fn serve(instance: &Arc<Instance>) -> Result<()> {
             }),
         )
         .route(
+            "/runs/flawed",
+            get(async |State(node): Shared| Json(node.history.archive.shelf().flawed())),
+        )
+        .route(
             "/unlisted/{first}/{last}",
             get(async |State(node): Shared, Path((first, last))| {
                 let list = || node.history.archive.unlisted(&node.history.snapshot(), first, last);

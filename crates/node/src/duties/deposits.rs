@@ -3,19 +3,20 @@
 //! A file goes to them before the log names it. This also makes up for an arbiter that was away, full
 //! or replaced. None of it stops the node: two copies are then left, and an alert.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::io;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use picket_history::deposit::{Deposit, segment_number, whole_name};
+use picket_history::deposit::{Deposit, segment_number, stands_in, whole_name};
 use picket_history::{Adopted, History};
 
 use crate::hosts::Arbiter;
 use crate::instance::Instance;
 
 const CHECK_EVERY: Duration = Duration::from_secs(2);
+const READ_BACK_EVERY: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// The names of the runs that the log is about to adopt. Nothing is removed without this lock.
 static PENDING: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
@@ -73,14 +74,51 @@ pub fn keep(instance: &Instance) {
     }
 }
 
-/// Removes the files that are replaced, or that all three hosts have held.
+/// Reads each deposit back once a day, and removes one that differs, so that it is given again.
+pub fn scrub(instance: &Instance) {
+    instance.active.wait();
+    let (archive, mut read_at) = (&instance.history.archive, HashMap::<_, Instant>::new());
+    loop {
+        sleep(CHECK_EVERY);
+        read_at.retain(|_, time| time.elapsed() < READ_BACK_EVERY);
+        for arbiter in instance.hosts.arbiters() {
+            let (id, mut due) = (arbiter.files.arbiter, arbiter.list().unwrap_or_default());
+            due.retain(|name| !read_at.contains_key(&(id, name.clone())));
+            if due.is_empty() {
+                continue;
+            }
+            let history = instance.history.snapshot();
+            let files = archive.files_since_base(&history).unwrap_or_default();
+            for file in files.iter().filter(|file| due.contains(&file.name())) {
+                let (name, began) = (file.name(), Instant::now());
+                match arbiter.has_same(archive, &history, file) {
+                    Ok(true) => _ = read_at.insert((id, name), began),
+                    Ok(false) => {
+                        tracing::warn!(file = name, "{id} has a damaged file of the history");
+                        _ = arbiter.remove(&name);
+                    }
+                    Err(_) => {}
+                }
+                // Its disk and its link carry commits too.
+                sleep(4 * began.elapsed());
+            }
+        }
+    }
+}
+
+/// Removes the files that are replaced, or that all three hosts have held. Those with HTLCs wait until
+/// this arbiter has their successors.
 fn clear_out(instance: &Instance, arbiter: &Arbiter) -> io::Result<()> {
     let mut names = arbiter.list()?;
     let (pending, history) = (PENDING.lock(), instance.history.snapshot());
     let runs =
         instance.history.archive.runs_since(&history, history.base()).map_err(io::Error::other)?;
-    let wanted = HashSet::from_iter(runs.iter().map(Deposit::name).chain(pending.iter().cloned()));
-    names.retain(|name| !is_wanted(whole_name(name), &wanted, &history));
+    let wanted =
+        HashSet::<_>::from_iter(runs.iter().map(Deposit::name).chain(pending.iter().cloned()));
+    let lacking = &wanted - &HashSet::from_iter(names.iter().cloned());
+    names.retain(|name| {
+        !is_wanted(whole_name(name), &wanted, &history) && !stands_in(name, &lacking)
+    });
     if !names.is_empty() {
         instance.runtime.block_on(instance.active.wait().journal.confirm(()));
     }

@@ -23,6 +23,7 @@ pub fn keep(instance: &Arc<Instance>) {
     instance.spawn("history-scrub", shelving::scrub);
     instance.spawn("history-growth", shelving::forecast);
     instance.spawn("deposits", |instance| deposits::keep(instance));
+    instance.spawn("deposits-scrub", |instance| deposits::scrub(instance));
     saving::keep(instance);
 }
 

@@ -34,6 +34,22 @@ impl Arbiter {
         })
     }
 
+    /// Fails unless all of a sound copy could be read too.
+    pub fn has_same(
+        &self,
+        archive: &Archive,
+        history: &History,
+        file: &Deposit,
+    ) -> io::Result<bool> {
+        let (name, mut is_same) = (file.name(), true);
+        archive.deposit(history, file, &self.key, |_, offset, piece| {
+            let read = self.files.read(&name, offset..offset + piece.len() as u64);
+            is_same &= self.runtime.block_on(read).map_err(io_error)? == piece;
+            Ok(())
+        })?;
+        Ok(is_same)
+    }
+
     /// Its file for that segment.
     pub async fn segment(self, number: u64) -> io::Result<Vec<u8>> {
         let names = self.files.list().await.map_err(io::Error::other)?;

@@ -222,6 +222,15 @@ impl picket_history::OtherHosts for Hosts {
         answers.into_iter().flatten().flatten().collect()
     }
 
+    fn flawed_runs(&self) -> Vec<[u8; 32]> {
+        self.ask_both::<Vec<_>>("/runs/flawed").into_iter().flatten().flatten().collect()
+    }
+
+    fn deposits(&self) -> Vec<(Box<dyn Source>, Vec<String>)> {
+        let listed = |arbiter: Arbiter| arbiter.list().map(|names| (Box::new(arbiter) as _, names));
+        self.arbiters().into_iter().flat_map(listed).collect()
+    }
+
     fn sources(&self) -> Vec<Box<dyn Source>> {
         let hosts =
             self.patient.clone().map(|host| Box::new(Shelf(host, self.runtime.clone())) as _);

@@ -87,3 +87,39 @@ fn a_segment_that_one_host_sealed_alone_leaves_the_log_and_outlives_that_host() 
         scenario.assert_nothing_stale();
     });
 }
+
+#[test]
+fn an_arbiter_keeps_htlcs_until_it_has_their_run_and_its_damaged_files_are_replaced() {
+    isolated(|| {
+        let (scenario, vaults) = &start_five();
+        let active = scenario.testbed.active();
+        strike(scenario, Target::Host(active.others()[0]), Action::PowerLoss);
+        seal_a_segment(scenario);
+        await_metric(scenario, "history_folded_segments", 16.0);
+        let is_new =
+            |name: &String| name.starts_with("penalty-0000000009") && name.ends_with(".run");
+        let [name, _] = vaults.each_ref().map(|vault| {
+            scenario.eventually("the run's deposit", || names(vault).into_iter().find(is_new))
+        });
+        let stops = [active, active.others()[1]]
+            .map(|it| strike(scenario, Target::Instance(it), Action::Kill));
+
+        let sound = fs::read(vaults[0].join(&name)).unwrap();
+        fs::write(vaults[0].join(&name), Vec::from_iter(sound.iter().map(|it| it ^ 1))).unwrap();
+        // The other takes that run no more, and has a file that it replaced and one that all hosts have.
+        fs::create_dir(vaults[1].join(format!("{name}.part"))).unwrap();
+        fs::remove_file(vaults[1].join(&name)).unwrap();
+        let [replaced, old] = [9, 1].map(|it| vaults[1].join(format!("{it:010}-0.segment")));
+        [&replaced, &old].into_iter().for_each(|file| fs::write(file, []).unwrap());
+
+        stops.into_iter().for_each(|stop| scenario.testbed.undo(stop));
+        let is_mended = || fs::read(vaults[0].join(&name)).ok().filter(|it| *it == sound);
+        scenario.eventually("the damaged file's replacement", is_mended);
+        // The second clearing out begins once the first has ended.
+        for _ in 0..2 {
+            scenario.eventually("a clearing out", || (!old.exists()).then_some(()));
+            fs::write(&old, []).unwrap();
+        }
+        assert!(replaced.exists());
+    });
+}
