@@ -51,10 +51,7 @@ impl Backup {
 impl Quorum {
     /// Stops a member for `down`. Its disk stays sound if that keeps those that have forgotten a minority.
     pub fn stop(&mut self, id: MemberId, how: Stop, disk: Disk, down: Duration) {
-        // A retired machine never recovers, so its disk would count as forgetful for ever.
-        // See journal/bugs/former-members-run-again.md.
-        let may_forget =
-            self.forgetful().with(id).count() <= self.may_forget() && !self.is_retired(id);
+        let may_forget = self.forgetful().with(id).count() <= self.may_forget();
         if how == Stop::Reboot
             && let Some(process) = &mut self.hosts[id.index()].process
         {

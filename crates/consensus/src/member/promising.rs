@@ -3,6 +3,7 @@
 use picket_kv::{Members, Phase};
 
 use super::Member;
+use super::pace::STUCK_SYNC;
 use crate::frame::Report;
 use crate::pact::Pact;
 use crate::settings::{Ticks, ticks};
@@ -26,7 +27,8 @@ impl Member {
         for pact in self.possible_pacts() {
             let Some(missed) = self.silences_outside(pact).min() else { continue };
             if missed >= Some(ticks(self.settings.pact_after)) {
-                if self.are_witnesses(pact, |report| report.phase != Phase::Asking) {
+                let is_worth = self.can_sync(pact) || self.sync_of(self.id()) >= STUCK_SYNC;
+                if is_worth && self.are_witnesses(pact, |report| report.phase != Phase::Asking) {
                     self.pacts.promise(pact, self.phase());
                 }
             } else if self.pacts.own() == Some(pact)
@@ -41,16 +43,21 @@ impl Member {
     }
 
     /// The first whole members to be `heard` from after the order are likely to be up. With all the rest
-    /// missing, one that is behind will do: it vouches only once its log is long enough.
+    /// missing, one that is behind will do: it vouches only once its log is long enough. One whose
+    /// disk is stuck is the last choice, since its machine is the likeliest to go next.
     pub(super) fn say_goodbye_among(&mut self, heard: Members) {
         let missing = self.others().filter(|peer| self.sessions.missing(peer).is_some());
         let has_choice = missing.count() < self.members().minority();
         let least = if has_choice { Phase::Whole } else { Phase::Behind };
-        let is_fit = |pact: &Pact| {
+        let is_fit =
+            |pact: &Pact| self.are_witnesses(*pact, |it| it.phase >= least && !it.is_leaving);
+        let any_can = self.possible_pacts().filter(is_fit).any(|pact| self.can_sync(pact));
+        let is_chosen = |pact: &Pact| {
             pact.witnesses.iter().all(|witness| heard.contains(witness))
-                && self.are_witnesses(*pact, |report| report.phase >= least && !report.is_leaving)
+                && (self.can_sync(*pact) || !any_can)
         };
-        if let (None, Some(pact)) = (self.pacts.own(), self.possible_pacts().find(is_fit)) {
+        let chosen = self.possible_pacts().filter(is_fit).find(is_chosen);
+        if let (None, Some(pact)) = (self.pacts.own(), chosen) {
             self.pacts.promise(pact, self.phase());
             if self.pacts.own().is_some() {
                 self.report();
@@ -63,6 +70,10 @@ impl Member {
         let others = self.others().filter(|_| voters.members().contains(self.id()));
         let pacts = others.subsets(voters.members().minority()).map(|witnesses| Pact { witnesses });
         pacts.filter(move |pact| pact.fits(&voters))
+    }
+
+    fn can_sync(&self, pact: Pact) -> bool {
+        self.are_witnesses(pact, |report| report.sync_ticks < STUCK_SYNC)
     }
 
     fn are_witnesses(&self, pact: Pact, such: impl Fn(Report) -> bool) -> bool {

@@ -148,3 +148,17 @@ fn an_image_that_comes_while_another_is_being_synced_is_taken_straight_afterward
         assert_eq!(images(store), before + 1);
     }
 }
+
+#[test]
+fn a_goodbye_passes_over_a_member_whose_disk_hangs() {
+    in_every_order(|store, [hung, rebooted, sound]| {
+        store.quorum.hang_disk(hung, FOR_GOOD);
+        store.commits_within(sound, ms(7_000));
+        store.wait(A_WHILE);
+        store.quorum.stop(rebooted, Stop::Reboot, Disk::Sound, FOR_GOOD);
+        store.wait(A_WHILE);
+        store.quorum.stop(hung, Stop::PowerLoss, Disk::Sound, FOR_GOOD);
+        store.quorum.restart(rebooted);
+        store.commits_within(sound, ms(1_000));
+    });
+}
