@@ -4,7 +4,7 @@ mod status;
 mod swap;
 mod unchecked;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,6 +23,7 @@ use swap::Swap;
 
 /// How often a standby probes while it may not take over whatever the probes show.
 const IDLE_PROBES: Duration = Duration::from_millis(500);
+const MOST_OVERTAKEN: usize = 1_000;
 
 /// An instance that follows the log, and takes the lease when its holder is gone.
 pub struct Standby {
@@ -36,6 +37,9 @@ pub struct Standby {
     newest: Option<Head>,
     silence: Silence,
     probes: Probes,
+    /// Until it has joined, the probes of earlier heads, each with its head. On a slow store a newer head
+    /// comes before any answer.
+    overtaken: VecDeque<(Probes, Option<Head>)>,
     /// When this standby began to doubt the holder of `newest`.
     doubting_since: Option<Time>,
     /// What the first of our writes to be answered found: the head as this process joined.
@@ -64,6 +68,7 @@ impl Standby {
             newest: None,
             silence: Silence::default(),
             probes: Probes::default(),
+            overtaken: VecDeque::new(),
             doubting_since: None,
             joined_at: None,
             further_writes: 0,
@@ -145,6 +150,8 @@ impl Standby {
             }
         } else if let Some(sent) = self.probes.take(call) {
             self.handle_probe(now, call, sent, answer)?;
+        } else if let Some(expected) = self.take_overtaken(call) {
+            self.handle_overtaken_probe(now, call, expected, answer);
         } else {
             self.tail.handle(now, call, answer, &mut self.outbox)?;
             if let Some(head) = &self.tail.description.head
@@ -183,6 +190,29 @@ impl Standby {
         Ok(())
     }
 
+    fn take_overtaken(&mut self, call: CallId) -> Option<Option<Head>> {
+        self.overtaken.iter_mut().find_map(|(probes, head)| probes.take(call).map(|_| head.clone()))
+    }
+
+    /// It joins at the later of that answer's head and the newest, so no sooner than had the answer come first.
+    fn handle_overtaken_probe(
+        &mut self,
+        now: Time,
+        call: CallId,
+        expected: Option<Head>,
+        answer: Answer,
+    ) {
+        let Answer::Refused { head: Some(found) } = answer else { return };
+        let is_later = |found: &Head| expected.is_none_or(|it| found.is_after(&it));
+        match Head::parse(&found).filter(is_later) {
+            Some(found) if self.newest.as_ref().is_none_or(|it| found.is_after(it)) => {
+                self.handle_other_head(now, call, Some(found))
+            }
+            Some(_) => self.saw_quorum(now, call),
+            None => {}
+        }
+    }
+
     /// A write that expected the newest head has found `head` in its place.
     fn handle_other_head(&mut self, now: Time, call: CallId, head: Option<Head>) {
         if self
@@ -201,6 +231,7 @@ impl Standby {
     fn saw_quorum(&mut self, now: Time, call: CallId) {
         (self.quorum_seen, self.found_full, self.member) = (Some(now), false, call.to);
         self.joined_at.get_or_insert_with(|| self.newest.clone());
+        self.overtaken.clear();
     }
 
     fn set_newest(&mut self, now: Time, head: Option<Head>) {
@@ -217,6 +248,10 @@ impl Standby {
         let moves = head.as_ref().zip(self.newest.as_ref()).is_some_and(|(to, at)| to.is_after(at));
         self.further_writes += usize::from(moves && self.is_witness());
         self.found_doubt = false;
+        if self.joined_at.is_none() {
+            self.overtaken.push_front((std::mem::take(&mut self.probes), self.newest.take()));
+            self.overtaken.truncate(MOST_OVERTAKEN);
+        }
         (self.newest, self.probes, self.doubting_since) = (head, Probes::default(), None);
     }
 
@@ -397,6 +432,24 @@ pub(super) mod tests {
     fn nor_does_a_whole_pipeline_of_them() {
         assert!(!dispels(7, 5), "the writes that were under way dispel the doubt");
         assert!(dispels(8, 5));
+    }
+
+    #[test]
+    fn a_standby_joins_although_a_newer_head_comes_before_each_answer() {
+        let parsed = |at| Head::parse(head(at).as_bytes());
+        // The last is from a store that has gone back.
+        for (found, joined_at) in [(40, Some(60)), (90, Some(90)), (10, None)] {
+            let (mut standby, now) = (standby(), Time::default());
+            standby.set_newest(now, parsed(30));
+            standby.advance(now);
+            let mut calls = std::iter::from_fn(|| standby.poll_call());
+            let probe = calls.find(|call| matches!(call.request, Request::Write(_))).unwrap();
+            standby.set_newest(now, parsed(60));
+            let refusal = Answer::Refused { head: Some(head(found).into()) };
+            standby.handle_answer(now, probe.id, refusal).unwrap();
+            assert_eq!(standby.joined_at, joined_at.map(parsed));
+            assert!(!standby.is_witness());
+        }
     }
 
     #[test]
