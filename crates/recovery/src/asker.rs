@@ -57,6 +57,8 @@ struct Turns {
     last_resorts: Vec<Vec<u8>>,
     asked_on_this_connection: usize,
     due: Option<Instant>,
+    /// Hang-ups since the requests last changed.
+    hang_ups: usize,
 }
 
 impl Turns {
@@ -67,13 +69,20 @@ impl Turns {
         (self.asked_on_this_connection, self.due) = (0, None);
     }
 
+    /// Returns whether to dial again at once. Only a peer that has had each request is left longer and longer.
+    fn hung_up(&mut self) -> bool {
+        self.hang_ups += 1;
+        self.hang_ups <= self.requests.len()
+    }
+
     /// Takes the requests that are still wanted.
     fn renew(&mut self, Requests { safe, last_resorts }: Requests) {
         let mut new: HashSet<_> = safe.iter().cloned().collect();
         let before = self.requests.len();
         self.requests.retain(|request| new.remove(request));
         if before != self.requests.len() || !new.is_empty() {
-            (self.asked_on_this_connection, self.last_resorts) = (0, last_resorts);
+            (self.asked_on_this_connection, self.hang_ups, self.last_resorts) =
+                (0, 0, last_resorts);
         }
         self.requests.extend(safe.into_iter().filter(|request| new.contains(request)));
     }
@@ -130,6 +139,20 @@ pub fn start(
     (listen, proxy): (SocketAddr, Option<SocketAddr>),
     gate: Gate,
 ) -> Result<Sender<Vec<ChannelKey>>> {
+    let endpoint = open(keys, network, (listen, proxy), gate)?;
+    let ((wanted, inbox), list, keys) = (channel(), list.clone(), keys.clone());
+    thread::Builder::new()
+        .name("peers".into())
+        .spawn(move || serve(endpoint, &list, &keys, inbox))?;
+    Ok(wanted)
+}
+
+fn open(
+    keys: &Keys,
+    network: Network,
+    (listen, proxy): (SocketAddr, Option<SocketAddr>),
+    gate: Gate,
+) -> Result<Endpoint> {
     let options = Options {
         node_secret: keys.node_secret(),
         listen,
@@ -140,13 +163,7 @@ pub fn start(
         shard_of: Arc::new(|_| 0),
     };
     let prepared = picket_transport::endpoints(options, 1)?.remove(0);
-    let endpoint =
-        prepared.open(gate, None).with_context(|| format!("cannot listen on {listen}"))?;
-    let ((wanted, inbox), list, keys) = (channel(), list.clone(), keys.clone());
-    thread::Builder::new()
-        .name("peers".into())
-        .spawn(move || serve(endpoint, &list, &keys, inbox))?;
-    Ok(wanted)
+    prepared.open(gate, None).with_context(|| format!("cannot listen on {listen}"))
 }
 
 /// BOLT 1 has a peer fail a channel on `error`, and BOLT 2 on a next commitment number of zero.
@@ -174,6 +191,7 @@ fn serve(
     let mut peers: HashMap<PublicKey, Turns> =
         listed.map(|peer| (peer.key(), Turns::default())).collect();
     let (mut events, mut connected) = (Vec::new(), HashMap::new());
+    let addresses = |peer: PublicKey| list.addresses.get(&peer.into()).cloned().unwrap_or_default();
     loop {
         if let Some(wanted) = inbox.try_iter().last() {
             let mut requests = HashMap::<_, Requests>::new();
@@ -189,8 +207,7 @@ fn serve(
                 let was_idle = turns.requests.is_empty();
                 turns.renew(requests.remove(peer).unwrap_or_default());
                 if was_idle && !turns.requests.is_empty() {
-                    let addresses = list.addresses.get(&(*peer).into());
-                    endpoint.keep_connected(*peer, addresses.cloned().unwrap_or_default());
+                    endpoint.keep_connected(*peer, addresses(*peer));
                 }
             }
             for (&conn, peer) in &connected {
@@ -211,7 +228,14 @@ fn serve(
                         tracing::warn!(%peer, "a peer that is not listed connected; is there a newer list?")
                     }
                 },
-                Event::Disconnected { conn, .. } => drop(connected.remove(&conn)),
+                Event::Disconnected { conn, .. } => {
+                    if let Some(peer) = connected.remove(&conn)
+                        && peers.get_mut(&peer).is_some_and(Turns::hung_up)
+                    {
+                        endpoint.forget(&peer);
+                        endpoint.keep_connected(peer, addresses(peer));
+                    }
+                }
                 _ => {}
             }
         }
@@ -250,6 +274,36 @@ mod tests {
         match thread::spawn(in_a_network_of_its_own).join().unwrap() {
             Some(is_here) => assert!(!is_here),
             None => println!("NOT RUN: it needs a network namespace"),
+        }
+    }
+
+    #[test]
+    fn a_peer_that_hangs_up_at_each_request_gets_them_all_without_growing_waits() {
+        let [ours, theirs] = [1, 2].map(|seed| Keys::from_seed(&[seed; 32]));
+        let ip = Ipv4Addr::from(0x7f06_0000 | std::process::id() & 0xffff);
+        let ([here, there], (gate, _keeper)) =
+            ([0, 19735].map(|port| SocketAddr::from((ip, port))), Gate::detached());
+        let mut peer = open(&theirs, Network::Regtest, (there, None), gate.clone()).unwrap();
+        let mut list = ChannelList::default();
+        for vout in 0..17 {
+            let (key, funding) =
+                (ChannelKey(vout.into()), bitcoin::OutPoint { vout, ..Default::default() });
+            list.channels.insert(key, crate::tests::listed(key, funding));
+        }
+        list.addresses.insert(theirs.node_id(), vec![there.into()]);
+        let asker = start(&list, &ours, Network::Regtest, (here, None), gate).unwrap();
+        asker.send(list.channels.into_keys().collect()).unwrap();
+
+        let (mut requests, mut events, began) = (0, Vec::new(), Instant::now());
+        while requests < 2 * 17 {
+            assert!(began.elapsed() < Duration::from_secs(60), "{requests} requests have come");
+            peer.poll(PAUSE, true, &mut events);
+            for event in events.drain(..) {
+                if let Event::Message { conn, .. } = event {
+                    requests += 1;
+                    peer.close(conn);
+                }
+            }
         }
     }
 

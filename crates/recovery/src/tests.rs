@@ -29,14 +29,14 @@ fn keys() -> Keys {
 }
 
 fn purse() -> Purse {
-    Purse::new(&[curve::secret([3; 32])])
+    Purse::new(&[keys().node_secret()])
 }
 
 fn to() -> ScriptBuf {
     ScriptBuf::new().to_p2wsh()
 }
 
-fn listed(key: ChannelKey, funding: OutPoint) -> Box<Listed> {
+pub fn listed(key: ChannelKey, funding: OutPoint) -> Box<Listed> {
     let party = |keys: &Keys| Party {
         keys: keys.channel(key).basepoints(),
         dust_limit: Amount::from_sat(354),

@@ -35,6 +35,8 @@ fn recover(
     let (mut claimer, mut taken) =
         (Claimer::new(&list, &old, &keys, &to, purse()), BTreeSet::new());
     closes.iter().for_each(|tx| _ = claimer.connect(NOW, tx));
+    let coin = TxOut { value: Amount::ONE_BTC, script_pubkey: purse().script };
+    claimer.connect(NOW, &spend(OutPoint::null(), vec![coin; 8]));
     let market = Market::logged(Feerates::default());
     for tip in
         [NOW, EXPIRY, NOW.plus(2016)].into_iter().flat_map(|it| [0, 10, 20, 30].map(|n| it.plus(n)))
@@ -55,7 +57,8 @@ fn recover(
             return (taken, progress);
         }
         for tx in claims {
-            assert!(tx.input.iter().all(|it| taken.insert(it.previous_output)), "claims conflict");
+            let mut claimed = tx.input.iter().filter(|it| it.witness.len() > 2);
+            assert!(claimed.all(|it| taken.insert(it.previous_output)), "claims conflict");
             claimer.connect(tip.plus(1), &tx);
         }
     }
