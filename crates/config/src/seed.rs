@@ -1,6 +1,7 @@
 //! Reading the seed, sealed or plain, sealing it, and checking the copy for the safe.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -74,8 +75,14 @@ impl Config {
 
     /// Opens this copy of a host's folder as a recovery would, with nothing that a host has.
     pub fn check_copy(&self, recovery_key: &Path) -> Result<Keys> {
+        // The package makes an empty `data_dir`, into which only its user may look.
+        let has_no_folder = |it: fs::Metadata| it.nlink() == 2 || it.len() == 0;
+        let has_store = match self.store_dir().try_exists() {
+            Err(_) if fs::metadata(&self.data_dir).is_ok_and(has_no_folder) => false,
+            found => found.context("cannot tell whether this machine is a host; use `sudo`")?,
+        };
         ensure!(
-            matches!(self.store_dir().try_exists(), Ok(false)),
+            !has_store,
             "{} is on this machine; check the copy where it is kept, off the hosts",
             self.data_dir.display()
         );

@@ -153,3 +153,26 @@ fn a_new_host_gets_the_sealed_seed_and_the_imported_keys() {
     new.unseal_with(&cluster.path("unseal.key")).unwrap();
     assert_eq!(new.keys().unwrap().node_id().0[..], fixture::census().node_id);
 }
+
+#[test]
+fn an_ordinary_user_checks_a_copy_beside_the_packages_empty_folder() {
+    use std::os::unix::fs::PermissionsExt;
+    if !nix::unistd::geteuid().is_root() {
+        return println!("NOT RUN: it needs root and a second user");
+    }
+    let (cluster, data) =
+        (Cluster::new(|args| args.seal = true), tempfile::tempdir_in("/tmp").unwrap());
+    fs::set_permissions(&data, fs::Permissions::from_mode(0o700)).unwrap();
+    let mut copy = cluster.host("false");
+    copy.data_dir = data.path().into();
+    let refusal = || {
+        let root = nix::unistd::setfsuid(1.into());
+        let outcome = copy.check_copy("/no-such.key".as_ref());
+        nix::unistd::setfsuid(root);
+        format!("{:#}", outcome.err().unwrap())
+    };
+    // It gets as far as the seed, which is root's here.
+    assert!(refusal().starts_with("`files.seed`: cannot read"), "{}", refusal());
+    fs::create_dir(copy.store_dir()).unwrap();
+    assert!(refusal().contains("is a host"), "{}", refusal());
+}

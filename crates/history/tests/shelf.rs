@@ -304,6 +304,7 @@ fn a_last_copy_that_cannot_be_opened_is_a_fault_and_not_a_loss() {
     (run.root.offset, run.root.length) = (fs::metadata(shelf.path(&run)).unwrap().len(), 0);
     hosts.ways.iter().for_each(|way| way.to.shelf().remove(&run).unwrap());
     let hosts = Hosts { runs: vec![run], ..hosts };
+    assert!(hosts.shelf().scrub(&hosts.runs[0], |_| {}).is_err());
     assert_eq!(hosts.restock(), (1, 0));
     assert!(hosts.shelf().stock().fault.unwrap().contains("permissions"));
 }

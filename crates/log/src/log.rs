@@ -24,6 +24,7 @@ struct Shared {
     epoch: Epoch,
     level: ClusterLevel,
     memory_survived: bool,
+    follows_stop: bool,
     follows_stall: bool,
     gate: Gate,
     queue: Mutex<Queue>,
@@ -63,6 +64,7 @@ impl Log {
             epoch: won.epoch,
             level: level.into(),
             memory_survived: won.memory_survived,
+            follows_stop: won.cause == Cause::Stop,
             follows_stall,
             gate,
             queue: Mutex::default(),
@@ -112,6 +114,11 @@ impl Log {
     /// append: later holders are told true again once that has committed.
     pub fn memory_survived(&self) -> bool {
         self.0.memory_survived
+    }
+
+    /// Whether this epoch ends a planned stop.
+    pub fn follows_stop(&self) -> bool {
+        self.0.follows_stop
     }
 
     /// Whether the last holder's lease ran out on a host that kept running. It is only a hint.

@@ -7,6 +7,7 @@ use picket_channel::text;
 use picket_config::Config;
 use picket_format::Level;
 use picket_graph::Network;
+use picket_history::{Action, Answer, Entry, clock};
 use picket_log::Log;
 use picket_router::{Backlog, Directory, Profile, Settings};
 use picket_transport::Prepared;
@@ -140,6 +141,7 @@ impl Standing {
             floating,
         };
         instance.moving.brief(&active);
+        record_start(&active.journal);
 
         // All listen before any worker runs: a connection that is being resumed blocks the port.
         let open = |each: Prepared| each.open(active.journal.log.gate(), active.floating.clone());
@@ -171,5 +173,16 @@ impl Standing {
         instance.spawn("gossip", duties::graph::sync);
         instance.spawn("checkpoints", duties::checkpoints::keep);
         Ok(())
+    }
+}
+
+/// Nothing can be logged while the cluster is stopped, so the first active records `picket start`.
+fn record_start(journal: &Journal) {
+    if journal.log.follows_stop() {
+        let (id, unix_ms, (token, request)) =
+            (rand::random(), clock::unix_ms(), Default::default());
+        let action = Entry::Action(Action { id, unix_ms, token, call: "Start".into(), request });
+        let answer = Entry::Answer(Answer { id, unix_ms, error: None });
+        journal.append_with(Default::default(), vec![action, answer]);
     }
 }

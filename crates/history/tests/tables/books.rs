@@ -246,6 +246,7 @@ fn the_books_add_up_after_the_manifest_is_written_off() {
     host.add(deposit(6_000, 30));
     host.lose(TableId::Forwards, 0);
     fs::remove_file(host.archive.shelf().path(host.history.manifest().unwrap())).unwrap();
+    fs::remove_file(host.folder.path().join("spare-manifest")).unwrap();
     host.restart();
     assert_eq!(host.write_off_all(2_037).losses[0].change_msat, 2_007);
     host.fold(24);

@@ -109,7 +109,7 @@ impl Accounts for Ties {
         limit: usize,
         wanted: &(dyn Fn(&Action) -> bool + Sync),
     ) -> Result<Vec<(Action, Option<Answer>)>, Failure> {
-        self.ledger(|archive, history| archive.actions(history, unix_ms, limit, wanted))
+        self.ledger(|archive, history| archive.actions(history, unix_ms.clone(), limit, wanted))
     }
 
     fn visit_failures(&self, visit: &mut dyn FnMut(&Failed)) {

@@ -180,7 +180,7 @@ impl Node for Ties {
         skip: u64,
         limit: usize,
     ) -> Result<Vec<Forward>, Failure> {
-        self.ledger(|archive, history| archive.forwards(history, selection, skip, limit))
+        self.ledger(|archive, history| archive.forwards(history, selection.clone(), skip, limit))
     }
 
     fn earned_msat(&self, unix_ms: u64) -> Result<u64, Failure> {

@@ -15,6 +15,7 @@ use picket_channel::Height;
 use picket_config::{CREDENTIAL, Config, ConfigArg, Files, HostId, MemberConfig, Sealed, Service};
 use picket_format::Level;
 use picket_log::{Head, Observed, Observer};
+use picket_store::Report;
 
 use self::leftovers::Leftovers;
 
@@ -74,6 +75,8 @@ fn check(args: Check) -> Result<()> {
     crate::fencing::check(&config).context("run this check as root; if you did, mend the host")?;
     picket_store::check_cluster(&config)?;
     check_others(&member)?;
+    picket_chain::probe(&config.chain, config.network.bitcoin(), &Default::default())
+        .context("this host could not take over, since no `[[chain]]` serves it")?;
     let (head, leftovers) = read_log(&config)?;
     if config.entry.is_some() {
         crate::entry::check_level(&head.level.into())?;
@@ -132,6 +135,13 @@ fn check_others(config: &MemberConfig) -> Result<()> {
     let client = picket_mesh::Client::new(&config.tls()?);
     let reports = runtime.block_on(picket_store::reports(config, &client));
     picket_store::ensure_linked(&reports)?;
+    let own = reports.iter().find(|(id, _)| *id == config.id).and_then(|(_, it)| it.as_ref().ok());
+    ensure!(
+        !own.is_some_and(Report::is_healthy) || picket_store::is_founded(config.clone()),
+        "`data_dir`: {} does not hold the store that runs on this machine, so a restart would begin \
+         with an empty disk",
+        config.data_dir.display()
+    );
     for (host, report) in reports.into_iter().filter(|(id, _)| *id != config.id) {
         let report =
             report.with_context(|| format!("bring back the store member of {host} first"))?;
@@ -191,6 +201,21 @@ fn read_log(config: &Config) -> Result<(Head, Leftovers)> {
 
 #[cfg(test)]
 mod tests {
+    #[test]
+    fn a_seed_that_only_a_credential_opens_gets_the_manuals_command() {
+        let (folder, hosts) =
+            (tempfile::tempdir().unwrap(), [1, 2, 3].map(|n| [127, 0, 0, n].into()));
+        let mut args =
+            picket_config::init::Args::regtest(folder.path(), hosts, "http://127.0.0.1:1");
+        args.seal = true;
+        let [written, ..] = picket_config::init::write(&args).unwrap();
+        let refusal = super::check_secrets(&super::Config::load(&written.path).unwrap());
+        let refusal = refusal.unwrap_err().to_string();
+        let command = refusal.split('`').nth(1).unwrap();
+        assert!(command.starts_with("sudo systemd-run") && !command.contains("--uid"), "{refusal}");
+        assert!(include_str!("../../../../docs/operating/seed.md").contains(command));
+    }
+
     #[test]
     fn a_rolling_upgrade_is_from_the_last_release_on() {
         let verdicts = ["0.5.0", "", "0.6.0", "0.10.1", "1.0.0"].map(super::rolls_from);

@@ -273,3 +273,28 @@ async fn a_machine_that_returns_while_its_successor_is_awaited_is_not_taken_for_
     let refusal = std::io::read_to_string(command.0.stderr.take().unwrap()).unwrap();
     assert!(refusal.contains("may lack some of the history"), "{refusal}");
 }
+
+#[tokio::test]
+async fn a_power_loss_after_only_the_old_machine_has_saved_its_replacement_needs_nobody() {
+    let mut cluster = Cluster::at_level_two().await;
+    let seat = cluster.prepare(ALL[2].into(), 4).await;
+    let wish = Wish { change: Change::Replace(seat), is_trial: false };
+    let (config, old) = (cluster.config(FIRST).member(), cluster.config(ALL[2]).path.clone());
+    eventually("the old machine to be told", async || {
+        for host in ALL {
+            _ = picket_store::ask_for_change(&config, &cluster.mesh, host.into(), &wish).await;
+        }
+        MemberConfig::load(&old).unwrap().ensure_member().err()
+    })
+    .await;
+    for host in ALL[2].others() {
+        cluster.kill_host(host).await;
+        let config = cluster.config(host);
+        for folder in [config.data_dir.clone(), config.path.with_file_name("learned")] {
+            fs::remove_file(folder.join("members.json")).ok();
+        }
+    }
+    ALL[2].others().into_iter().for_each(|host| cluster.start(host));
+    let _new = cluster.start_new("4");
+    cluster.write(FIRST, "new").await;
+}

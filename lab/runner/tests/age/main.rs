@@ -2,6 +2,7 @@
 
 mod arbiters;
 mod conversion;
+mod damage;
 
 use std::fs;
 use std::path::{Path, PathBuf};

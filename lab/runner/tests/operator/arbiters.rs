@@ -102,6 +102,7 @@ fn a_planned_stop_of_five_raises_no_doubt_and_three_failures_stop_the_node_until
         scenario.eventually("the start", || scenario.with_receipt("start").then_some(()));
         wait_until_whole(scenario);
         assert!(!has_doubt(scenario));
+        wait_for_rows(scenario, "actions", |rows| rows.iter().any(|row| row["call"] == "Start"));
 
         let active = scenario.testbed.active();
         let [second, third] = active.others().map(MemberId::from);
