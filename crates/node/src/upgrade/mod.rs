@@ -142,6 +142,11 @@ fn check_others(config: &MemberConfig) -> Result<()> {
          with an empty disk",
         config.data_dir.display()
     );
+    let is_ready = |host| {
+        let instance = config.address(host, Service::NodeMesh);
+        let answer = runtime.block_on(client.get_json(instance, HOST_PATH, INSTANCE_WITHIN));
+        answer.map(|Host { protects, .. }| protects != Some(false))
+    };
     for (host, report) in reports.into_iter().filter(|(id, _)| *id != config.id) {
         let report =
             report.with_context(|| format!("bring back the store member of {host} first"))?;
@@ -154,17 +159,11 @@ fn check_others(config: &MemberConfig) -> Result<()> {
         if config.is_arbiter() || HostId::of(host).is_none() {
             continue;
         }
-        let instance = config.address(host, Service::NodeMesh);
         let began = Instant::now();
-        // One that has just restarted needs a moment.
-        loop {
-            let answer =
-                runtime.block_on(client.get_json(instance.clone(), HOST_PATH, INSTANCE_WITHIN));
-            let Host { protects, .. } =
-                answer.with_context(|| format!("bring back picket-node on {host} first"))?;
-            if protects != Some(false) {
-                break;
-            }
+        // One that has just restarted needs a moment. If this host is not ready either, its restart may be the cure.
+        while !is_ready(host).with_context(|| format!("bring back picket-node on {host} first"))?
+            && is_ready(config.id).unwrap_or(true)
+        {
             ensure!(
                 began.elapsed() < READY_WITHIN,
                 "{host} is not ready; `picket status` says why"

@@ -32,8 +32,20 @@ fn kind(path: &Path) -> PathBuf {
     }
 }
 
-/// Restarts a standby once for each kind of file. `damage` is also given the file's first bytes.
-fn damage_each(damage: fn(&mut Vec<u8>, Option<&Vec<u8>>)) {
+/// It is also given the file's first bytes.
+type Damage = fn(&mut Vec<u8>, Option<&Vec<u8>>);
+
+const DAMAGES: [Damage; 3] = [
+    |bytes, old| *bytes = old.cloned().unwrap_or_default(),
+    |bytes, _| bytes.truncate(middle(bytes)),
+    |bytes, _| {
+        let place = middle(bytes);
+        bytes[place] ^= 1;
+    },
+];
+
+#[test]
+fn any_file_may_be_an_old_copy_or_lose_its_end_or_have_a_flipped_bit() {
     isolated(|| {
         let scratch = tempfile::tempdir().unwrap();
         let age = Age { attempts: 130_000, closed_channels: 10 };
@@ -47,11 +59,13 @@ fn damage_each(damage: fn(&mut Vec<u8>, Option<&Vec<u8>>)) {
         kinds.sort();
         kinds.dedup();
         assert!(kinds.len() >= 8, "{kinds:?}");
-        for damaged in kinds {
+        for (damage, damaged) in
+            DAMAGES.iter().flat_map(|it| kinds.iter().map(move |kind| (it, kind)))
+        {
             println!("{}", damaged.display());
             let stop = strike(scenario, Target::Host(host), Action::Kill);
             for (path, mut bytes) in files_of(scenario, host) {
-                if kind(&path) == damaged {
+                if kind(&path) == *damaged {
                     damage(&mut bytes, old.get(&path));
                     fs::write(path, bytes).unwrap();
                 }
@@ -70,22 +84,4 @@ fn damage_each(damage: fn(&mut Vec<u8>, Option<&Vec<u8>>)) {
 /// The store's log ends in zeros that it has yet to use.
 fn middle(bytes: &[u8]) -> usize {
     bytes.iter().rposition(|byte| *byte != 0).unwrap_or(0) / 2
-}
-
-#[test]
-fn any_file_may_have_a_flipped_bit() {
-    damage_each(|bytes, _| {
-        let place = middle(bytes);
-        bytes[place] ^= 1;
-    });
-}
-
-#[test]
-fn any_file_may_lose_its_end() {
-    damage_each(|bytes, _| bytes.truncate(middle(bytes)));
-}
-
-#[test]
-fn any_file_may_be_an_old_copy() {
-    damage_each(|bytes, old| *bytes = old.cloned().unwrap_or_default());
 }

@@ -3,17 +3,17 @@
 use std::fs;
 
 use picket_lab::{Scenario, Setup};
-use picket_simchain::Service;
-use picket_testbed::isolated;
+use picket_testbed::{Service, isolated};
+use serde_json::Value;
 
-use crate::wait_for_standbys;
+use crate::{wait_for_rows, wait_for_standbys};
 
 #[test]
 fn the_check_refuses_a_wrong_data_dir_a_dead_source_and_standbys_that_are_not_ready() {
     isolated(|| {
         let scenario = &Scenario::start(Setup::with_peers(1));
         wait_for_standbys(scenario);
-        let host = scenario.testbed.active();
+        let [host, other] = scenario.testbed.active().others();
         let await_verdict = |words: &str| {
             scenario.eventually(words, || {
                 let check = scenario.testbed.command(host, &["upgrade", "check"]).output().unwrap();
@@ -23,21 +23,35 @@ fn the_check_refuses_a_wrong_data_dir_a_dead_source_and_standbys_that_are_not_re
         };
         await_verdict("can restart");
 
-        let path = scenario.testbed.config_path(host);
-        let sound = fs::read_to_string(&path).unwrap();
-        for (key, value, words) in
-            [("data_dir", "/mistyped", "`data_dir`"), ("url", "http://127.0.0.1:1", "`[[chain]]`")]
-        {
+        let path = |host| scenario.testbed.config_path(host);
+        let set = |host, (key, value): (&str, &str)| {
             let edit = |line: &str| match line.starts_with(&format!("{key} =")) {
                 true => format!("{key} = {value:?}\n"),
                 false => format!("{line}\n"),
             };
-            fs::write(&path, String::from_iter(sound.lines().map(edit))).unwrap();
+            let text = fs::read_to_string(path(host)).unwrap();
+            fs::write(path(host), String::from_iter(text.lines().map(edit))).unwrap();
+        };
+        let (sound, dead_source) = (fs::read(path(host)).unwrap(), ("url", "http://127.0.0.1:1"));
+        for (setting, words) in
+            [(("data_dir", "/mistyped"), "`data_dir`"), (dead_source, "`[[chain]]`")]
+        {
+            set(host, setting);
+            await_verdict(words);
+            fs::write(path(host), &sound).unwrap();
+        }
+
+        // Once this host has the same fault, its restart is the cure.
+        for (faulty, words) in [(other, "is not ready"), (host, "can restart")] {
+            set(faulty, dead_source);
+            scenario.testbed.restart(faulty, Service::Node, None).unwrap();
+            let is_faulty = |row: &&Value| row.to_string().contains("127.0.0.1:1");
+            let count = 1 + usize::from(faulty == host);
+            wait_for_rows(scenario, "status", |rows| {
+                rows.iter().filter(is_faulty).count() == count
+            });
+            fs::write(path(host), &sound).unwrap();
             await_verdict(words);
         }
-        fs::write(&path, sound).unwrap();
-
-        (0..3).for_each(|source| scenario.chain.set_service(source, Service::CutOff).unwrap());
-        await_verdict("is not ready");
     });
 }
