@@ -1,6 +1,6 @@
 # audit-4: an arbiter that is short of disk deletes its deposits
 
-Rank 3. Open.
+Rank 3. Fixed for the files that guard funds.
 
 **Found** by an independent tester, a model.
 
@@ -8,6 +8,9 @@ Rank 3. Open.
 
 **Cause.** A file that a fold or a merge replaced is removed whether or not that arbiter holds its successor.
 
-**Fix.** Not attempted.
+**Fix.** A segment or a run of HTLCs stays until that arbiter has every run of HTLCs that replaces it. A penalty that meets a gap searches those files too, since nothing else could use them.
+Replaced runs of the other tables still go: no reader could verify them, and their room may be what the successors need.
 
-**Test.** None yet.
+**Cost.** A penalty with a gap asks each arbiter for its list, and makes 35 small reads to find each run's end.
+
+**Tests.** `an_arbiter_keeps_htlcs_until_it_has_their_run_and_its_damaged_files_are_replaced` and `a_penalty_finds_the_htlcs_of_a_lost_run_in_an_arbiters_older_one`.

@@ -34,3 +34,4 @@ deletes the hosts' record first, and fails without that.
 
 **Left.** For a segment from level 1 that is not converted yet, if no host has a record, because the gap is older than the upgrade or all three lost that file too, only the vote among the copies remains. Nothing else then says what
 the bytes were, so no fix is possible. `damage_below_a_gap_that_is_older_than_the_record_of_hashes_is_seen` is expected to fail.
+The write-off names each segment that it keeps in that way: `a_write_off_names_the_segments_that_it_keeps_without_a_hash`.

@@ -43,7 +43,7 @@ It resumes in doubt, and stops once a later member reaches it.
 
 That takes a restore of `/etc/picket` with the data on each machine that stayed, and that no replaced machine was told or had its settings erased.
 
-**The storm** spares retired disks, which keeps it inside that limit.
+**The storm** strikes retired disks too.
 
 **Tests:** three searches in `model/rosters.rs`; `three_hosts_from_before_the_arbiters_wait_for_them`, `with_their_settings_put_back_too_they_stop_once_an_arbiter_is_heard`,
 `two_replaced_machines_give_no_floor_although_one_was_wiped`, `a_removed_arbiter_is_told_so_and_cannot_talk_its_way_back_in`.

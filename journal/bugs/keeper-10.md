@@ -1,6 +1,6 @@
 # keeper 10: a merge deleted files under a running report
 
-Rank 3. Open.
+Rank 3. Fixed.
 
 **Found** by a tester, a model, on 0.7.0. On a disk with little to spare, `picket actions` said that history was missing on all three hosts.
 
@@ -9,4 +9,8 @@ Rank 3. Open.
 **A failed attempt.** The files of a manifest that a query still held stayed for up to 15 minutes. With reports running on the tester's small disk, the next fold then did not come in 90 s,
 in two runs of two, probably for want of that room. That is worse than a report that must be repeated, so it was undone.
 
-**Test.** `a_disk_that_is_short_of_room_keeps_the_files_that_a_query_reads` is expected to fail.
+**Fix.** The node repeats a query that fails while the manifest changes, on the new one. No file stays longer.
+
+**Cost.** On such a disk a report can take twice as long. One that outlasts every fold runs until its caller hangs up.
+
+**Test.** `a_query_whose_files_are_deleted_under_it_is_answered_from_their_successors`. It replaces a test that asked for the failed attempt.

@@ -12,4 +12,5 @@ Rank 3. Fixed.
 
 **Test.** `an_entry_is_refused_until_the_upgrade_is_finished`. Only the tester's script tries the network.
 
-**Left.** A wrong `data_dir` looks like an empty disk, and passes. No chain source is called.
+**Later.** A wrong `data_dir` and a dead source passed too. The check now wants a store there while this machine's member is healthy, and one source that answers: `lab/runner/tests/operator/upgrade_check.rs`.
+A `data_dir` that names an old copy still passes, and that member then catches up as any old disk does.

@@ -26,6 +26,9 @@ is over a day old. An invoice that is dated over a day ahead is always refused.
 **At level 2** the log keeps each segment's paid hashes until they are in a run, and a segment that is written off is folded with them. So a paid hash is refused whatever its date,
 and no other is in doubt. `a_paid_hash_outlasts_its_segment_and_no_other_is_in_doubt` fails without that record.
 
-**Left.** Where the hashes themselves are lost on all three hosts, the rule of dates is all there is, with its flaw. That is a segment of level 1, a block of the Hashes table,
-or a segment that stayed lost while 25,000 later hashes pushed its own out of the log.
-`a_paid_hash_outlasts_a_segment_of_level_1` is expected to fail. It shows the lost hash, and not the second payment.
+**If a run of hashes or the manifest is written off,** a payment also looks in every run of hashes on that host's disk, listed or not, and in the payments' own table. A hash that either shows as paid is refused whatever its date.
+Each process reads that table once for each lost run. `no_lost_run_makes_a_paid_hash_look_new` and `a_lost_manifest_makes_no_paid_hash_look_new` show it.
+
+**Left.** The rule of dates is all there is for a segment of level 1, for one that stayed lost while 25,000 later hashes pushed its own out of the log, and where both tables are lost.
+Two histories that differ only in the hash paid there then leave the same files. So the node would have to refuse every invoice for good, or ask for an override at each payment, which LND's calls cannot carry.
+`--accept-data-loss` is that override, given once. `a_paid_hash_outlasts_a_segment_of_level_1` is expected to fail. It shows the lost hash, and not the second payment.

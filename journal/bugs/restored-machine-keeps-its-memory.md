@@ -27,4 +27,7 @@ would nearly close it. The line's wording is no stable interface either.
 
 An independent tester, a model, installed the package on Debian 12 under QEMU 7.2, saved the running machine, and loaded it with a new generation id. Both services
 exited with 75, systemd started them again, and the member asked the others before it voted. That was one run, and the window was not measured.
-It used the standard kernel, 6.1.0-50. The cloud kernel of that version is built without `CONFIG_VMGENID`, so there nothing can be noticed, and Picket does not say so. The manual gives a check.
+It used the standard kernel, 6.1.0-50. The cloud kernel of that version is built without `CONFIG_VMGENID`, so there nothing can be noticed. Both services now say so at their start, on x86:
+`a_virtual_machine_needs_both_the_driver_and_its_device` shows it on a made-up `/sys`. That warns, and narrows nothing by itself.
+
+**Not built.** No machine here has a vmclock to test its counter on. Taking a jump of the wall clock for a revert needs no device, but one step of a shared time server would then count as a power loss of all hosts, and put every channel in doubt.

@@ -10,4 +10,4 @@ Rank 3. Fixed.
 
 **Fix.** The manual and the first error give the form that has both.
 
-**Test.** Only the tester's script, which needs systemd.
+**Test.** `a_seed_that_only_a_credential_opens_gets_the_manuals_command`. Only the tester's script, which needs systemd, runs that command.

@@ -10,4 +10,4 @@ Rank 3. Fixed.
 
 **Fix.** It reads what each says of itself, and gives one that has just restarted 15 s.
 
-**Test.** Only the tester's script.
+**Test.** `lab/runner/tests/operator/upgrade_check.rs`.
