@@ -26,8 +26,8 @@ pub struct Report {
     pub generation: Generation,
     /// The latest that it knows, if the members have ever changed.
     pub roster: Option<Roster>,
-    /// Whether its log has a later one, which counts already but has yet to commit.
-    pub has_pending_step: bool,
+    /// The version of the last one in its log, which may have yet to commit.
+    pub logged_version: u32,
     /// The healthy members that it does not hear, once its caller has [compared](Self::note_cuts) the reports.
     pub cut_from: Members,
     /// The witnesses of its pact. 0.6.0 names its one only in `status`.

@@ -20,9 +20,9 @@ impl Member {
         self.roster.as_ref().map(|(_, roster)| roster)
     }
 
-    /// Whether its log has a step of a change that is not known to have committed. The step counts already.
-    pub fn has_pending_step(&self) -> bool {
-        self.voters() != self.voters_at(self.node.raft.raft_log.committed)
+    /// The version of the last roster in its log. That counts already, whether or not it has committed.
+    pub fn logged_version(&self) -> u32 {
+        self.voters().version
     }
 
     /// The roster of this version has committed, as this machine's own file says or another has told it.

@@ -126,11 +126,13 @@ fn show(config: &Config, changer: &Changer, json: bool) -> Result<()> {
         }
         describe_layout(config);
     }
+    // A follower learns late that a step has committed, so any member's word for it is enough.
+    let roster: Roster = machines.roster();
+    let mut logged = reports.iter().flat_map(|(_, report)| report).map(|it| it.logged_version);
     ensure!(
-        !reports.iter().flat_map(|(_, report)| report).any(|it| it.has_pending_step),
+        logged.all(|version| version <= roster.voters.version),
         "a change of members has begun, and has yet to commit; see `picket store status`"
     );
-    let roster: Roster = machines.roster();
     roster.unfinished().map_or(Ok(()), |change| Err(anyhow::anyhow!(change)))
 }
 

@@ -187,7 +187,7 @@ impl<'a> Driver<'a> {
         let mut report = self.report.lock();
         (report.status, report.is_loading) = (Some(self.member.status()), self.member.is_loading());
         report.contradicted_by = self.member.contradicted_by();
-        report.has_pending_step = self.member.has_pending_step();
+        report.logged_version = self.member.logged_version();
         report.witnesses = self.member.witnesses();
         (report.members, report.roster) = (self.machines.members(), self.machines.checked_roster());
         let state = report.to_string();
