@@ -68,3 +68,31 @@ fn keep<T>(figure: &Mutex<Option<T>>, rpc: &Rpc, job: Job, answer: Result<T>) {
         *figure.lock() = answer.ok();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use picket_config::ChainEndpoint;
+    use picket_simchain::{Args, CREDENTIALS, Server, Service};
+
+    use super::*;
+
+    #[test]
+    fn a_source_that_restarts_between_two_calls_keeps_its_estimates() {
+        let listen = vec!["127.0.0.1:0".parse().unwrap()];
+        let server = Server::start(Args { listen, block_ms: 0 }).unwrap();
+        let credentials = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&credentials, CREDENTIALS).unwrap();
+        let rpc = Rpc::ungated(ChainEndpoint {
+            url: format!("http://{}", server.addresses()[0]).parse().unwrap(),
+            credentials_file: Some(credentials.path().into()),
+        });
+        let rates = Rates::default();
+        let has_estimates = |service| {
+            server.client().set_service(0, service).unwrap();
+            rates.read_estimates(&rpc);
+            rates.get(&rpc).1
+        };
+        let services = [Service::Normal, Service::WarmingUp, Service::WithoutEstimates];
+        assert_eq!(services.map(has_estimates), [true, true, false]);
+    }
+}

@@ -30,6 +30,8 @@ use super::socket::GatedConnector;
 const VERDICTS: [i64; 6] = [-5, -8, -22, -25, -26, -27];
 /// The code for a block whose body it lacks, and for an argument too many.
 const MISCELLANEOUS: i64 = -1;
+/// Its answer to every call while it starts, which says nothing of what it can do.
+const IN_WARMUP: i64 = -28;
 /// bitcoind may answer with all of a method's help.
 const MAX_ERROR_CHARS: usize = 200;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -353,6 +355,7 @@ impl Reply {
         };
         let (code, message) = (error["code"].as_i64().unwrap_or(0), error["message"].to_string());
         let text = format!("error {code}: {message:.MAX_ERROR_CHARS$}");
+        ensure!(code != IN_WARMUP, text);
         if VERDICTS.contains(&code) { bail!(Refused(text)) } else { bail!(Unable(code, text)) }
     }
 }
