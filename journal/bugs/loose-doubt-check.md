@@ -1,18 +1,17 @@
-# The check let any channel's doubt excuse a waiting forward
+# The check let a doubt excuse a waiting forward
 
-A bug of the checker. Fixed, but for what is left.
+A bug of the checker. Fixed.
 
 **Found** by a model that read the history of the tests.
 
 **Showed.** Since `f69c4f66`, a payer could wait for a closed channel if any channel was in doubt at any time after an outage had begun.
 
-**Cause.** The client recorded only how many channels were in doubt.
+**Cause.** Three waiting payers were taken for a false alarm. They were [a bug of the node's](closed-sibling-holds-forwards.md).
 
-**Fix.** It records the state of each. A host must show a new doubt between that outage's start and the next one's. From then on, every list that has the closed channel must have it in doubt.
+**Fix.** The excuse is gone. The node ends such a wait once a close that its log accounts for is final, and no run of the check loses a committed state.
 
-**Test.** The class `Doubt` in `lab/check/test_forms.py`. Four cases failed with the loose rule: another channel's doubt, one that ended, an earlier outage's and a later one's.
+**The first version** kept the excuse for a channel that had itself stayed in doubt. No list shows a closed channel, so it had to infer that from the others.
 
-**Cost.** About 2 MB more of record a minute. `judge` no longer reads records that have only the counts.
+**Test.** `test_a_doubt_excuses_no_wait_for_a_closed_channel` in `lab/check`.
 
-**Left.** `picket channels` omits a closed channel, so one that closes during the outage is never shown in doubt. A doubt falls on all channels at once, and the check infers it from the others.
-The record does not show whether the log accounts for a close, so the check does not ask that such a wait ends at six confirmations.
+**Cost.** `judge` does not read records of that first version, which list each channel's doubt.

@@ -20,15 +20,13 @@ from strike import Striker
 
 
 def run(options: argparse.Namespace) -> int:
-    starts_at_level_2 = options.arbiters or options.changes or options.aged
-    if options.upgrade_from and (starts_at_level_2 or options.entry not in (None, "segment")):
-        raise SystemExit("The last release has no arbiters or zones, and reads no folded history.")
+    if options.upgrade_from and options.aged:
+        raise SystemExit("An aged history is of today's format, which the last release may lack.")
     folder: Path = options.folder.resolve()
     folder.mkdir(parents=True)
     is_attached = "--attach" in options.lab_options
     workload = folder / "workload.toml"
-    arbiters, upgrades = options.arbiters or options.changes, bool(options.upgrade_from)
-    form = plan.Form(options.entry, arbiters, options.aged, upgrades, is_attached)
+    form = plan.Form(options.entry, options.arbiters or options.changes, options.aged, is_attached)
     workload.write_text(plan.workload(options.seed, options.seconds, form))
     picket, lab = (str(options.programs.resolve() / name) for name in ("picket", "picket-lab"))
     client = [sys.executable, str(Path(__file__).resolve().parent), "client", str(folder), picket]

@@ -1,6 +1,7 @@
 """The time that a peer itself adds to a channel's resumption."""
 
 from bisect import bisect_left
+from math import inf
 
 from availability import faults
 from record import Record
@@ -10,8 +11,17 @@ ROUND_TRIPS = 8
 
 
 def is_healthy(channel: Channel) -> bool:
-    """The record does not say when a peer that comes and goes was away, so it never counts."""
+    """For the whole run."""
     return channel.is_open and bool(channel.facts["steady"])
+
+
+def healthy_until(channel: Channel, at: float) -> float:
+    """When its peer next leaves of its own accord, or a past time if it is not healthy at `at`."""
+    if is_healthy(channel):
+        return inf
+    if not channel.is_open or channel.facts["slow"] or "away" not in channel.facts:
+        return -inf
+    return min((left for left, back in channel.facts["away"] if at < (back or inf)), default=inf)
 
 
 class Allowances:

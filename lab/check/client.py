@@ -356,7 +356,7 @@ class Client:
             (2, partial(self.call, "address", "wallet", "address")),
             (3, partial(self.read_forwards, "forwards", "--since", "2s")),
             (3, partial(self.call, "balance", "balance")),
-            (3, partial(self.call, "in doubt", "channels", keep=doubts)),
+            (3, partial(self.call, "in doubt", "channels", keep=count_in_doubt)),
             *(
                 (0.5, partial(self.while_loaded, partial(self.trade, channel)))
                 for channel in self.traders
@@ -391,8 +391,8 @@ def parse(table: str) -> Rows:
     return list(csv.DictReader(io.StringIO(table)))
 
 
-def doubts(channels: Rows) -> dict[str, bool]:
-    return {row["channel"]: row["state"] == "in-doubt" for row in channels}
+def count_in_doubt(channels: Rows) -> int:
+    return sum(row["state"] == "in-doubt" for row in channels)
 
 
 def role_in(metrics: str) -> dict[str, int]:

@@ -7,7 +7,6 @@ from enum import Enum
 from itertools import chain
 from math import inf
 
-import doubt
 from finding import Result
 from money import describe
 from penalties import must_be_punished
@@ -27,7 +26,6 @@ class Fate(Enum):
     RETURNED = "returned"
     TIMED_OUT = "timed out on chain"
     WAITING = "not yet expired"
-    DOUBTED = "held by a doubt"
     UNCLAIMED = "unclaimed"
     FORFEIT = "with a cheat"
 
@@ -108,15 +106,11 @@ def endings(record: Record) -> dict[int, Ending]:
         is_owed = went is Fate.CLAIMED or (went is Fate.PAID and not is_small)
         is_collected = came in (Fate.PAID, Fate.CLAIMED, Fate.FORFEIT)
         is_forgone = is_small and went in (Fate.PAID, Fate.CLAIMED) and not is_collected
-        is_waiting = not outgoing and incoming.settled is None and incoming.channel.is_open
-        is_early = last_height(record) < incoming.expiry
-        if is_waiting and is_early and doubt.holds(record, incoming, destination):
-            went = Fate.DOUBTED
         if incoming.channel.is_open:
             is_expiring = went is Fate.TIMED_OUT and (
                 last_height(record) <= outgoing[0].expiry + PATIENCE
             )
-            may_wait = went in (Fate.WAITING, Fate.DOUBTED) or is_expiring
+            may_wait = went is Fate.WAITING or is_expiring
             is_right = incoming.settled if is_owed else incoming.settled is not None or may_wait
         else:
             is_right = is_small or not is_owed or is_collected
@@ -140,7 +134,7 @@ def payments_end(record: Record) -> Result:
         result.expect(ending.is_right, ending.story)
     seen = Counter(fate for ending in ended for fate in (ending.came, ending.went))
     forgone = [ending.forgone_sat for ending in ended if ending.forgone_sat is not None]
-    shown = (Fate.CLAIMED, Fate.TIMED_OUT, Fate.WAITING, Fate.DOUBTED)
+    shown = (Fate.CLAIMED, Fate.TIMED_OUT, Fate.WAITING)
     result.figure = ", ".join(f"{seen[kind]} {kind.value}" for kind in shown)
     result.figure += f", {len(forgone)} too small to claim ({sum(forgone):,} sat)"
     return result

@@ -95,6 +95,7 @@ def superseded_is_silent(record: Record) -> Result:
     A slow reader's bytes lose their arrival times while they wait, and prove nothing. A floating
     address or a relay hides the host, and a successor may carry the connection on. But it does so
     only from rest, so all up to the last `channel_reestablish` falls within one term, of any host.
+    The captured packets name the host that made each, and cover all the rest.
     """
     spans, result, slow = terms(record), Result(), record.slow_peers
     spans[HIDDEN] = [span for own in spans.values() for span in own]
@@ -106,7 +107,7 @@ def superseded_is_silent(record: Record) -> Result:
         if c.peer not in slow
     ]
     heard += [(tx.host, tx.at, tx.at) for tx in record.transactions if tx.host]
-    for host, first, last in heard:
+    for host, first, last in [*heard, *record.end.get("senders", [])]:
         result.expect(
             any(start <= first and last <= end + WIRE_S for start, end in spans[host]),
             f"{host} spoke from {record.when(first)} to {record.when(last)}, outside its epochs",

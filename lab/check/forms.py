@@ -17,7 +17,7 @@ FORMS = {
 }
 # The lab's peers have no LND to move from, so this form is a trial of lab/interop.
 IMPORTED = "imported"
-MOVE = ["--trials", "moving", "--pairs", "2", "--takeovers", "12"]
+MOVE = ["--trials", "moving", "--channels", "36", "--takeovers", "12"]
 
 ROW = re.compile(r"\| (.+?) \| (safety|timing) \| ([\d,]+) \| (\S+) \| (.*) \|")
 STEP = re.compile(r"(passed|FAILED|NOT RUN): (.*)")

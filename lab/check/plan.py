@@ -22,6 +22,7 @@ FORGETTING_GAP_S = 60
 DOUBLED_SHARE = 0.5
 # The rolling upgrade has the start of a run to itself.
 UPGRADE_S = 65
+NO_QUORUM_S = 4
 # Each class's round trip, in ms: on one site, and across the internet.
 NEAR = {"exchange": 3, "router": 25, "stubborn": 40, "phone": 120}
 FAR = {"exchange": 30, "router": 120, "stubborn": 450, "phone": 150}
@@ -60,7 +61,6 @@ class Form:
     entry: str | None = None
     arbiters: bool = False
     aged: bool = False
-    upgrades: bool = False
     is_attached: bool = False
 
 
@@ -104,6 +104,18 @@ def faults(seconds: int, rng: random.Random, deck: list[str], gap_s: float) -> I
             return
 
 
+def with_a_lost_quorum(drawn: list[Table]) -> list[Table]:
+    """A run in which the store never lacks a quorum would leave a promise untested."""
+    majority = (fault for fault in drawn if fault["target"] == "store_majority")
+    losses = (fault for fault in majority if fault["action"] != "slow_disk")
+    if not drawn or any(float(fault["for_s"]) >= NO_QUORUM_S for fault in losses):
+        return drawn
+    middle = len(drawn) // 2
+    loss: Table = {"at_s": round(float(drawn[middle]["at_s"]) - 0.07, 2), "for_s": NO_QUORUM_S}
+    loss |= {"target": "store_majority", "action": "freeze"}
+    return [*drawn[:middle], loss, *drawn[middle:]]
+
+
 def doubled(fault: Table, rng: random.Random) -> list[Table]:
     """The fault as it is, or on two of five machines at once. A majority stays three."""
     is_kept = fault["action"] == "handover" or fault["target"] == "store_majority"
@@ -122,14 +134,16 @@ def cheats(seconds: int, rng: random.Random) -> Iterator[Table]:
 def workload(seed: int, seconds: int, form: Form) -> str:
     rng = random.Random(seed)
     tables = [("cheats", cheat) for cheat in cheats(seconds, rng)]
+    drawn = []
     for fault in () if form.is_attached else faults(seconds, rng, DECK, MEAN_GAP_S):
-        tables += [("faults", one) for one in (doubled(fault, rng) if form.arbiters else [fault])]
+        drawn += doubled(fault, rng) if form.arbiters else [fault]
+    tables += [("faults", fault) for fault in with_a_lost_quorum(drawn)]
     text = Template(Path(__file__).with_name("workload.toml").read_text())
     values = {
         # Attached hosts have the limits of their own files.
         "default_limits": json.dumps(not form.is_attached),
-        # These begin at the last release's format level.
-        "blinded": 0 if form.is_attached or form.upgrades else BLINDED_SHARE,
+        # They may begin at format level 1.
+        "blinded": 0 if form.is_attached else BLINDED_SHARE,
     }
     lines = [text.substitute(FAR if form.entry else NEAR, seed=seed, seconds=seconds, **values)]
     # With this, the lab applies the round trips to packets.

@@ -7,7 +7,7 @@ from itertools import pairwise
 from math import ceil, inf
 from statistics import median_high as median
 
-from allowance import Allowances, is_healthy
+from allowance import Allowances, healthy_until, is_healthy
 from availability import Clock, Fault, Service, faults, spans
 from finding import Result
 from record import Record
@@ -99,13 +99,13 @@ def most_payments_pass(record: Record) -> Result:
 
 def probes(record: Record) -> Iterator[tuple[float, int, int]]:
     """A payment that was never offered shows no amount, and may have been one."""
-    for at, name, a, b in between_healthy_peers(record):
+    for name, a, b, at in record.end["payments"]:
         incoming, outgoing = record.wire.incoming.get(name), record.wire.outgoing.get(name)
         if outgoing:
             is_probe = outgoing[0].msat == PROBE_MSAT
         else:
             is_probe = incoming is None or 0 <= incoming.msat - PROBE_MSAT < 2000
-        if is_probe:
+        if is_probe and all(at < healthy_until(record.channels[end], at) for end in (a, b)):
             yield at, a, b
 
 
@@ -133,12 +133,13 @@ def most_channels_forward(record: Record) -> Result:
         settled[channel].append((incoming.ended, incoming.offered))
     for times in settled.values():
         times.sort()
-    tried, clock, allowed = list(probes(record)), Clock(record), Allowances(record)
+    tried, clock, allowed = sorted(probes(record)), Clock(record), Allowances(record)
 
     def wait(start: float, channel: Channel) -> Wait:
         times = settled[channel]
         later = times[bisect_left(times, (start,)) :]
         end = next((ended for ended, offered in later if offered >= start), inf)
+        end = min(end, max(start, healthy_until(channel, start)))
         less = allowed.round_trips(channel) + allowed.redialling(channel, start, end)
         return start, end, max(0, clock.between(start, end) - less)
 
@@ -150,7 +151,9 @@ def most_channels_forward(record: Record) -> Result:
         channels = {max(pair, key=allowed.round_trips) for pair in ends}
         # Fewer are ordinary payments that happen to have the amount.
         if len(channels) >= min(100, len(record.channels) // 4):
-            each = [wait(start, channel) for channel in channels]
+            timed = ((wait(start, c), healthy_until(c, start)) for c in channels)
+            # A peer that left first counts only if it had waited too long by then.
+            each = [it for it, left in timed if it[1] < left or it[2] > LIMIT_S]
             waits.append(nearly_all(each))
             whole.append(nearly_all([(a, b, clock.between(a, b)) for a, b, _ in each])[2])
         else:

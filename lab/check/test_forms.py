@@ -16,7 +16,6 @@ import past
 import plan
 import service
 from allowance import is_healthy
-from availability import Span
 from record import Call, Json, Record
 from test_promises import END, KIND, LINK, START, TIME, TRUE, Doctored
 from wire import NODE, REESTABLISH, Wire
@@ -61,10 +60,30 @@ class Special(Doctored):
         self.caught_by(api.members_change)
 
     def test_a_doubt_with_no_restart(self) -> None:
-        self.calls["in doubt"], self.end["faults"] = [call("in doubt", {"1x1x0": True})], []
+        self.calls["in doubt"], self.end["faults"] = [call("in doubt", 7)], []
         self.caught_by(doubt.only_with_cause)
-        self.calls["in doubt"] = [call("in doubt", {"1x1x0": False})]
+        self.calls["in doubt"] = [call("in doubt", 0)]
         self.assertEqual(doubt.only_with_cause(self.doctored()).breaches, [])
+
+    def test_a_doubt_excuses_no_wait_for_a_closed_channel(self) -> None:
+        cut = self.doctored()
+        named = closes.confirmed(cut)[0].channel
+        closed = cut.spenders[named.funding].at
+        incoming = next(money.payments(cut))[0]
+        number, payment = next(x for x in enumerate(self.end["payments"]) if incoming.hash in x[1])
+        payment[2], incoming.settled = cut.channels.index(named), None
+        cut.wire.outgoing.pop(incoming.hash, None)
+        self.calls["in doubt"] = [Call("in doubt", "", closed + 6, closed + 6, 7)]
+        with patch("doubt.causes", return_value=[(closed, closed + 5)]):
+            self.assertFalse(closes.endings(cut)[number].is_right)
+
+    def test_late_packets_of_a_host_that_a_relay_hides(self) -> None:
+        over, host = min((end, host) for host, own in epochs.terms(TRUE).items() for _, end in own)
+        with patch.object(Record, "entry", "routed"):
+            for last, breaches in ((over, 0), (over + 0.1, 1)):
+                self.end["senders"] = [[host, START, last]]
+                found = epochs.superseded_is_silent(self.doctored()).breaches
+                self.assertEqual(len(found), breaches)
 
     def test_a_greeting_through_a_relay_that_outlasts_its_epoch(self) -> None:
         line = self.said(NODE, REESTABLISH)[0]
@@ -110,48 +129,13 @@ class StandIn(Doctored):
         self.assertTrue(self.is_caught())
 
 
-class Doubt(Doctored):
-    """A peer cheats in an outage, with the last state that it revoked, and a forward waits."""
-
-    def setUp(self) -> None:
-        super().setUp()
-        self.cut = self.doctored()
-        self.named = closes.confirmed(self.cut)[0].channel
-        self.closed = self.cut.spenders[self.named.funding].at
-
-    def is_held(self, outages: list[Span], *polls: tuple[float, dict[str, bool]]) -> bool:
-        """Times count from the close."""
-        at = self.closed
-        self.calls["in doubt"] = [Call("in doubt", "", at + s, at + s, told) for s, told in polls]
-        with patch("doubt.causes", return_value=[(at + a, at + b) for a, b in outages]):
-            return doubt.holds(self.cut, next(iter(TRUE.wire.incoming.values())), self.named)
-
-    def test_the_channel_was_in_doubt_until_it_closed(self) -> None:
-        self.assertTrue(self.is_held([(0, 5)], (6, {self.named.name: True}), (9, {})))
-
-    def test_it_had_closed_before_any_host_could_show_the_doubt(self) -> None:
-        self.assertTrue(self.is_held([(0, 5)], (6, {"other": True})))
-
-    def test_only_another_channel_was_in_doubt(self) -> None:
-        self.assertFalse(self.is_held([(0, 5)], (6, {self.named.name: False, "other": True})))
-
-    def test_its_doubt_ended(self) -> None:
-        name = self.named.name
-        self.assertFalse(self.is_held([(0, 5)], (6, {name: True}), (9, {name: False})))
-
-    def test_the_doubt_was_of_a_later_outage(self) -> None:
-        self.assertFalse(self.is_held([(0, 5), (30, 35)], (6, {}), (36, {"other": True})))
-
-    def test_the_doubt_was_left_from_an_earlier_outage(self) -> None:
-        self.assertFalse(self.is_held([(0, 5)], (-3, {"other": True}), (6, {"other": True})))
-
-    def test_no_doubt_was_shown_or_it_had_no_cause_before_the_close(self) -> None:
-        self.assertFalse(self.is_held([(0, 5)], (6, {})))
-        self.assertFalse(self.is_held([], (6, {"other": True})))
-        self.assertFalse(self.is_held([(10, 15)], (16, {"other": True})))
-
-
 class Forms(unittest.TestCase):
+    def test_every_plan_takes_the_quorum_away_for_long_enough_to_judge(self) -> None:
+        for seed in range(100):
+            faults = tomllib.loads(plan.workload(seed, 180, plan.Form()))["faults"]
+            losses = [f for f in faults if f["target"] == "store_majority" and "sync_ms" not in f]
+            self.assertTrue(any(f["for_s"] > service.ONSET_S + 1 for f in losses), seed)
+
     def test_every_layout_runs_on_the_shipped_limits(self) -> None:
         for entry in (None, *plan.ENTRIES):
             workload = tomllib.loads(plan.workload(1, 100, plan.Form(entry, arbiters=True)))

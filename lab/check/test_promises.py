@@ -327,11 +327,13 @@ class Breaches(Doctored):
                 idle = next(c for c in cut.channels if c.facts["class"] == kind and is_healthy(c))
                 self.assertTrue(self.is_caught_idle(cut, idle))
 
-    @unittest.expectedFailure
     def test_a_channel_whose_peer_comes_and_goes_and_that_never_forwards(self) -> None:
         cut = self.doctored()
         idle = next(c for c in cut.channels if c.is_open and not c.facts["steady"])
-        self.assertTrue(self.is_caught_idle(cut, idle), "known bug core 21")
+        idle.facts["away"] = [[START - 9, START], [END + 60, None]]
+        self.assertTrue(self.is_caught_idle(cut, idle))
+        idle.facts["away"] = [[f["start"] + 2, f["start"] + 3] for f in self.end["faults"]]
+        self.assertFalse(self.is_caught_idle(cut, idle))
 
     def test_an_outage_that_other_faults_cut_into_pieces(self) -> None:
         self.calls["upgrade"], self.calls["handover"] = [], []

@@ -87,14 +87,17 @@ class Flows:
                 invoice = payee.hold(HTLC_SAT * 1000, preimage)
             except NotImplementedError:
                 return []
-            # A payer with several channels may send several parts.
-            before = {peer: peer.htlcs() if held else 0 for peer in self.peers}
+            before = payer.htlcs() if held else 0
             held.append(Held(payee, preimage, self.payers.submit(payer.pay, invoice)))
-            for peer, count in before.items():
-                until("the HTLC", lambda p=peer, n=count: p.htlcs() > n)  # type: ignore[misc]
+            until("the HTLC", partial(self.has_one_more, payer, before))
         # No program says when both of its commitments have the last one.
         time.sleep(3)
         return held
+
+    def has_one_more(self, payer: Peer, before: int) -> bool:
+        """Only a payer with several channels sends several parts, and both ends have them all."""
+        added = {peer.htlcs() - before for peer in self.peers}
+        return added == {1} or (len(added) == 1 and min(added) > 1 and len(payer.channels()) > 1)
 
     def close(self, peer: Peer, channel: Channel, by_us: bool, force: bool) -> None:
         if by_us:

@@ -104,7 +104,7 @@ class Load:
         return all(abs(a - b) <= most for a, b, most in zip(gains, due, slack_sat, strict=True))
 
     def audit(self, fee_sat: int = FEE_SAT) -> list[int]:
-        """Returns what each peer gained, once payers, payees and balances all agree."""
+        """Returns what each peer was due, once payers, payees and balances all agree."""
         stuck = sum(thread.is_alive() for thread in self.threads)
         expect(not stuck, f"{stuck} payments are stuck")
         # A payer knows its outcome before the last commitments are signed.
@@ -124,4 +124,4 @@ class Load:
             self.agree(gains, list(due.values())),
             f"the peers gained {gains}, not {list(due.values())}",
         )
-        return gains
+        return list(due.values())

@@ -76,7 +76,10 @@ class Machine:
 
     def plug_in(self) -> None:
         # With fixed neighbours, a silent host never turns into a "no route" error.
-        inside = "".join(f"neigh add {SUBNET}.{n} lladdr {mac(n)} dev eth0\n" for n in (1, 2, 3))
+        # The link is up by then, so the answer to a host's packet may have made its entry already.
+        inside = "".join(
+            f"neigh replace {SUBNET}.{n} lladdr {mac(n)} dev eth0\n" for n in (1, 2, 3)
+        )
         inside += "".join(f"route add {address} via {LAB}\n" for address in (*ZONES, ROUTED))
         self.attach(f"link set {self.name} master bridge up\n", inside)
 

@@ -7,6 +7,7 @@ import time
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
+from accounts import Accounts
 from cluster import SERVICES, Cluster
 from load import FEE_SAT, Load
 from machines import Machine, expect, run, send, until
@@ -90,15 +91,10 @@ def take_over(
     picket, peers = network.hub, network.peers
     channels = [channel for peer in peers for channel in peer.channels()]
 
-    def our_balances() -> list[int]:
-        until("our HTLCs to end", lambda: not any(row["htlcs"] for row in picket.ask("channels")))
-        rows = picket.ask("channels")
-        return [sum(row["local_sat"] for row in rows if row["peer"] == it.id) for it in peers]
-
     def refusals() -> list[Json]:
         return picket.ask("failures", "--reason", "ours")
 
-    before, refused_before = our_balances(), refusals()
+    before, refused_before = Accounts(picket, peers), refusals()
     load = Load(peers, lanes=2, pause_s=0.4)
     waits: dict[tuple[str, str], list[float]] = defaultdict(list)
     kept: Counter[tuple[str, str]] = Counter()
@@ -139,9 +135,7 @@ def take_over(
             expect(not closed, f"{closed} closed after a {fault}")
     finally:
         load.stop()
-    gains = load.audit(fee_sat)
-    losses = [then - now for then, now in zip(before, our_balances(), strict=True)]
-    expect(load.agree(gains, losses), f"the peers gained {gains}, and our sides lost {losses}")
+    before.expect_gains(load.audit(fee_sat))
     together(lambda p: until(f"{p.name}'s channel", lambda: p.channels()[0].is_active), peers)
     expect(any(kept.values()) == picket.resumes, f"{kept.total()} connections were kept")
     slips = picket.logged("disconnecting a peer")

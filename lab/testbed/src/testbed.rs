@@ -133,6 +133,13 @@ impl Testbed {
         self.view.ways_out().into_iter().map(|(host, to)| (peer(host, to.into()), host)).collect()
     }
 
+    /// For each connection to a peer and each host that sent data on it, by whichever relay: that host's
+    /// address, and the times of its first and last data.
+    pub fn senders(&self) -> Vec<(IpAddr, [Instant; 2])> {
+        let address = |host: Host| self.config.address(host, picket_config::Service::Health).ip();
+        self.view.senders().into_iter().map(|(host, span)| (address(host), span)).collect()
+    }
+
     /// One for each machine.
     pub fn members(&self) -> picket_config::Members {
         self.config.member().members()

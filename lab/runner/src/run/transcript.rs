@@ -98,7 +98,9 @@ impl Transcript {
         let start = self.unix(clock.0);
         let channels = cluster.channels.iter().map(|channel| {
             let peer = &record.population.peers[channel.peer.0];
+            let away = peer.absences.iter().map(|it| [start + it.from, start + it.until]);
             json!({
+                "away": away.collect::<Vec<_>>(),
                 "id": channel.channel_id[24..].to_lower_hex_string(),
                 "short_id": channel.short_channel_id,
                 "funding": channel.funding.to_string(),
@@ -164,7 +166,11 @@ impl Transcript {
         if let Err(error) = &*self.wire.lock() {
             anyhow::bail!("cannot write the transcript: {error}");
         }
+        let senders = cluster.testbed.senders().into_iter();
+        let senders =
+            senders.map(|(host, [first, last])| (host, self.unix(first), self.unix(last)));
         let end = json!({
+            "senders": senders.collect::<Vec<_>>(),
             "drained": self.unix(clock.0) + record.end,
             "channels": channels.collect::<Vec<_>>(),
             "payments": payments.collect::<Vec<_>>(),

@@ -55,6 +55,8 @@ struct Capture {
     last_heard: [Option<Instant>; 3],
     /// When data last left by each host for each address.
     last_left: HashMap<(Host, SocketAddrV4), Instant>,
+    /// When each host first and last sent data on each of its connections.
+    spoken: HashMap<(Host, SocketAddrV4, Instant), [Instant; 2]>,
 }
 
 impl Capture {
@@ -64,6 +66,8 @@ impl Capture {
         for sent in packets.iter().filter(|sent| sent.kind == flows::Kind::PeerData) {
             self.last_heard[sent.host.index()] = Some(sent.at);
             self.last_left.insert((sent.by, sent.to), sent.at);
+            let span = self.spoken.entry((sent.host, sent.to, sent.connected));
+            span.or_insert([sent.at; 2])[1] = sent.at;
         }
         let missed = match dropped {
             Ok(0) => None,
@@ -125,6 +129,7 @@ impl View {
             evidence: evidence.clone(),
             last_heard: [None; 3],
             last_left: HashMap::new(),
+            spoken: HashMap::new(),
         };
         let capture = Arc::new(Mutex::new(capture));
         let replica = Replica::new(records, is_picket);
@@ -166,6 +171,10 @@ impl View {
         let mut ways = Vec::from_iter(self.capture.lock().last_left.clone());
         ways.sort_by_key(|(_, at)| *at);
         ways.into_iter().map(|(way, _)| way).collect()
+    }
+
+    pub(crate) fn senders(&self) -> Vec<(Host, [Instant; 2])> {
+        self.capture.lock().spoken.iter().map(|(&(host, ..), &span)| (host, span)).collect()
     }
 
     pub(crate) fn witness(&self, message: SentMessage) {
