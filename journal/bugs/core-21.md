@@ -15,7 +15,7 @@ The two tests of the simulated peers that nothing ran are back in `lab/runner/te
 
 **Cost.** `judge` needs a run that has ended.
 
-**Left.** Nine fault workloads run at a tenth of their size. The lab counts a receiver as settled once it has tried to claim. The check never times peers that come and go,
-and leaves slow readers to the lab's capture. The run on the default limits is not in CI. No test has blocks that come faster than a broadcast.
+**Peers that come and go** are now timed while they are there, since the record has their absences. `test_a_channel_whose_peer_comes_and_goes_and_that_never_forwards` failed until then.
 
-`test_a_channel_whose_peer_comes_and_goes_and_that_never_forwards` in `lab/check` is expected to fail. The other gaps are runs that are not made, which no test can show.
+**Left.** Nine fault workloads run at a tenth of their size. The lab counts a receiver as settled once it has tried to claim.
+The run on the default limits is not in CI. No test has blocks that come faster than a broadcast. These are runs that are not made, which no test can show.

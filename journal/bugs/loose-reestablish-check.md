@@ -31,6 +31,10 @@ and 0.7.0 sends them all when the relay returns. The check was right: the node s
 **Test.** `test_a_stale_reestablishment_on_an_older_connection` and `..._on_the_same_connection`, in `lab/check`. Both failed with the loose rule. They replace the test that asked for the excuse.
 A real node with the sabotage `resume_behind` resumed one revocation behind, in one of six runs. That was caught, also when we moved the message onto the older connection in the record.
 
+**The rerun.** Each run hands over five times, and then cuts the power of the host at which peers enter, and 1.6 s later that of the other standby.
+On 0.7.0 the check caught one late message on an older connection, which the loose rule passed. With the node's fix, three runs had none.
+`resume_behind` shows best at 25 payments a second with far peers. At 300, five runs gave no alarm, probably because the dropped batch had not left yet.
+
 **Cost.** None. The node [no longer sends such packets](ended-connections-speak-late.md).
 
 **Failed attempts.** Two runs that lost one standby at a time, soon after a takeover, gave no alarm. The second relay must go within a round trip of the new handshakes.
