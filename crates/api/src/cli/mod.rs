@@ -109,8 +109,8 @@ pub enum Command {
     BookDeposit(With<books::BookDeposit>),
     /// Go on without the history that all three hosts have lost. This cannot be undone
     ///
-    /// Reports then leave out what was in it, and one line makes the books add up. As the node cannot
-    /// tell what it paid there, it pays only later invoices from then on, and its own.
+    /// Reports then leave out what was in it, and one line makes the books add up. If the record of paid
+    /// hashes is lost too, the node pays only later invoices from then on, and its own.
     WriteOffHistory(With<books::WriteOff>),
     /// Move an LND node in, with its id and its channels
     Import(With<moving::Import>),

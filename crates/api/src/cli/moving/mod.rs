@@ -35,7 +35,7 @@ enum Step {
     Keys(Exporter),
     /// Take in the channels' old HTLCs and the paid hashes. LND may be running
     History(Exporter),
-    /// Read the stopped LND and prove every channel. LND can still be started afterwards
+    /// Read the stopped LND and prove every channel. LND can still be started, after `undo`
     Prove(reading::Prove),
     /// Mark LND's database so that LND cannot start, and hear what the peers say of the channels
     Try(marking::Try),
