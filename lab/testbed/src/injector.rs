@@ -137,7 +137,8 @@ impl Injector {
         let next = next.ok_or(anyhow!("no instance took over"))?;
         let (released, _) = {
             let timeline = self.view.timeline();
-            timeline.end_of(timeline.epochs.partition_point(|seen| seen.epoch < holder.epoch))
+            let index = timeline.epochs.iter().rposition(|seen| seen.epoch == holder.epoch);
+            timeline.end_of(index.expect("it was seen"))
         };
         self.record.lock().faults[struck.id].onset = released - struck.at;
         Ok(vec![format!("{} took over", next.host)])

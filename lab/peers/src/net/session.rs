@@ -27,6 +27,9 @@ use crate::Message;
 use crate::ldk::{text_after, unix_time};
 
 const START_BATCH: u16 = 127;
+/// LDK queues each announcement while it awaits a pong, and with a long queue it reads nothing, not
+/// even that pong. So after this many tries, they get ever rarer.
+const EAGER_ANNOUNCEMENTS: u32 = 32;
 
 /// What a session made of the bytes that it was given.
 #[derive(Debug)]
@@ -59,6 +62,7 @@ pub(crate) struct Session {
     manager: Manager,
     tap: Rc<Tap>,
     pipe: Pipe,
+    announcements: u32,
 }
 
 impl Session {
@@ -91,7 +95,7 @@ impl Session {
             None => manager.new_inbound_connection(pipe.clone(), None).map(|()| Vec::new()),
         };
         *pipe.0.output.borrow_mut() = first_act.expect("a new manager has no other connection");
-        Self { manager, tap, pipe }
+        Self { manager, tap, pipe, announcements: 0 }
     }
 
     /// Takes bytes from the other end.
@@ -111,13 +115,17 @@ impl Session {
     }
 
     /// Announces the peer as LDK does: only if the other end has asked for gossip. Returns
-    /// whether it has.
+    /// whether that went out at once.
     pub fn announce(
         &mut self,
         features: NodeFeatures,
         alias: [u8; 32],
         address: Option<SocketAddr>,
     ) -> bool {
+        self.announcements += 1;
+        if self.announcements > EAGER_ANNOUNCEMENTS && !self.announcements.is_power_of_two() {
+            return false;
+        }
         self.manager.process_events();
         let before = self.pipe.0.output.borrow().len();
         self.tap.node_features.replace(features);
@@ -337,8 +345,10 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn every_message_of_a_large_read_is_heard_at_once() {
+    const UPDATE: msgs::UpdateFee =
+        msgs::UpdateFee { channel_id: ChannelId([1; 32]), feerate_per_kw: 253 };
+
+    fn connected() -> (Session, Session) {
         let [ours, theirs] = [1, 2].map(|seed| Arc::new(KeysManager::new(&[seed; 32], 1, 1, true)));
         let responder = theirs.get_node_id(Recipient::Node).ok();
         let mut sender =
@@ -349,9 +359,22 @@ mod tests {
             receiver.receive(&sender.take_output());
             sender.receive(&receiver.take_output());
         }
+        (sender, receiver)
+    }
 
-        let update = msgs::UpdateFee { channel_id: ChannelId([1; 32]), feerate_per_kw: 253 };
-        (0..1_000).for_each(|_| sender.send(update.clone().into()));
+    #[test]
+    fn a_busy_peer_that_keeps_announcing_itself_still_hears() {
+        let (mut hub, mut node) = connected();
+        (0..100).for_each(|_| hub.send(UPDATE.into()));
+        (0..10_000).for_each(|_| _ = hub.announce(NodeFeatures::empty(), [0; 32], None));
+        (0..100).for_each(|_| node.send(UPDATE.into()));
+        assert_eq!(hub.receive(&node.take_output()).len(), 100);
+    }
+
+    #[test]
+    fn every_message_of_a_large_read_is_heard_at_once() {
+        let (mut sender, mut receiver) = connected();
+        (0..1_000).for_each(|_| sender.send(UPDATE.into()));
         assert_eq!(receiver.receive(&sender.take_output()).len(), 1_000);
     }
 }

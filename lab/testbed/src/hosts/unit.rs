@@ -228,3 +228,34 @@ fn is_run_by_an_instance(pid: Pid) -> bool {
 pub(super) fn signal(pids: &[Pid], signal: Signal) {
     pids.iter().for_each(|&pid| _ = kill(pid, signal));
 }
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    #[test]
+    fn each_instance_is_a_birth_and_no_program_that_it_runs_is() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = |name| folder.path().join(name);
+        // `sh node` is the supervisor, and `sh instance` the instance.
+        fs::write(path("node"), "/bin/sh instance; /bin/sh instance; exit").unwrap();
+        fs::write(path("instance"), "/bin/true; /bin/true; exit").unwrap();
+        std::env::set_current_dir(&folder).unwrap();
+        let unit = Unit::new(Launch {
+            service: Service::Node,
+            program: "/bin/sh".into(),
+            config: path("unread"),
+            log: path("log"),
+            environment: Vec::new(),
+            cores: Cores::default(),
+            niceness: 0,
+            supervises: true,
+        });
+        let mut leader =
+            thread::scope(|scope| scope.spawn(|| unit.spawn()).join()).unwrap().unwrap();
+        assert!(leader.wait().unwrap().success());
+        assert_eq!(unit.births.lock().len(), 2);
+    }
+}

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
-use picket_log::{Cause, Head, Sequence};
+use picket_log::{Cause, Head, HolderId, Sequence};
 
 use crate::{EpochSeen, Host, MemberId};
 
@@ -21,6 +21,7 @@ pub(crate) struct MemberSeen {
 }
 
 struct Lease {
+    holder: HolderId,
     /// The holder's takeover on the lab's clock, late by the quickest commit.
     origin: Instant,
     /// When the holder sent its last renewal, counted from its takeover.
@@ -72,7 +73,7 @@ impl Timeline {
         let renewed = Duration::from_millis(head.renewed_ms);
         let origin = at.checked_sub(renewed).unwrap_or(at);
         let released = head.released.as_ref().map(|release| release.cause);
-        match self.epochs.binary_search_by_key(&head.epoch.0, |seen| seen.epoch) {
+        match self.place_of(head) {
             Ok(index) => {
                 let lease = &mut self.leases[index];
                 lease.origin = lease.origin.min(origin);
@@ -87,12 +88,29 @@ impl Timeline {
                     });
                 let epoch = head.epoch.0;
                 self.epochs.insert(index, EpochSeen { epoch, host, committed_after, committed_by });
-                self.leases.insert(index, Lease { origin, renewed, released });
+                self.leases.insert(index, Lease { holder: head.holder, origin, renewed, released });
             }
         }
         if self.latest.as_ref().is_none_or(|latest| head.is_after(latest)) {
             self.latest = Some(head.clone());
         }
+    }
+
+    /// Where `epochs` has the term of `head`, or else where that belongs. A quorum of old disks can
+    /// lose an epoch, whose number then has a second holder, after all that came before.
+    fn place_of(&self, head: &Head) -> Result<usize, usize> {
+        let same =
+            || (0..self.epochs.len()).rev().filter(|&it| self.epochs[it].epoch == head.epoch.0);
+        same().find(|&it| self.leases[it].holder == head.holder).ok_or_else(|| {
+            match same().next() {
+                Some(_) => self.epochs.len(),
+                None => self
+                    .epochs
+                    .iter()
+                    .rposition(|it| it.epoch < head.epoch.0)
+                    .map_or(0, |it| it + 1),
+            }
+        })
     }
 
     /// Takes the result of a linearizable read. `known` is the latest head seen before it began.
@@ -138,7 +156,7 @@ impl Timeline {
     /// When the holder of `epochs[index]` sent its last committed renewal, and why its lease was
     /// released, if it was.
     pub(crate) fn end_of(&self, index: usize) -> (Instant, Option<Cause>) {
-        let Lease { origin, renewed, released } = self.leases[index];
+        let Lease { origin, renewed, released, .. } = self.leases[index];
         (origin + renewed, released)
     }
 }
@@ -154,7 +172,7 @@ mod tests {
             level: picket_format::Level::NEWEST,
             epoch: picket_log::Epoch(epoch),
             host: format!("host-{epoch}"),
-            holder: picket_log::HolderId::random(),
+            holder: HolderId([0; 8]),
             sequence: Sequence(sequence),
             start: Sequence(1),
             lease_ms: 500,
@@ -173,6 +191,19 @@ mod tests {
         assert!(timeline.bounds.is_empty() && timeline.members[MEMBER.index()].served.is_none());
         timeline.read(MEMBER, began, Some(&head(1, 9)), Some(&head(1, 9)));
         assert_eq!(timeline.bounds[0].sequence, Sequence(9));
+    }
+
+    #[test]
+    fn an_epoch_that_old_disks_lost_can_be_held_again() {
+        let start = Instant::now();
+        let mut timeline = Timeline::new(start);
+        let holder = HolderId([1; 8]);
+        let again = Head { host: "host-1".into(), holder, ..head(2, 2) };
+        for head in [head(1, 1), head(2, 2), head(3, 3), again.clone(), head(3, 4), again] {
+            timeline.saw_head(&head, start);
+        }
+        let holders = timeline.epochs.iter().map(|seen| (seen.epoch, seen.host.index() + 1));
+        assert_eq!(Vec::from_iter(holders), [(1, 1), (2, 2), (3, 3), (2, 1)]);
     }
 
     #[test]
