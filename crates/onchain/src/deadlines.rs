@@ -49,11 +49,13 @@ pub fn close_by(channel: &Channel) -> Option<Height> {
         .filter(|_| !channel.is_closed())
 }
 
-/// By when a node that is stopped must run again. A peer closes over any HTLC of its own that expires.
+/// By when a node that is stopped must run again. A peer closes over any HTLC of its own that expires,
+/// and over any of ours whose preimage it has and cannot hand back.
 pub fn start_by(channel: &Channel) -> Option<Height> {
-    let incoming = channel.incoming().filter(|_| !channel.is_closed());
-    let answer_by = incoming.map(|htlc| Height(htlc.expiry.0.saturating_sub(margin(0))));
-    answer_by.chain(close_by(channel)).min()
+    let incoming = channel.incoming().map(|htlc| htlc.expiry.0.saturating_sub(margin(0)));
+    let outgoing = channel.outgoing().filter(|htlc| !htlc.is_removed());
+    let outgoing = outgoing.map(|htlc| htlc.expiry.0.saturating_sub(margin(u32::MAX)));
+    incoming.chain(outgoing).min().map(Height).filter(|_| !channel.is_closed())
 }
 
 /// How many blocks before its expiry an HTLC is taken to the chain, once the peer has left its

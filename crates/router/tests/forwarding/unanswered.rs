@@ -47,3 +47,15 @@ fn a_stop_must_end_before_a_waiting_forward_expires() {
     let deadline = picket_onchain::deadlines::start_by(node.channel(PAYER));
     assert_eq!(deadline.map(|it| expiry.0 - it.0), Some(16));
 }
+
+/// LDK takes an HTLC to the chain 36 blocks before its expiry, once it has the preimage.
+#[test]
+fn a_stop_must_end_before_a_payee_takes_our_htlc_to_the_chain() {
+    let mut node = Fixture::new();
+    node.peers[RECEIVER].holds = true;
+    node.pay(Payment::new(2));
+    node.settle();
+    let expiry = node.channel(RECEIVER).outgoing().next().unwrap().expiry;
+    let deadline = picket_onchain::deadlines::start_by(node.channel(RECEIVER));
+    assert_eq!(deadline.map(|it| it.plus(36)), Some(expiry));
+}
