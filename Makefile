@@ -73,6 +73,7 @@ build-test-node: tools
 build-test-releases: tools
 	scripts/build-release 6711597 $(TARGET)/releases $(BIN)/picket-0.5.0
 	scripts/build-release 56e81b1 $(TARGET)/releases $(BIN)/picket-0.6.0
+	scripts/build-release fa78207 $(TARGET)/releases $(BIN)/picket-0.7.0
 
 build-test-lab: tools
 	cargo test $(LAB) --no-run
@@ -116,11 +117,11 @@ interop: test-tools exporter build-ldk-peer $(BITCOIND)
 		--exporter $(BIN)/picket-lnd-export $(ETCD:%=--etcd %) $(OPTIONS)
 
 # Every form of the check, side by side. One whose FROM or LND is not given fails as untested.
-check-all: build test-tools exporter $(BITCOIND)
+check-all: build test-tools exporter build-ldk-peer $(BITCOIND)
 	python3 lab/check all $(TARGET)/check/$(shell date +%FT%H%M%S) --programs $(BIN) \
 		--seed $(SEED) --seconds $(DURATION) $(FROM:%=--upgrade-from %) \
 		--interop "--bitcoind $(BITCOIND) --exporter $(BIN)/picket-lnd-export \
-			$(LND:%=--lnd %) $(CLN:%=--cln %)"
+			--ldk $(TARGET)/ldk/debug/ldk-peer $(LND:%=--lnd %) $(CLN:%=--cln %)"
 
 # LNPROTOTEST is a checkout of that suite. It needs a node whose keys it knows.
 protocol-tests: tools $(BITCOIND)

@@ -12,7 +12,7 @@ use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
 
 use crate::Cluster;
 
-/// Puts the admin token in each request.
+/// Puts a token or a macaroon in each request.
 #[derive(Clone)]
 pub struct Macaroon(AsciiMetadataValue);
 
@@ -29,10 +29,15 @@ pub type Transport = InterceptedService<Channel, Macaroon>;
 /// It connects at the first call. It needs a Tokio runtime.
 pub fn transport(cluster: &Cluster, host: Host) -> Result<Transport> {
     let config = Config::load(&cluster.testbed.config_path(host))?;
+    connect(&config, config.admin_token()?.expose().as_ref())
+}
+
+/// As [`transport`], to the host of `config`, with any token or macaroon.
+pub fn connect(config: &Config, credential: &[u8]) -> Result<Transport> {
     let ca = Certificate::from_pem(config.tls()?.ca_pem);
     let endpoint = Endpoint::from_shared(config.url(config.host, Service::Api))?;
     let endpoint = endpoint.tls_config(ClientTlsConfig::new().ca_certificate(ca))?;
-    let token = hex::encode(config.admin_token()?.expose()).parse()?;
+    let token = hex::encode(credential).parse()?;
     Ok(InterceptedService::new(endpoint.connect_lazy(), Macaroon(token)))
 }
 

@@ -22,3 +22,4 @@ mod penalties;
 mod small_store;
 mod stage;
 mod total_loss;
+mod vault;

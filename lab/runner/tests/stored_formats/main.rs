@@ -8,12 +8,16 @@ mod age;
 #[path = "../payments/client.rs"]
 mod client;
 mod conversion;
+mod level_2;
 mod life;
 mod make;
 mod migration;
 mod open;
 mod rolling;
 mod trouble;
+#[allow(dead_code, reason = "the tests of cold storage use the rest")]
+#[path = "../on_chain/vault.rs"]
+mod vault;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -39,6 +43,7 @@ struct Recorded {
     /// What each command line printed.
     answers: BTreeMap<String, Rows>,
     trouble: Option<trouble::Trouble>,
+    level_2: Option<level_2::Left>,
 }
 
 fn fixture(name: &str) -> PathBuf {

@@ -10,7 +10,7 @@ use picket_testbed::{Action, Fault, Host, Target, isolated};
 
 use crate::life::{self, QUESTIONS};
 use crate::trouble::{self, Trouble};
-use crate::{BLOCKS, RECORDED, Recorded, age, ask, fixture, run};
+use crate::{BLOCKS, RECORDED, Recorded, age, ask, fixture, level_2, run};
 
 #[test]
 #[ignore = "writes a new fixture into the source tree"]
@@ -20,7 +20,7 @@ fn the_fixture_of_this_version() {
         make("aged", setup, |scenario, folder| {
             life::do_one_of_each(scenario, folder, || _ = scenario.take_over());
             age::seal_and_trim(scenario, folder);
-            None
+            (None, None)
         });
     });
 }
@@ -31,11 +31,24 @@ fn the_troubled_fixture_of_this_version() {
     isolated(|| {
         let mut setup = Setup::with_peers(5);
         setup.node.relays_store = true;
-        make("troubled", setup, |scenario, folder| Some(trouble::cause(scenario, folder)));
+        make("troubled", setup, |scenario, folder| (Some(trouble::cause(scenario, folder)), None));
     });
 }
 
-fn make(kind: &str, mut setup: Setup, live: impl FnOnce(&Scenario, &Path) -> Option<Trouble>) {
+#[test]
+#[ignore = "writes a new fixture into the source tree"]
+fn the_fixture_of_this_version_with_all_that_level_2_added() {
+    isolated(|| {
+        make("level-2", Setup::with_peers(5), |scenario, folder| {
+            life::do_one_of_each(scenario, folder, || _ = scenario.take_over());
+            (None, Some(level_2::do_one_of_each(scenario, folder)))
+        });
+    });
+}
+
+type Leftovers = (Option<Trouble>, Option<level_2::Left>);
+
+fn make(kind: &str, mut setup: Setup, live: impl FnOnce(&Scenario, &Path) -> Leftovers) {
     let said = Command::new(executable("picket").unwrap()).arg("--version").output().unwrap();
     let version = String::from_utf8(said.stdout).unwrap().replace("picket", "");
     let archive = fixture(&format!("{}-{kind}", version.trim()));
@@ -45,7 +58,7 @@ fn make(kind: &str, mut setup: Setup, live: impl FnOnce(&Scenario, &Path) -> Opt
     setup.node.keep = Some(folder.clone());
     let scenario = Scenario::start(setup);
     let picket = |line: &str| scenario.eventually(line, || ask(&folder, line).ok());
-    let trouble = live(&scenario, &folder);
+    let (trouble, level_2) = live(&scenario, &folder);
     age::shrink_members(&scenario);
     // Other payments are pending in the checkpoint, and this one in the log after it.
     scenario.hold(2, 0, 90_000);
@@ -60,11 +73,14 @@ fn make(kind: &str, mut setup: Setup, live: impl FnOnce(&Scenario, &Path) -> Opt
     invoices.iter_mut().skip(1).for_each(|invoice| drop(invoice.remove("state")));
     assert!(trouble.is_some() || answers.iter().all(|(_, rows)| !rows.is_empty()), "{answers:?}");
     let fundings = scenario.channels.iter().map(|channel| channel.funding);
+    let fundings = fundings.chain(level_2.as_ref().map(|left| left.funded));
+    let macaroons = level_2.is_some().then(|| ("macaroon".to_owned(), picket("macaroon")));
     let recorded = Recorded {
         node_id: scenario.testbed.node_id().to_string(),
         open: fundings.filter(|it| scenario.chain.spender(*it).unwrap().is_none()).collect(),
         trouble,
-        answers: answers.into(),
+        level_2,
+        answers: answers.into_iter().chain(macaroons).collect(),
     };
     let kill = |host| Fault::new(Target::Host(host), Action::Kill, 600.0);
     scenario.testbed.inject(&Host::ALL.map(kill));

@@ -75,6 +75,20 @@ macro_rules! interruptions {
 
 interruptions!(begun, barred, founded);
 
+#[test]
+fn migrated_data_outlasts_crashes_a_wiped_disk_and_an_old_one() {
+    isolated(|| {
+        let cluster = Unpacked::new(FIXTURE);
+        migrate_all(&cluster, &[]);
+        let [_, wiped, old] = HOSTS.map(|host| cluster.config(host).data_dir);
+        let copy = old.with_extension("copy");
+        run(Command::new("cp").arg("--archive").args([&old, &copy]));
+        let wipe = || fs::remove_dir_all(&wiped).and_then(|()| fs::create_dir(&wiped)).unwrap();
+        let put_back = || fs::remove_dir_all(&old).and_then(|()| fs::rename(&copy, &old)).unwrap();
+        cluster.opens_whole_after(&[&wipe, &put_back]);
+    });
+}
+
 fn etcd(cluster: &Unpacked, host: Host) -> PathBuf {
     cluster.config(host).store_dir().join("etcd")
 }

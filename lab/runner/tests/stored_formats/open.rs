@@ -1,7 +1,7 @@
 //! Starts a fixture's hosts with `picket local`, on its chain and with no peers.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
@@ -14,7 +14,7 @@ use picket_testbed::{CHAIN_ADDRESS, FLOATING_ADDRESS, Host, host_address, isolat
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
-use crate::{BLOCKS, RECORDED, Recorded, Rows, ask, ask_text, conversion, fixture, run};
+use crate::{BLOCKS, RECORDED, Recorded, Rows, ask, ask_text, conversion, fixture, level_2, run};
 
 #[test]
 fn a_cluster_of_0_1_0() {
@@ -76,6 +76,11 @@ fn a_troubled_cluster_of_0_7_0() {
     isolated(|| Unpacked::new("0.7.0-troubled").opens_whole());
 }
 
+#[test]
+fn a_cluster_of_0_7_0_with_psbt_fundings_a_held_payment_a_keysend_and_macaroons() {
+    isolated(|| opens_whole("0.7.0-level-2"));
+}
+
 fn opens_whole(name: &str) {
     Unpacked::new(name).opens_whole();
 }
@@ -105,6 +110,11 @@ impl Unpacked {
     /// Requires the recorded answers, the same after a raise of the level, a restart and the conversion
     /// of the history, and a valid close of each channel.
     pub fn opens_whole(&self) {
+        self.opens_whole_after(&[]);
+    }
+
+    /// First all hosts crash once for each of `faults`, which then strikes their disks.
+    pub fn opens_whole_after(&self, faults: &[&dyn Fn()]) {
         let folder = self.scratch.path();
         let server = Server::start(Args { listen: vec![CHAIN_ADDRESS], block_ms: 0 }).unwrap();
         let chain = server.client();
@@ -112,6 +122,12 @@ impl Unpacked {
         let blocks: Vec<Block> = serde_json::from_slice(&blocks).unwrap();
         blocks.into_iter().for_each(|block| chain.replay(block).unwrap());
         let mut local = self.start_and_compare(&chain, false);
+        for fault in faults {
+            insist(folder, "three members", || ask_text(folder, "store status").map(drop));
+            crash(local);
+            fault();
+            local = self.start_and_compare(&chain, false);
+        }
         let of_level_2 = [
             "seed seal --recovery recovery.pub",
             "settings set funds.ceiling_sat=1",
@@ -130,7 +146,8 @@ impl Unpacked {
         let mut local = self.start_and_compare(&chain, true);
 
         // The chain checks both signatures, so the keys and every term of the commitment are right.
-        for &funding in &self.recorded.open {
+        let published = self.recorded.level_2.as_ref().map(|left| left.publish(&chain));
+        for &funding in self.recorded.open.iter().chain(&published) {
             insist(folder, "a force close", || {
                 let verbs = ["vouch", "close --force"];
                 let said = verbs.map(|verb| ask(folder, &format!("{verb} {funding}")));
@@ -145,6 +162,9 @@ impl Unpacked {
             let now = ask(folder, "balance").unwrap().remove(0);
             (now["channels_msat"] == 0).then_some(()).ok_or(format!("{now:?}"))
         });
+        if self.recorded.level_2.is_some() {
+            level_2::claim_held(folder, &chain);
+        }
         insist(folder, "three members", || ask_text(folder, "store status").map(drop));
         local.kill().and_then(|()| local.wait()).unwrap();
     }
@@ -178,6 +198,9 @@ impl Unpacked {
                 agrees(then, &now).then_some(()).ok_or(format!("{now:?} was {then:?}"))
             });
         }
+        if self.recorded.level_2.is_some() {
+            level_2::assert_known(folder);
+        }
         // `export` and `balance` fail unless the books add up to what the node owns.
         let lines = ask(folder, "export").unwrap();
         if let Some(trouble) = self.recorded.trouble {
@@ -201,6 +224,28 @@ impl Unpacked {
             assert!(!ask(folder, "transactions").unwrap().is_empty());
         }
         local
+    }
+}
+
+/// Kills all its processes at one moment, and waits until they are gone.
+fn crash(mut local: Child) {
+    let (mut unseen, mut all) = (vec![Pid::from_child(&local)], Vec::new());
+    let tasks = |pid: Pid| {
+        let tasks = fs::read_dir(format!("/proc/{}/task", pid.as_raw_nonzero()));
+        tasks.into_iter().flatten().flatten().map(|task| task.path())
+    };
+    while let Some(pid) = unseen.pop() {
+        kill_process(pid, Signal::STOP).ok();
+        for children in tasks(pid).flat_map(|task| fs::read_to_string(task.join("children"))) {
+            unseen.extend(children.split(' ').flat_map(str::parse).flat_map(Pid::from_raw));
+        }
+        all.push(pid);
+    }
+    all.iter().rev().for_each(|&pid| _ = kill_process(pid, Signal::KILL));
+    local.wait().unwrap();
+    let has_files = |task: PathBuf| fs::read_dir(task.join("fd")).is_ok_and(|it| it.count() > 0);
+    while all.iter().copied().flat_map(tasks).any(has_files) {
+        std::thread::sleep(Duration::from_millis(20));
     }
 }
 
@@ -230,7 +275,7 @@ fn agrees(then: &Rows, now: &Rows) -> bool {
 }
 
 #[track_caller]
-fn insist(folder: &Path, what: &str, attempt: impl Fn() -> Result<(), String>) {
+pub fn insist(folder: &Path, what: &str, attempt: impl Fn() -> Result<(), String>) {
     let deadline = Instant::now() + Scenario::PATIENCE;
     while let Err(error) = attempt() {
         let log = |name| fs::read_to_string(folder.join("host-1").join(name)).unwrap_or_default();

@@ -1,4 +1,4 @@
-//! All through a rolling upgrade, a standby of the real 0.6.0 can take over from today's active.
+//! All through a rolling upgrade, a standby of the real 0.7.0 or 0.6.0 can take over from today's active.
 
 use std::fs;
 use std::path::Path;
@@ -14,15 +14,16 @@ use picket_peers::{Event, Outcome, PaymentId};
 use picket_testbed::{Action, Fault, Host, Service, Target, isolated};
 
 use crate::life::{QUESTIONS, do_one_of_each};
-use crate::{ask, run};
+use crate::{ask, level_2, run};
 
-const LAST: &str = "picket-0.6.0";
+const LAST: &str = "picket-0.7.0";
+const AT_LEVEL_1: &str = "picket-0.6.0";
 const TODAY: &str = "picket";
 
-fn start_on_the_last_release(folder: &Path) -> Scenario {
+fn start_on(release: &str, folder: &Path) -> Scenario {
     let mut setup = Setup { floating_address: true, ..Setup::with_peers(5) };
     setup.node.keep = Some(folder.into());
-    setup.node.picket = Some(executable(LAST).unwrap());
+    setup.node.picket = Some(executable(release).unwrap());
     Scenario::start(setup)
 }
 
@@ -71,6 +72,11 @@ fn level(scenario: &Scenario) -> Level {
     scenario.eventually("the head", head).level
 }
 
+/// How many rows each listing has.
+fn rows(scenario: &Scenario, folder: &Path) -> Vec<usize> {
+    QUESTIONS.map(|line| scenario.eventually(line, || ask(folder, line).ok()).len()).into()
+}
+
 /// Starts a payment every 20 ms while `steps` run.
 fn under_load(scenario: &Scenario, steps: impl FnOnce()) -> Vec<PaymentId> {
     std::thread::scope(|scope| {
@@ -90,11 +96,66 @@ fn under_load(scenario: &Scenario, steps: impl FnOnce()) -> Vec<PaymentId> {
 }
 
 #[test]
+#[ignore = "needs picket-0.7.0"]
+fn the_last_release_rolls_forward_back_and_forward_and_each_host_takes_over_at_each_step() {
+    isolated(|| {
+        let scratch = tempfile::tempdir().unwrap();
+        let folder = scratch.path().join("cluster");
+        let scenario = &start_on(LAST, &folder);
+        let payments = under_load(scenario, || {
+            for program in [TODAY, LAST, TODAY] {
+                for host in Host::ALL {
+                    restart_as(scenario, host, program);
+                    let standbys = scenario.testbed.active().others();
+                    standbys.into_iter().for_each(|standby| {
+                        make_active(scenario, standby);
+                        scenario.pay(2, 0, 1_000);
+                    });
+                }
+            }
+            assert_eq!(level(scenario), Level::TWO);
+            scenario.eventually("the finish", || ask(&folder, "upgrade finish").ok());
+            scenario.take_over();
+            assert_eq!(level(scenario), Level::NEWEST);
+        });
+        assert!(payments.len() > 100);
+        payments.into_iter().for_each(|it| assert_eq!(scenario.outcome(it), Outcome::Settled));
+        scenario.assert_safe();
+        scenario.eventually("books that add up", || ask(&folder, "balance").ok());
+    });
+}
+
+#[test]
+#[ignore = "needs picket-0.7.0"]
+fn both_standbys_of_the_last_release_take_over_with_all_that_todays_active_has_logged() {
+    isolated(|| {
+        let scratch = tempfile::tempdir().unwrap();
+        let folder = scratch.path().join("cluster");
+        let scenario = &start_on(LAST, &folder);
+        let upgraded = scenario.testbed.active().others()[0];
+        restart_as(scenario, upgraded, TODAY);
+        let held = do_one_of_each(scenario, &folder, || make_active(scenario, upgraded));
+        level_2::do_one_of_each(scenario, &folder);
+        let logged = rows(scenario, &folder);
+        // The first has followed the log, and the second has loaded it.
+        for standby in upgraded.others() {
+            make_active(scenario, standby);
+            let are_same = || rows(scenario, &folder) == logged;
+            scenario.eventually("the same rows", || are_same().then_some(()));
+        }
+        level_2::assert_known(&folder);
+        held.into_iter().for_each(|payment| scenario.swarm.release(payment));
+        assert_eq!(held.map(|payment| scenario.outcome(payment)), [Outcome::Settled; 2]);
+        scenario.assert_nothing_stale();
+    });
+}
+
+#[test]
 #[ignore = "needs picket-0.6.0"]
 fn an_entry_is_refused_until_the_upgrade_is_finished() {
     isolated(|| {
         let mut setup = Setup::with_peers(2);
-        setup.node.picket = Some(executable(LAST).unwrap());
+        setup.node.picket = Some(executable(AT_LEVEL_1).unwrap());
         let scenario = Scenario::start(setup);
         let (testbed, host) = (&scenario.testbed, scenario.testbed.active().others()[0]);
         await_standbys(&scenario);
@@ -114,17 +175,13 @@ fn an_entry_is_refused_until_the_upgrade_is_finished() {
 
 #[test]
 #[ignore = "needs picket-0.6.0"]
-fn a_standby_of_the_last_release_takes_over_with_all_that_todays_active_has_logged() {
+fn a_standby_of_0_6_0_takes_over_with_all_that_todays_active_has_logged() {
     isolated(|| {
         let scratch = tempfile::tempdir().unwrap();
         let folder = scratch.path().join("cluster");
-        let scenario = start_on_the_last_release(&folder);
+        let scenario = start_on(AT_LEVEL_1, &folder);
         let last = scenario.testbed.active();
         let [first, second] = last.others();
-        let rows = || {
-            QUESTIONS
-                .map(|line| (line, scenario.eventually(line, || ask(&folder, line).ok()).len()))
-        };
 
         let away = Fault::new(Target::Instance(second), Action::Kill, 600.0);
         let away = scenario.testbed.inject(&[away]);
@@ -136,9 +193,9 @@ fn a_standby_of_the_last_release_takes_over_with_all_that_todays_active_has_logg
 
         restart_as(&scenario, first, TODAY);
         let held = do_one_of_each(&scenario, &folder, || make_active(&scenario, first));
-        let logged = rows();
+        let logged = rows(&scenario, &folder);
         make_active(&scenario, second);
-        scenario.eventually("the same rows", || (rows() == logged).then_some(()));
+        scenario.eventually("the same rows", || (rows(&scenario, &folder) == logged).then_some(()));
         scenario.pay(2, 0, 1_000);
 
         let listed_until = |height: &str| {
@@ -171,7 +228,7 @@ fn a_cluster_rolls_forward_and_back_and_is_raised_with_a_kill_at_each_step() {
     isolated(|| {
         let scratch = tempfile::tempdir().unwrap();
         let folder = scratch.path().join("cluster");
-        let scenario = &start_on_the_last_release(&folder);
+        let scenario = &start_on(AT_LEVEL_1, &folder);
         let [first, second, third] = Host::ALL;
         let step = |host, program| {
             restart_as(scenario, host, program);
@@ -188,7 +245,7 @@ fn a_cluster_rolls_forward_and_back_and_is_raised_with_a_kill_at_each_step() {
             }
             step(second, TODAY);
             step(third, TODAY);
-            Host::ALL.into_iter().for_each(|host| step(host, LAST));
+            Host::ALL.into_iter().for_each(|host| step(host, AT_LEVEL_1));
             Host::ALL.into_iter().for_each(|host| step(host, TODAY));
 
             let away = Fault::new(Target::Member(second), Action::Kill, 600.0);
@@ -214,7 +271,10 @@ fn a_cluster_rolls_forward_and_back_and_is_raised_with_a_kill_at_each_step() {
         let config = Config::load(&folder.join("host-3/picket.toml")).unwrap();
         scenario.testbed.inject(&[Fault::new(Target::Member(third), Action::Kill, 600.0)]);
         fs::remove_dir_all(config.store_dir().join("raft")).unwrap();
-        scenario.testbed.restart(third, Service::Node, Some(&executable(LAST).unwrap())).unwrap();
+        scenario
+            .testbed
+            .restart(third, Service::Node, Some(&executable(AT_LEVEL_1).unwrap()))
+            .unwrap();
         scenario.eventually("0.6.0 to stop", || {
             let log = scenario.testbed.log(third, Service::Node);
             (log.contains("cannot read picket/head") && log.contains("cannot run on this host"))
@@ -231,7 +291,7 @@ fn after_the_raise_each_connection_is_replaced_once_even_by_a_successor() {
     isolated(|| {
         let scratch = tempfile::tempdir().unwrap();
         let folder = scratch.path().join("cluster");
-        let scenario = start_on_the_last_release(&folder);
+        let scenario = start_on(AT_LEVEL_1, &folder);
         Host::ALL.into_iter().for_each(|host| restart_as(&scenario, host, TODAY));
         let pay_all = || (0..5).for_each(|peer| scenario.pay(peer, (peer + 1) % 5, 1_000));
         pay_all();
