@@ -65,6 +65,15 @@ fn the_wallet_does_not_show_the_child_of_a_close_that_was_replaced() {
 
 #[test]
 fn the_coin_of_a_child_whose_commitment_was_replaced_stays_in_the_balance() {
+    replace_a_commitment_that_has_a_child(false);
+}
+
+#[test]
+fn that_coin_also_stays_if_the_broadcast_outlives_the_crash() {
+    replace_a_commitment_that_has_a_child(true);
+}
+
+fn replace_a_commitment_that_has_a_child(arrives_late: bool) {
     let mut world = World::open(false);
     let (theirs, before) = (world.commitment_of(PEER), world.hosts[US].wallet());
     world.hosts[PEER].crash();
@@ -77,12 +86,19 @@ fn the_coin_of_a_child_whose_commitment_was_replaced_stays_in_the_balance() {
     // A broadcast that is under way outlives the crash.
     world.settle();
     world.hosts[US].crash();
-    world.chain.clear_mempool().unwrap();
-    world.chain.broadcast(vec![theirs]).unwrap().remove(0).unwrap();
+    if !arrives_late {
+        world.chain.clear_mempool().unwrap();
+        world.chain.broadcast(vec![theirs.clone()]).unwrap().remove(0).unwrap();
+    }
     (0..2).for_each(|source| world.chain.set_service(source, Service::CutOff).unwrap());
     world.hosts[US].take_over();
+    if arrives_late {
+        world.settle();
+        world.chain.mine_with(vec![theirs]).unwrap();
+    }
     (0..2).for_each(|_| world.block());
-    assert!(world.hosts[US].service().purse().unwrap().unconfirmed.is_empty());
+    let unconfirmed = world.hosts[US].service().purse().unwrap().unconfirmed;
+    assert!(unconfirmed.is_empty(), "{unconfirmed:?}");
     let balance = world.hosts[US].service().with_state(|state| state.balance());
     assert_eq!([balance.reserved, balance.unconfirmed], [before; 2]);
 }

@@ -2,8 +2,9 @@
 
 use bitcoin::{Amount, FeeRate};
 use picket_onchain::deadlines::{CONFIRM, GRACE};
+use picket_simchain::Service;
 
-use crate::world::{DEPOSIT, PEER, US, World};
+use crate::world::{DEPOSIT, PEER, Payment, US, World};
 
 /// Whether an HTLC of `sat` is taken back in a spike, beside `padding` small ones of the peer's.
 fn is_taken_back(mut world: World, sat: u64, padding: usize, sat_vb: u64) -> bool {
@@ -54,4 +55,34 @@ fn a_withdrawal_that_leaves_no_change_can_be_bumped() {
     world.scatter(1, 1_000_000);
     let child = world.hosts[US].service().bump(txid, FeeRate::from_sat_per_vb_u32(50));
     assert!(child.is_ok(), "known bug edge 31: {child:?}");
+}
+
+#[test]
+#[should_panic(expected = "known bug listed 18")]
+fn an_htlc_is_taken_back_although_no_source_passes_anything_on() {
+    let (mut world, payment) = with_an_unanswered_htlc();
+    (0..2).for_each(|source| world.chain.set_service(source, Service::CutOff).unwrap());
+    world.hosts[US].force_close();
+    assert!(has_closed_within_the_gap(&world, &payment), "known bug listed 18");
+}
+
+#[test]
+#[should_panic(expected = "known bug listed 19")]
+fn an_htlc_is_taken_back_while_every_host_is_off() {
+    let (mut world, payment) = with_an_unanswered_htlc();
+    world.hosts[US].crash();
+    assert!(has_closed_within_the_gap(&world, &payment), "known bug listed 19");
+}
+
+fn with_an_unanswered_htlc() -> (World, Payment) {
+    let mut world = World::open(false);
+    let payment = world.lock_in(US, 1_000_000, 20);
+    world.hosts[PEER].crash();
+    (world, payment)
+}
+
+/// Mines until the HTLC's source would have expired too.
+fn has_closed_within_the_gap(world: &World, payment: &Payment) -> bool {
+    world.chain.mine(payment.expiry.plus(80).0 - world.height().0).unwrap();
+    world.is_mined(world.funding)
 }

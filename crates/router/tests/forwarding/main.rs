@@ -23,6 +23,7 @@ mod lost_rulings;
 mod moving;
 mod old_stores;
 mod onion_messages;
+mod open_attacks;
 mod own;
 mod peer_limits;
 mod proposals;
