@@ -53,8 +53,7 @@ pub fn close_by(channel: &Channel) -> Option<Height> {
 /// and over any of ours whose preimage it has and cannot hand back.
 pub fn start_by(channel: &Channel) -> Option<Height> {
     let incoming = channel.incoming().map(|htlc| htlc.expiry.0.saturating_sub(margin(0)));
-    let outgoing = channel.outgoing().filter(|htlc| !htlc.is_removed());
-    let outgoing = outgoing.map(|htlc| htlc.expiry.0.saturating_sub(margin(u32::MAX)));
+    let outgoing = channel.outgoing().map(|htlc| htlc.expiry.0.saturating_sub(margin(u32::MAX)));
     incoming.chain(outgoing).min().map(Height).filter(|_| !channel.is_closed())
 }
 
