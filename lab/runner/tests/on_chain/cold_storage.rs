@@ -3,7 +3,7 @@
 use std::thread::scope;
 
 use bitcoin::consensus::encode::serialize_hex;
-use bitcoin::{Amount, EcdsaSighashType, OutPoint, Psbt, ScriptBuf, Transaction};
+use bitcoin::{Amount, EcdsaSighashType, Psbt, ScriptBuf, Transaction, TxOut};
 use picket_api::proto::lnrpc::funding_transition_msg::Trigger;
 use picket_api::proto::lnrpc::open_status_update::Update;
 use picket_api::proto::lnrpc::{
@@ -24,7 +24,7 @@ use crate::closes::withhold;
 use crate::lnd_calls::{standby, to_standby};
 use crate::opening::{ACCEPT_CHANNEL, FUNDING_CREATED, FUNDING_SIGNED, wait_until_wallet_is_whole};
 use crate::stage::{Stage, with_peers};
-use crate::vault::{COIN, Vault, keys, segwit, signature, signed, with_signature};
+use crate::vault::{Vault, keys, segwit, signature, signed, with_signature};
 
 const CAPACITY: u64 = 1_000_000;
 const PUSH: u64 = 100_000;

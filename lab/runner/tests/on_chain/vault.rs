@@ -8,7 +8,7 @@ use bitcoin::{
 };
 use picket_lab::Scenario;
 
-pub const COIN: Amount = Amount::from_sat(50_000_000);
+const COIN: Amount = Amount::from_sat(50_000_000);
 
 /// An outside wallet with one confirmed coin.
 pub struct Vault(pub OutPoint, pub TxOut);
