@@ -65,15 +65,24 @@ fn the_wallet_does_not_show_the_child_of_a_close_that_was_replaced() {
 
 #[test]
 fn the_coin_of_a_child_whose_commitment_was_replaced_stays_in_the_balance() {
-    replace_a_commitment_that_has_a_child(false);
+    let (world, before) = replace_a_commitment_that_has_a_child(false);
+    assert!(world.hosts[US].service().purse().unwrap().unconfirmed.is_empty());
+    let balance = world.hosts[US].service().with_state(|state| state.balance());
+    assert_eq!([balance.reserved, balance.unconfirmed], [before; 2]);
 }
 
 #[test]
 fn that_coin_also_stays_if_the_broadcast_outlives_the_crash() {
-    replace_a_commitment_that_has_a_child(true);
+    let (world, before) = replace_a_commitment_that_has_a_child(true);
+    let unconfirmed = world.hosts[US].service().purse().unwrap().unconfirmed;
+    let [sweep] = &unconfirmed[..] else { panic!("{unconfirmed:?}") };
+    assert!(sweep.own_inputs.is_empty());
+    let balance = world.hosts[US].service().with_state(|state| state.balance());
+    let swept = Amount::from_sat(sweep.amount_sat as u64);
+    assert_eq!(balance.confirmed + balance.unconfirmed, before + swept);
 }
 
-fn replace_a_commitment_that_has_a_child(arrives_late: bool) {
+fn replace_a_commitment_that_has_a_child(arrives_late: bool) -> (World, Amount) {
     let mut world = World::open(false);
     let (theirs, before) = (world.commitment_of(PEER), world.hosts[US].wallet());
     world.hosts[PEER].crash();
@@ -97,10 +106,7 @@ fn replace_a_commitment_that_has_a_child(arrives_late: bool) {
         world.chain.mine_with(vec![theirs]).unwrap();
     }
     (0..2).for_each(|_| world.block());
-    let unconfirmed = world.hosts[US].service().purse().unwrap().unconfirmed;
-    assert!(unconfirmed.is_empty(), "{unconfirmed:?}");
-    let balance = world.hosts[US].service().with_state(|state| state.balance());
-    assert_eq!([balance.reserved, balance.unconfirmed], [before; 2]);
+    (world, before)
 }
 
 /// LND sends no fee range, and comes down by a tenth each round.
