@@ -8,6 +8,7 @@
 //! |---|---|
 //! | A relay passes nothing on from a superseded instance | `permit.rs` |
 //! | An address moves only when its host fails it, and only a packet proves a move | `routed.rs` |
+//! | Only a channel peer's answer shows that a host's way out works | `uplink.rs` |
 //! | A relay that is cut off stops asking for packets | `relay.rs` |
 
 mod link;
@@ -16,12 +17,14 @@ mod messages;
 mod permit;
 mod relay;
 mod routed;
+mod uplink;
 
 pub use link::Defect;
 pub use links::{GREET_EVERY, Layout, Links, Options, PathState, View};
 pub use messages::{Answer, Greeting, Proof};
 pub use permit::{Permit, RelayId};
 pub use relay::{Relay, Request};
+pub use uplink::Sender;
 
 /// How many hosts have a relay. A host is named by its index.
 pub const HOSTS: usize = 3;

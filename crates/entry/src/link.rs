@@ -7,16 +7,19 @@ use serde::{Deserialize, Serialize};
 
 use crate::Answer;
 use crate::permit::Reading;
+use crate::uplink::Uplink;
 
 /// One greeting in so many is padded,
 const PADDED_EVERY: u64 = 8;
 /// and a link is narrow if none of those among so many was answered.
 const NARROW_AFTER: u64 = 80;
+/// A burst of packets may make answers late for so many greetings.
+const BURST: u64 = 40;
 
 /// Why packets should not enter at a host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Defect {
-    /// Its relay has not answered for a lease.
+    /// Its relay has not answered for a lease, or keeps taking longer.
     Silent,
     /// Only small datagrams reach its relay, or come back.
     Narrow,
@@ -26,6 +29,8 @@ pub enum Defect {
     Stopping,
     /// Packets, or the large ones, were lately lost between it and most of its peers.
     Stalled,
+    /// Its dials reach no peer, though callers get through, as from a proxy.
+    CallersOnly,
 }
 
 #[derive(Default)]
@@ -34,10 +39,11 @@ pub(crate) struct Link {
     pub clock: Option<Reading>,
     /// The answers since the last padded one.
     small_answers: u64,
-    pub lacks_uplink: bool,
+    /// How many greetings had been sent when the last answer came, and the last that was in time.
+    heard: u64,
+    timely: u64,
     pub has_stalled: bool,
-    /// When a peer last acknowledged something that had left through it.
-    pub receipt: Option<Time>,
+    pub uplink: Uplink,
 }
 
 impl Link {
@@ -52,6 +58,22 @@ impl Link {
         self.small_answers = if answer.is_padded { 0 } else { self.small_answers + 1 };
         self.answer = Some(answer);
         true
+    }
+
+    /// An answer has come after `sent` greetings, and may be `patience` behind.
+    pub fn note_heard(&mut self, sent: u64, patience: u64) {
+        self.heard = sent;
+        if self.unanswered(sent) <= patience {
+            self.timely = sent;
+        }
+    }
+
+    /// Late answers are not silence at once. Each return from it sends packets again, and so would
+    /// keep up the queue that made them late.
+    pub fn is_silent(&self, sent: u64, patience: u64) -> bool {
+        self.answer.is_none()
+            || sent > self.heard + patience
+            || sent > self.timely + patience + BURST
     }
 
     pub fn says(&self, such: impl FnOnce(&Answer) -> bool) -> bool {

@@ -9,14 +9,15 @@ use serde::{Deserialize, Serialize};
 use crate::link::{self, Link};
 use crate::messages::Placement;
 use crate::routed::Routed;
-use crate::{Answer, Defect, Greeting, HOSTS, Permit, Proof};
+use crate::{Answer, Defect, Greeting, HOSTS, Permit, Proof, Sender};
 
 /// How often each relay is greeted.
 pub const GREET_EVERY: Duration = Duration::from_millis(25);
 /// One greeting in so many may ask for a knock.
 const KNOCK_EVERY: u64 = 2;
-/// A host's own tests count against it only if no peer has acknowledged its packets for this long.
-const UPLINK_SHOWN_FOR: Duration = Duration::from_secs(2);
+/// A fixed path is kept for this long after its uplink was found to be out. That takes 3 s, and it
+/// leaves 4 s of the promised ten for dialling.
+const CUT_OUTLASTED: Duration = Duration::from_secs(3);
 
 /// How packets find a host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -112,9 +113,11 @@ impl Links {
         let link = &mut self.links[host];
         let (is_known, is_recalled) =
             (link.says(|it| it.relay == answer.relay), answer.is_recalled);
-        if link.handle_answer(now, answer)
-            && let Some(tenure) = &self.tenure
-        {
+        if !link.handle_answer(now, answer) {
+            return;
+        }
+        link.note_heard(self.number, greetings_in(self.options.lease));
+        if let Some(tenure) = &self.tenure {
             self.has_news |= !is_known;
             if is_recalled {
                 tenure.loans[host].end();
@@ -122,18 +125,30 @@ impl Links {
         }
     }
 
-    /// A packet has entered at `host`. Returns its path, if it may pass.
+    /// A packet has entered at `host`, whose relay takes it for this `proof`. Returns its path, if it
+    /// may pass.
     pub fn handle_arrival(
         &mut self,
         now: Time,
         host: usize,
+        sender: Sender,
         proof: Option<Proof>,
     ) -> Option<usize> {
         let Layout::Routed { is_translated } = self.options.layout else { return Some(host) };
         let routed = self.tenure.as_mut()?.routed.as_mut()?;
-        routed.handle_arrival(now, host, proof);
-        (proof != Some(Proof::Knock) && (!is_translated || routed.carrier == Some(host)))
-            .then_some(0)
+        let is_knock = proof == Some(Proof::Knock);
+        // With translation, a stranger's packet may have been for the host's own address.
+        if !is_translated || is_knock || sender != Sender::Stranger {
+            routed.handle_arrival(now, host, proof);
+        }
+        (!is_knock && (!is_translated || routed.carrier == Some(host))).then_some(0)
+    }
+
+    /// Whether a call that enters at `host` is answered there, though the translated address is not
+    /// known to have come. The answer leaves from whichever address was called.
+    pub fn takes_early_calls(&self, host: usize) -> bool {
+        self.options.layout == Layout::Routed { is_translated: true }
+            && self.routed().is_some_and(|it| it.wanted == Some(host) && it.present() != it.wanted)
     }
 
     /// Whether packets may be leaving from a host's own address, since the translated one is on the
@@ -144,14 +159,19 @@ impl Links {
     }
 
     /// A peer has acknowledged something new that left through `host`. Its other packets prove
-    /// nothing of the way out.
-    pub fn handle_receipt(&mut self, now: Time, host: usize) {
-        self.links[host].receipt = Some(now);
+    /// nothing of the way out. Says whether this ends an outage of its uplink.
+    pub fn handle_receipt(&mut self, now: Time, host: usize, sender: Sender) -> bool {
+        let uplink = &mut self.links[host].uplink;
+        let was_out = uplink.is_out(now, Duration::ZERO);
+        uplink.handle_receipt(now, sender);
+        was_out && !uplink.is_out(now, Duration::ZERO)
     }
 
     /// Says which hosts reach no peer by their own tests, while another does.
-    pub fn handle_uplinks(&mut self, lacking: [bool; HOSTS]) {
-        self.links.iter_mut().zip(lacking).for_each(|(link, lacks)| link.lacks_uplink = lacks);
+    pub fn handle_uplinks(&mut self, now: Time, lacking: [bool; HOSTS]) {
+        for (link, is_lacking) in self.links.iter_mut().zip(lacking) {
+            link.uplink.handle_tests(now, is_lacking);
+        }
     }
 
     /// Says at which hosts most connections have lately passed no large packets.
@@ -175,10 +195,15 @@ impl Links {
             // The network drops what leaves too soon, and an answer to the rest proves the move.
             Layout::Routed { .. } => self.carrier(now, path).or(self.routed()?.wanted)?,
         };
+        Some((host, self.permit_at(host)?))
+    }
+
+    /// The permit of a packet that must leave through `host`, if the gate lets it go.
+    pub fn permit_at(&self, host: usize) -> Option<Permit> {
         let (tenure, clock) = (self.tenure.as_ref()?, self.links[host].clock?);
         // A relay that has gone silent would hold up a handover for as long as it is lent more.
         let deadline = (!self.is_silent(host)).then(|| tenure.loans[host].extend())??;
-        Some((host, clock.permit(tenure.epoch, deadline)))
+        Some(clock.permit(tenure.epoch, deadline))
     }
 
     /// Decides what is due, and gives a greeting for each relay if it is time.
@@ -225,6 +250,7 @@ impl Links {
         let has_heard_all = answering == HOSTS || self.number > greetings_in(self.options.lease);
         let known = self.placement().or(has_heard_all.then(Placement::default));
         let kept = from_fn(|host| !self.is_lost(now, host));
+        let stalled = self.links.each_ref().map(|link| link.has_stalled);
 
         let Some(tenure) = &mut self.tenure else { return };
         if !tenure.is_leaving && tenure.gate.is_leaving() {
@@ -240,7 +266,7 @@ impl Links {
         let mut placement = Placement { version, asking: kept, ..Placement::default() };
         if self.options.layout != Layout::Fixed {
             let routed = tenure.routed.get_or_insert_with(|| Routed::inherit(now, known));
-            routed.decide(now, &fit);
+            routed.decide(now, &fit, stalled);
             placement.asking = from_fn(|host| routed.wanted == Some(host));
             (placement.carrier, placement.is_moving) =
                 (routed.carrier, routed.moving_since.is_some());
@@ -255,8 +281,7 @@ impl Links {
     }
 
     fn is_silent(&self, host: usize) -> bool {
-        let link = &self.links[host];
-        link.answer.is_none() || link.unanswered(self.number) > greetings_in(self.options.lease)
+        self.links[host].is_silent(self.number, greetings_in(self.options.lease))
     }
 
     /// Stalls may be no fault of the host's, so they count only while another could do better.
@@ -264,28 +289,44 @@ impl Links {
         let is_sound =
             |it: usize| !self.links[it].has_stalled && self.sure_defect(now, it).is_none();
         let is_avoided = self.links[host].has_stalled && (0..HOSTS).any(is_sound);
-        self.sure_defect(now, host).or(is_avoided.then_some(Defect::Stalled))
+        let lacks_dials = self.options.layout == Layout::Fixed && !self.takes_dials(now, host);
+        let lesser = [(is_avoided, Defect::Stalled), (lacks_dials, Defect::CallersOnly)];
+        self.sure_defect(now, host).or(first(lesser))
     }
 
     fn sure_defect(&self, now: Time, host: usize) -> Option<Defect> {
         let link = &self.links[host];
-        let is_unheard = link.receipt.is_none_or(|at| now >= at + UPLINK_SHOWN_FOR);
-        let defects = [
+        first([
             (self.is_silent(host), Defect::Silent),
             (link.is_narrow(), Defect::Narrow),
-            (link.lacks_uplink && is_unheard, Defect::NoUplink),
+            (link.uplink.is_out(now, Duration::ZERO), Defect::NoUplink),
             (link.says(|it| it.is_stopping), Defect::Stopping),
-        ];
-        defects.into_iter().find_map(|(has, defect)| has.then_some(defect))
+        ])
     }
 
-    /// A proxy cuts the connections of a host that withdraws, so a pause or a restart loses no path.
+    /// A proxy cuts the connections of a host that withdraws, so a pause, a restart or a brief cut
+    /// loses no path.
     fn is_lost(&self, now: Time, host: usize) -> bool {
-        self.links[host].unanswered(self.number) > greetings_in(self.options.lost_after)
-            || matches!(
-                self.defect(now, host),
-                Some(Defect::Narrow | Defect::NoUplink | Defect::Stalled)
-            )
+        let (link, patience) = (&self.links[host], self.options.lost_after);
+        link.unanswered(self.number) > greetings_in(patience)
+            || link.uplink.is_out(now, CUT_OUTLASTED)
+            || matches!(self.defect(now, host), Some(Defect::Narrow | Defect::Stalled))
+    }
+
+    /// Whether peers should be dialled on `path`, and stay so.
+    pub fn takes_dials(&self, now: Time, path: usize) -> bool {
+        self.options.layout != Layout::Fixed
+            || !self.links[path].uplink.fails_dials(now, CUT_OUTLASTED)
+    }
+
+    /// Whether output that no peer has had yet is likely to get out soon. A successor would lack it,
+    /// and reset those connections.
+    pub fn is_mending(&self, now: Time) -> bool {
+        let is_waited_for = |link: &Link| {
+            link.uplink.fails_dials(now, Duration::ZERO)
+                && !link.uplink.fails_dials(now, CUT_OUTLASTED)
+        };
+        self.routed().map_or(self.links.iter().any(is_waited_for), |it| it.is_unsettled(now))
     }
 
     /// The host through which the packets of `path` pass both ways.
@@ -330,6 +371,10 @@ impl Links {
             hears_knocks: self.routed().is_some_and(|it| it.hears_knocks),
         }
     }
+}
+
+fn first(defects: impl IntoIterator<Item = (bool, Defect)>) -> Option<Defect> {
+    defects.into_iter().find_map(|(has, defect)| has.then_some(defect))
 }
 
 fn greetings_in(span: Duration) -> u64 {

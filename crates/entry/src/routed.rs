@@ -18,8 +18,10 @@ const LONGEST_PATIENCE: Duration = Duration::from_secs(320);
 const SLOW: Duration = Duration::from_secs(10);
 /// With no packet for this long, the other hosts knock,
 const QUIET: Duration = Duration::from_secs(1);
-/// and after this long the address is gone, in a network that lets knocks through.
+/// and after this long the address is gone, if knocks pass or peers are known to owe answers.
 const GONE: Duration = Duration::from_secs(3);
+/// What has waited for a move has reached the farthest peer by then, and been answered.
+const SETTLED_AFTER: Duration = Duration::from_millis(1_500);
 /// Where knocks do not pass and no peer speaks, the node must speak first. It does so this long after
 /// asking for an address that has never been seen,
 const PRESUMED_AT_FIRST: Duration = Duration::from_secs(3);
@@ -41,6 +43,8 @@ pub(crate) struct Routed {
     patience: Duration,
     /// When a packet last arrived, or last could not be expected.
     proven: Time,
+    /// When the last move ended.
+    moved: Option<Time>,
 }
 
 impl Routed {
@@ -56,6 +60,7 @@ impl Routed {
             asked: now,
             patience: FIRST_PATIENCE,
             proven: now,
+            moved: None,
         }
     }
 
@@ -77,10 +82,12 @@ impl Routed {
         (self.wanted, self.asked) = (Some(host), now);
     }
 
-    /// `fit` are the hosts that can serve, the best first.
-    pub fn decide(&mut self, now: Time, fit: &[usize]) {
+    /// `fit` are the hosts that can serve, the best first. At those that have `stalled`, most
+    /// connections get nowhere.
+    pub fn decide(&mut self, now: Time, fit: &[usize], stalled: [bool; HOSTS]) {
         let Some(&best) = fit.first() else { return };
-        self.is_gone |= self.passes_knocks() && now >= self.proven + GONE;
+        let is_owed = self.passes_knocks() || self.carrier.is_some_and(|host| stalled[host]);
+        self.is_gone |= is_owed && now >= self.proven + GONE;
         let present = self.present();
         match fit.iter().position(|&host| Some(host) == self.wanted) {
             None => self.want(now, present.filter(|host| fit.contains(host)).unwrap_or(best)),
@@ -93,10 +100,17 @@ impl Routed {
         }
         if present == self.wanted {
             self.slow_moves += u64::from(self.moving_since.is_some_and(|since| now > since + SLOW));
+            self.moved = self.moving_since.map(|_| now).or(self.moved);
             (self.moving_since, self.patience) = (None, FIRST_PATIENCE);
         } else {
             self.moving_since.get_or_insert(now);
         }
+    }
+
+    /// Whether a move is under way and not yet slow, or has only just ended.
+    pub fn is_unsettled(&self, now: Time) -> bool {
+        self.moving_since.is_some_and(|since| now < since + SLOW)
+            || self.moved.is_some_and(|at| now < at + SETTLED_AFTER)
     }
 
     pub fn passes_knocks(&self) -> bool {

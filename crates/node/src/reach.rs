@@ -1,7 +1,7 @@
 //! Which peers a host tests its reach on, and what it knows from its tests and the other hosts'.
 
 use std::cmp::Reverse;
-use std::net::SocketAddr;
+use std::net::{Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -52,6 +52,16 @@ impl Targets {
     pub fn replace(&self, samples: &[Vec<Candidate>]) {
         let mut rest = samples.concat();
         rest.sort();
+        // A host without IPv6 has lost nothing. Connecting a UDP socket only looks for a route.
+        let is_untried = |it: &Candidate| it.address.is_ipv6() && !it.has_worked;
+        let has_route = |it: &Candidate| {
+            UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0))
+                .and_then(|udp| udp.connect(it.address))
+                .is_ok()
+        };
+        if !rest.iter().filter(|it| is_untried(it)).take(TARGET_PEERS).any(has_route) {
+            rest.retain(|it| !is_untried(it));
+        }
         let mut chosen: Vec<_> =
             rest.extract_if(.., |it| it.has_worked).take(TARGET_PEERS / 2).collect();
         rest.sort_by_key(|it| !it.is_present);
@@ -216,6 +226,23 @@ mod tests {
         add_peer(&mut state, 99, true, true);
         (100..120).for_each(|number| add_peer(&mut state, number, false, true));
         assert!(weight_of(99, sample(state.peers(), &Directory::new(1))).is_some());
+    }
+
+    /// No host has a route to a link's address that names no link.
+    #[test]
+    fn an_ipv6_address_with_no_route_is_tried_only_if_it_has_worked() {
+        for has_worked in [false, true] {
+            let (address, targets) = ("[fe80::1]:9735".parse().unwrap(), Targets::default());
+            let (capacity_sat, id) = (Reverse(1), Point([2; 33]));
+            targets.replace(&[vec![Candidate {
+                capacity_sat,
+                id,
+                address,
+                has_worked,
+                is_present: true,
+            }]]);
+            assert_eq!(targets.weighted().unwrap().len(), usize::from(has_worked));
+        }
     }
 
     #[test]

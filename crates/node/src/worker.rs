@@ -90,7 +90,7 @@ impl Worker {
                     Task::Look(look) => looks.push(look),
                     Task::Visit(visit) => visit(&self.shard, &mut self.endpoint),
                     Task::UplinkReturned(outage) => {
-                        self.endpoint.uplink_returned();
+                        self.endpoint.uplink_returned(outage);
                         self.shard.handle_uplink_returned(outage);
                     }
                 }

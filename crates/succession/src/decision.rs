@@ -31,10 +31,14 @@ const LEAST_CPU_SHARE: f64 = 0.1;
 const HOLD_PER_GOOD_SERVICE: u32 = 12;
 /// A fault of the active's threads can last this long before its watch sees a sign of it.
 const SIGNS_LAG: Duration = Duration::from_secs(12);
+/// No entry is waited for beyond this, since forwards stop after 10 s without a source.
+const LONGEST_WITHOUT_SOURCE: Duration = Duration::from_secs(7);
 
 /// A count on which the active can be at fault, the worst first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Count {
+    /// Its own host drops the packets of its tunnel.
+    Tunnel,
     /// It reaches few of the peers, or none.
     Peers,
     /// It has no chain source.
@@ -91,6 +95,8 @@ pub struct Situation {
     pub link_trial: Option<LinkTrial>,
     /// Whether peers' packets come through relays, and so take the same way to any active.
     pub is_relayed: bool,
+    /// Whether the tunnel holds output that is about to get out by another way, or after a cut.
+    pub is_mending: bool,
     /// For how long its gate has been shut, if it is.
     pub parked_for: Option<Duration>,
     /// Whether packets get out at this very moment.
@@ -124,22 +130,30 @@ pub fn decide(now: &Situation) -> Option<Yield> {
         let hot = now.others.iter().position(|it| it.answer().is_some_and(|seen| seen.is_hot));
         return (is_thin && may_go).then_some(Yield { count: Links, to: hot.or(Some(0)) });
     }
-    let to_better = [Peers, Source, Chain, Progress, Flapping, Links, Cpu, Stalls, SomePeers]
-        .into_iter()
-        .find_map(|count| {
-            let is_fit = |index: &usize| {
-                let other = &now.others[*index];
-                is_better(now, other, count) == Some(true)
-                    && is_no_worse(&now.own, other) == Some(true)
-            };
-            let best = (0..2).filter(is_fit).min_by_key(|&index| shortcomings(now, index))?;
-            let may_go = match count {
-                SomePeers => now.held_for >= now.long_hold,
-                _ => is_free || is_new(now, count),
-            };
-            may_go.then_some(Yield { count, to: Some(best) })
-        });
+    let to_better =
+        [Tunnel, Peers, Source, Chain, Progress, Flapping, Links, Cpu, Stalls, SomePeers]
+            .into_iter()
+            .find_map(|count| {
+                let is_fit = |index: &usize| {
+                    let other = &now.others[*index];
+                    is_better(now, other, count) == Some(true)
+                        && is_no_worse(&now.own, other) == Some(true)
+                };
+                let best = (0..2).filter(is_fit).min_by_key(|&index| shortcomings(now, index))?;
+                let may_go = match count {
+                    Peers | Source | Flapping if waits_for_entry(now) => false,
+                    SomePeers => now.held_for >= now.long_hold,
+                    _ => is_free || is_new(now, count),
+                };
+                may_go.then_some(Yield { count, to: Some(best) })
+            });
     to_better.or_else(|| alone(now).filter(|_| is_free))
+}
+
+/// A successor resets each connection whose output has not got out, so that goes first.
+fn waits_for_entry(now: &Situation) -> bool {
+    let without_source = now.own.run(|test| !test.has_source);
+    now.is_mending && without_source.is_none_or(|run| run.first < LONGEST_WITHOUT_SOURCE)
 }
 
 /// Whether the active passed its own test of `count` well into its turn, so that the fault did not
@@ -171,6 +185,11 @@ fn is_better(now: &Situation, other: &Other, count: Count) -> Option<bool> {
             let ours = own.latest(CONVINCING).filter_map(Test::reach).reduce(f32::max)?;
             let is_bad = |test: &Test| test.reach().is_some_and(|share| share <= ours);
             outdoes(&is_bad, &|test| test.peers > Some(PEERS_ADVANTAGE * ours))
+        }
+        Count::Tunnel => {
+            // The tunnel has itself taken over a second to be sure.
+            let blocked = own.run(|test| test.is_tunnel_blocked)?;
+            Some(blocked.first > blocked.last && was_well(|_| true)?)
         }
         Count::Stalls | Count::SomePeers if now.is_relayed => None,
         Count::Stalls => Some(own.is_stalled() && was_well(|_| true)?),

@@ -36,6 +36,8 @@ pub struct Test {
     pub commit_ms: u32,
     /// The active's connections that get nowhere.
     pub stalls: Stalls,
+    /// Whether the active's own host drops the packets of its tunnel.
+    pub is_tunnel_blocked: bool,
 }
 
 impl Test {

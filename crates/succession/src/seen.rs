@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Test;
 use crate::decision::{SLOW_MS, lasting};
+use crate::stalls::SOME_PEERS;
+use crate::{Reach, Test};
 
 /// So many failures among so many tests, and not all in a row, are an uplink that flaps.
 const FLAPPING: (usize, usize) = (4, 10);
@@ -55,9 +56,20 @@ impl Seen {
         lasting(self, &Test::is_stalled).is_some()
     }
 
-    /// The least share of the peers that any of its tests reached. Connections outlast an outage in the dark.
-    pub fn least_share(&self) -> Option<f32> {
-        self.tests.iter().filter_map(|(_, test)| test.peers).reduce(f32::min)
+    /// The least that any of its tests reached. Connections outlast an outage in the dark.
+    pub fn reach(&self) -> Reach {
+        match self.tests.iter().filter_map(|(_, test)| test.peers).reduce(f32::min) {
+            Some(share) => Reach::Share(share),
+            None if self.tests.iter().any(|(_, test)| test.has_source) => Reach::NobodyToTry,
+            // Without a source, a host reports its tests before it has loaded its peers.
+            None => Reach::Unknown,
+        }
+    }
+
+    /// Whether its latest test reached notably fewer of the peers than an earlier one.
+    pub fn has_lost_peers(&self) -> bool {
+        let mut shares = self.tests.iter().filter_map(|(_, test)| test.peers);
+        shares.next().is_some_and(|latest| shares.any(|share| share > latest + SOME_PEERS))
     }
 
     /// Whether commits were slow in the last two tests, which calls for a [`LinkTrial`](crate::LinkTrial).

@@ -14,7 +14,7 @@ use crate::record::MOST_PEERS;
 
 /// A smaller share of the peers moves nothing.
 pub(crate) const SOME_PEERS: f32 = 0.1;
-/// After a move, connections may wait this long for their next retransmission.
+/// After a move, narrow connections may wait this long for their next retransmission.
 const BACKOFF: Duration = Duration::from_secs(15);
 
 /// The connection of one of the largest peers.
@@ -48,6 +48,11 @@ impl Stalls {
             narrow: share(connections, |it| it.is_narrow),
             any: share(connections, |it| it.is_narrow || it.is_dark),
         }
+    }
+
+    /// Whether that is so many that the lease or the entry moves.
+    pub fn are_most_narrow(&self) -> bool {
+        self.narrow > MOST_PEERS
     }
 }
 
@@ -83,39 +88,62 @@ pub struct Entries {
     avoided_until: [Option<Time>; 3],
     /// How often in a row each was avoided before.
     repeats: [usize; 3],
+    /// How many have been avoided since most connections last moved.
+    tried: usize,
+}
+
+/// What a host's tests of the last 15 s say of dark peers.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Reach {
+    /// Nothing.
+    Unknown,
+    /// It has made them, and no peer has an IP address.
+    NobodyToTry,
+    /// Each has reached at least this share.
+    Share(f32),
 }
 
 impl Entries {
     /// Takes in a look at the connections, and returns the hosts to avoid. It is never all three.
     ///
     /// Dark peers may be gone for every host. They count against one only while another `reaches`
-    /// most of the peers in its tests, and most such peers are among them.
+    /// most of the peers in its tests, and most such peers are among them. With nobody to try, each
+    /// other host gets one turn.
     pub fn judge(
         &mut self,
         now: Time,
         connections: &[Connection],
-        reaches: [Option<f32>; 3],
+        reaches: [Reach; 3],
     ) -> [bool; 3] {
+        let is_moving = connections.is_empty() && self.avoided(now).contains(&true);
+        if !is_moving && Stalls::of(connections).any <= MOST_PEERS {
+            self.tried = 0;
+        }
         for (host, since) in self.stalled_since.iter_mut().enumerate() {
             let is_there = |it: &Connection| it.entry == Some(host);
             let there = Vec::from_iter(connections.iter().copied().filter(is_there));
             let dialable = Vec::from_iter(there.iter().copied().filter(|it| it.has_address));
-            let counts_dark = Stalls::of(&dialable).any > MOST_PEERS
-                && (0..3).any(|other| other != host && reaches[other] > Some(MOST_PEERS));
+            let counts_dark = (0..3).filter(|&other| other != host).any(|it| match reaches[it] {
+                Reach::Unknown => false,
+                Reach::NobodyToTry => self.tried < 2,
+                Reach::Share(share) => share.min(Stalls::of(&dialable).any) > MOST_PEERS,
+            });
             let is_stalled = |it: &Connection| it.is_narrow || it.is_dark && counts_dark;
             let is_at_fault = share(&there, is_stalled) > MOST_PEERS
                 && share(connections, |it| is_stalled(it) && is_there(it)) > SOME_PEERS;
             *since = is_at_fault.then(|| since.unwrap_or(now));
         }
+        let is_narrow = Stalls::of(connections).narrow > SOME_PEERS;
         for host in 0..3 {
             let avoided = self.avoided(now);
-            let patience = if avoided.contains(&true) { BACKOFF } else { CONVINCING };
+            let patience = if is_narrow && avoided.contains(&true) { BACKOFF } else { CONVINCING };
             let is_untried = |other: usize| !avoided[other] && self.stalled_since[other].is_none();
             let is_lasting = self.stalled_since[host].is_some_and(|since| now >= since + patience);
             if is_lasting && !avoided[host] && (0..3).any(is_untried) {
                 let is_repeat = self.avoided_until[host].is_some_and(|until| now < until + APART);
                 self.repeats[host] = if is_repeat { self.repeats[host] + 1 } else { 0 };
                 self.avoided_until[host] = Some(now + doubled(self.repeats[host]));
+                self.tried += 1;
             }
         }
         self.avoided(now)

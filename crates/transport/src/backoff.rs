@@ -23,13 +23,27 @@ pub fn doublings(dark_for: Duration, round_trip: Duration) -> u32 {
 
 /// The ICMP error that reports the peer's segment at `sequence` as undelivered.
 pub fn unreachable(ours: SocketAddrV4, theirs: SocketAddrV4, sequence: u32) -> io::Result<Vec<u8>> {
+    error(DestUnreachableHeader::Host, (ours, theirs), sequence)
+}
+
+/// The one that has the peer send it again in packets of the least size that every path must pass.
+pub fn too_large(ours: SocketAddrV4, theirs: SocketAddrV4, sequence: u32) -> io::Result<Vec<u8>> {
+    let kind = DestUnreachableHeader::FragmentationNeeded { next_hop_mtu: 576 };
+    error(kind, (ours, theirs), sequence)
+}
+
+fn error(
+    kind: DestUnreachableHeader,
+    (ours, theirs): (SocketAddrV4, SocketAddrV4),
+    sequence: u32,
+) -> io::Result<Vec<u8>> {
     let (mut undelivered, mut report) = (Vec::new(), Vec::new());
     PacketBuilder::ipv4(theirs.ip().octets(), ours.ip().octets(), TIME_TO_LIVE)
         .tcp(theirs.port(), ours.port(), sequence, WINDOW)
         .write(&mut undelivered, &[])
         .map_err(io::Error::other)?;
     PacketBuilder::ipv4(ours.ip().octets(), theirs.ip().octets(), TIME_TO_LIVE)
-        .icmpv4(Icmpv4Type::DestinationUnreachable(DestUnreachableHeader::Host))
+        .icmpv4(Icmpv4Type::DestinationUnreachable(kind))
         .write(&mut report, &undelivered)
         .map_err(io::Error::other)?;
     Ok(report)

@@ -76,6 +76,10 @@ impl Kept {
             (self.rotation, self.place_in_name) = (self.rotation + 1, 0);
         }
     }
+
+    fn is_within_round(&self) -> bool {
+        self.place_in_name > 0 || !self.rotation.is_multiple_of(self.addresses.len())
+    }
 }
 
 impl DialPlan {
@@ -152,7 +156,13 @@ impl DialPlan {
         let Some(kept) = self.peers.get_mut(&peer) else { return };
         let mut ceiling = SLOWEST_RETRY;
         match outcome {
-            Outcome::Unanswered => kept.next_address(),
+            Outcome::Unanswered => {
+                kept.next_address();
+                // The wait is between rounds, so that a peer which returns is found at its first address.
+                if kept.is_within_round() {
+                    ceiling = Duration::ZERO;
+                }
+            }
             Outcome::Refused if kept.failures < REFUSED_RETRIES => ceiling = REFUSED_RETRY,
             Outcome::Lasted(time) if time >= STABLE_AFTER => kept.start_afresh(),
             Outcome::Refused | Outcome::Lasted(_) => {}
@@ -240,12 +250,20 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known bug audit-5")]
     fn a_peer_with_both_families_comes_back_over_ipv4() {
-        let (mut plan, peer, now) = keeping(&["192.0.2.1:9735", "[2001:db8::1]:9735"]);
-        plan.retry(peer, Outcome::Unanswered, now);
-        let (_, next) = plan.take_due(now + SLOWEST_RETRY).unwrap();
-        assert!(matches!(next, SocketAddress::TcpIpV4 { .. }), "known bug audit-5");
+        for away_s in 1..100 {
+            let (mut plan, peer, now) = keeping(&["192.0.2.1:9735", "[2001:db8::1]:9735"]);
+            plan.dial_at(peer, now);
+            let mut dialled = Vec::new();
+            while let Some(due) = plan.next_due() {
+                dialled.push(plan.take_due(due).unwrap().1);
+                if due < now + Duration::from_secs(away_s) {
+                    plan.retry(peer, Outcome::Unanswered, due);
+                }
+            }
+            use SocketAddress::{TcpIpV4, TcpIpV6};
+            assert!(matches!(dialled[..], [.., TcpIpV6 { .. }, TcpIpV4 { .. }]), "{away_s} s");
+        }
     }
 
     #[test]

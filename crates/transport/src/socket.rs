@@ -230,6 +230,15 @@ impl GatedSocket {
         Ok((Duration::from_micros(info.tcpi_rtt.into()), info.tcpi_backoff))
     }
 
+    /// The sequence number of the first byte that the peer has not acknowledged.
+    pub fn first_unacknowledged(&self) -> io::Result<u32> {
+        nix::ioctl_read_bad!(ask, libc::TIOCOUTQ, libc::c_int);
+        let mut bytes = 0;
+        // SAFETY: the descriptor is open, and the kernel writes one `int`.
+        unsafe { ask(self.0.as_raw_fd(), &mut bytes) }?;
+        Ok(self.offsets().sent.wrapping_sub(bytes as u32))
+    }
+
     /// How often in a row output has gone unacknowledged, and whether the peer has reported later
     /// output. A reader's closed window does not count.
     pub fn timeouts(&self) -> io::Result<(u8, bool)> {

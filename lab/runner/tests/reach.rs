@@ -225,6 +225,29 @@ fn an_active_that_is_cut_off_from_a_third_of_its_peers_hands_over() {
     isolated(|| hands_over_for_dark_peers(6, 2, true));
 }
 
+/// Its first ordinary ping would leave after 30 s.
+#[test]
+fn so_does_one_that_has_nothing_to_send_them() {
+    isolated(|| {
+        let scenario = with_layout("entry = 'segment'", Setup::with_peers(6));
+        scenario.pay(1, 2, 10_000);
+        std::thread::sleep(Duration::from_secs(1));
+        let held = scenario.testbed.epoch();
+        lose_packets(held.host, 1..3, 0);
+        scenario.testbed.wait_for_epoch_after(held.epoch, Duration::from_secs(28)).unwrap();
+        scenario.pay(1, 2, 10_000);
+    });
+}
+
+#[test]
+fn one_peer_whose_path_loses_large_packets_is_paid_with_no_handover() {
+    isolated(|| {
+        let scenario = with_layout("entry = 'routed'\nmove_s = 1", Setup::with_peers(3));
+        let entry = scenario.testbed.entries()[&peer_address(0).ip()];
+        assert_paid_after(&scenario, 0, || lose_packets(entry, 1..2, 1_000));
+    });
+}
+
 #[test]
 fn an_active_that_is_cut_off_from_peers_that_cannot_be_dialled_hands_over() {
     isolated(|| hands_over_for_dark_peers(3, 2, false));

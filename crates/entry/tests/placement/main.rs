@@ -1,10 +1,11 @@
 //! Where packets enter, through each kind of fault.
 
+mod lasting;
 mod zones;
 
 use picket_entry::PathState::{Carrying, Dark, Lost};
 use picket_entry::Request::{Keep, Move, Withdraw};
-use picket_entry::{Defect, Layout};
+use picket_entry::{Defect, Layout, Proof, Sender};
 
 use self::zones::{NEVER, ROUTED, TRANSLATED, Zones};
 
@@ -57,7 +58,10 @@ fn where_the_network_translates_nothing_leaves_a_host_before_it_has_the_address(
         zones.run(200);
         assert_eq!(zones.exit(), Some(1));
         let now = zones.now;
-        assert_eq!(zones.links().handle_arrival(now, 2, None).is_some(), layout == ROUTED);
+        assert_eq!(
+            zones.links().handle_arrival(now, 2, Sender::Caller, None).is_some(),
+            layout == ROUTED
+        );
     }
 }
 
@@ -153,29 +157,63 @@ fn an_address_that_has_arrived_nowhere_is_never_shown_as_carried() {
 }
 
 #[test]
-#[should_panic(expected = "known bug relay-8")]
-fn the_last_host_takes_a_call_once_a_translated_address_has_come() {
+fn the_last_host_takes_calls_at_once_and_only_a_channel_peer_proves_its_address() {
     let mut zones = Zones::settled(TRANSLATED, 0);
     zones.lose(2);
     let mut zones = after_zone_loss(zones);
     zones.run(9_000);
-    let now = zones.now;
-    assert_eq!(zones.address_at, Some(1));
-    assert!(zones.links().handle_arrival(now, 1, None).is_some(), "known bug relay-8");
+    assert_eq!([0, 1].map(|host| zones.links().takes_early_calls(host)), [false, true]);
+    for (sender, exit) in [(Sender::Stranger, None), (Sender::Caller, Some(1))] {
+        let now = zones.now;
+        zones.links().handle_arrival(now, 1, sender, Some(Proof::Peer));
+        assert_eq!(zones.exit(), exit);
+    }
 }
 
 /// The proxy acknowledges what is sent to any caller.
 #[test]
-#[should_panic(expected = "known bug relay-4")]
-fn behind_a_proxy_a_host_that_reaches_no_peer_has_a_defect() {
-    let mut zones = Zones::settled(Layout::Fixed, 1);
-    zones.links().handle_uplinks([true, false, false]);
-    for _ in 0..20 {
-        let now = zones.now;
-        zones.links().handle_receipt(now, 0);
-        zones.run(500);
+fn behind_a_proxy_a_host_that_reaches_no_peer_keeps_only_the_channel_peers_that_answer() {
+    for (sender, expected) in [
+        (Sender::Dialled, (None, Carrying, true)),
+        (Sender::Caller, (Some(Defect::CallersOnly), Carrying, false)),
+        (Sender::Stranger, (Some(Defect::NoUplink), Lost, false)),
+    ] {
+        let mut zones = Zones::settled(Layout::Fixed, 1);
+        zones.set_uplinks([true, false, false]);
+        for _ in 0..7 {
+            let now = zones.now;
+            zones.links().handle_receipt(now, 0, sender);
+            zones.run(500);
+        }
+        let (now, defect) = (zones.now, zones.view().defects[0]);
+        assert_eq!((defect, zones.state(0), zones.links().takes_dials(now, 0)), expected);
     }
-    assert!(zones.view().defects[0].is_some(), "known bug relay-4");
+}
+
+/// The tests show a cut of 4 s for about 2 s.
+#[test]
+fn a_brief_cut_from_the_peers_loses_no_fixed_path() {
+    let mut zones = Zones::settled(Layout::Fixed, 1);
+    zones.set_uplinks([true, false, false]);
+    zones.run(2_900);
+    let now = zones.now;
+    assert_eq!((zones.state(0), zones.requests()), (Carrying, [Keep; 3]));
+    assert!(zones.links().takes_dials(now, 0) && zones.links().is_mending(now));
+}
+
+#[test]
+fn a_move_counts_as_mending_until_what_waited_has_left_or_it_is_slow() {
+    for (move_ms, until_ms) in [(1_000, 2_500), (NEVER, 10_000)] {
+        let mut zones = Zones::settled(ROUTED, 0);
+        zones.hosts[1].move_ms = move_ms;
+        zones.set_uplinks([true, false, false]);
+        zones.run(5);
+        let mended_ms = zones.ms_until(|zones| {
+            let now = zones.now;
+            !zones.links().is_mending(now)
+        });
+        assert!(mended_ms.abs_diff(until_ms) <= 100, "{mended_ms}");
+    }
 }
 
 #[test]
@@ -272,7 +310,7 @@ fn a_host_that_peers_still_reach_carries_through_a_slow_move_without_knocks() {
     for _ in 0..8 {
         zones.run(1_000);
         let now = zones.now;
-        zones.links().handle_arrival(now, 0, None);
+        zones.links().handle_arrival(now, 0, Sender::Caller, None);
         assert_eq!(zones.exit(), Some(0));
     }
 }
@@ -283,7 +321,7 @@ fn a_lost_uplink_moves_the_address_unless_peers_still_get_through() {
         let mut zones = Zones::settled(ROUTED, 1);
         zones.peers_speak = peers_speak;
         zones.run(100);
-        zones.links().handle_uplinks([true, false, false]);
+        zones.set_uplinks([true, false, false]);
         zones.run(5_000);
         assert_eq!(zones.exit(), Some(exit));
     }
@@ -295,7 +333,7 @@ fn a_host_that_hears_peers_and_reaches_none_loses_the_address_in_time() {
     zones.peers_speak = true;
     zones.run(100);
     zones.hosts[0].is_mute = true;
-    zones.links().handle_uplinks([true, false, false]);
+    zones.set_uplinks([true, false, false]);
     assert!(zones.ms_until(|it| it.exit() == Some(1)) <= 3_100);
 }
 
@@ -306,7 +344,7 @@ fn a_way_out_that_comes_and_goes_moves_the_address_once() {
         zones.hosts[1].move_ms = move_ms;
         for is_mute in [true, false].repeat(10) {
             zones.hosts[0].is_mute = is_mute;
-            zones.links().handle_uplinks([is_mute, false, false]);
+            zones.set_uplinks([is_mute, false, false]);
             zones.run(2_500);
         }
         assert_eq!((zones.moves, zones.exit()), (1, Some(1)));
@@ -362,6 +400,21 @@ fn behind_a_proxy_a_restart_loses_no_path_and_a_lost_host_only_its_own() {
         zones.start(0);
         zones.run(100);
         assert_eq!((zones.state(0), zones.requests()), (Carrying, [Keep; 3]));
+    }
+}
+
+#[test]
+fn a_queue_that_delays_answers_darkens_a_path_only_if_it_lasts() {
+    let mut zones = Zones::settled(Layout::Fixed, 1);
+    for answer_ms in (0..30).chain((0..30).rev()).chain(0..30) {
+        zones.hosts[0].answer_ms = 10 * answer_ms;
+        zones.run(25);
+        assert_eq!(zones.state(0), Carrying);
+    }
+    assert!(zones.ms_until(|it| it.state(0) == Dark) <= 1_500);
+    for _ in 0..100 {
+        zones.run(5);
+        assert_eq!(zones.state(0), Dark);
     }
 }
 

@@ -4,7 +4,7 @@ use std::array::from_fn;
 use std::time::Duration;
 
 use picket_entry::{
-    HOSTS, Layout, Links, Options, PathState, Proof, Relay, RelayId, Request, View,
+    Answer, HOSTS, Layout, Links, Options, PathState, Proof, Relay, RelayId, Request, Sender, View,
 };
 use picket_log::{Epoch, Gate, Gatekeeper, HolderId, Time};
 
@@ -25,7 +25,7 @@ pub struct Zones {
     pub passes_knocks: bool,
     pub peers_speak: bool,
     layout: Layout,
-    active: usize,
+    pub active: usize,
     /// Counts processes and epochs.
     count: u64,
 }
@@ -40,6 +40,10 @@ pub struct Host {
     pub is_narrow: bool,
     /// Whether what it sends to peers is lost.
     pub is_mute: bool,
+    /// How long its relay's answers take.
+    pub answer_ms: u64,
+    /// Those on their way: when each arrives, and where.
+    answers: Vec<(Time, usize, Answer)>,
     asked_ms: u64,
 }
 
@@ -103,6 +107,12 @@ impl Zones {
         &mut self.hosts[self.active].instance.as_mut().unwrap().1
     }
 
+    /// Tells the active which hosts' tests fail.
+    pub fn set_uplinks(&mut self, lacking: [bool; HOSTS]) {
+        let now = self.now;
+        self.links().handle_uplinks(now, lacking);
+    }
+
     pub fn view(&mut self) -> View {
         let now = self.now;
         self.links().view(now)
@@ -141,6 +151,7 @@ impl Zones {
 
     fn step(&mut self) {
         self.now = self.now + Duration::from_millis(STEP_MS);
+        (0..HOSTS).for_each(|host| self.deliver_answers(host));
         (0..HOSTS).for_each(|host| self.greet_from(host));
         for (index, (request, host)) in self.requests().into_iter().zip(&mut self.hosts).enumerate()
         {
@@ -164,10 +175,21 @@ impl Zones {
             let Some(relay) = self.hosts[to].relay.as_mut().filter(|_| !is_lost) else { continue };
             let answer = relay.handle_greeting(now, (holder, from), &greeting);
             if !self.is_cut[to][from] {
-                self.hosts[from].instance.as_mut().unwrap().1.handle_answer(now, to, answer);
+                let due = now + Duration::from_millis(self.hosts[to].answer_ms);
+                self.hosts[to].answers.push((due, from, answer));
+                self.deliver_answers(to);
             }
             if greeting.knock && self.passes_knocks && self.address_at != Some(to) {
                 self.arrive(Proof::Knock);
+            }
+        }
+    }
+
+    fn deliver_answers(&mut self, from: usize) {
+        let due = Vec::from_iter(self.hosts[from].answers.extract_if(.., |it| it.0 <= self.now));
+        for (_, to, answer) in due {
+            if let Some((_, links)) = &mut self.hosts[to].instance {
+                links.handle_answer(self.now, from, answer);
             }
         }
     }
@@ -181,8 +203,9 @@ impl Zones {
             return None;
         }
         if is_receipt {
-            links.handle_receipt(self.now, entry);
+            links.handle_receipt(self.now, entry, Sender::Dialled);
         }
-        links.handle_arrival(self.now, entry, Some(proof))
+        let sender = if proof == Proof::Peer { Sender::Dialled } else { Sender::Stranger };
+        links.handle_arrival(self.now, entry, sender, Some(proof))
     }
 }

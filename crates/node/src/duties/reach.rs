@@ -78,6 +78,7 @@ fn keep(instance: &Instance, targets: &Targets, scout: &Scout, lane: u32, origin
             round_trip_ms: others.iter().filter_map(Other::round_trip_ms).min(),
             commit_ms,
             stalls: *instance.health.stalls.lock(),
+            is_tunnel_blocked: super::entry::is_tunnel_blocked(instance),
         };
         let is_blind = others.iter().filter_map(Other::answer).any(Seen::shows_peers_closed);
         if let Some(is_fit) = record.tests.add(began, test, active.is_some(), is_blind) {

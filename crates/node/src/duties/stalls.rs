@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use picket_channel::NodeId;
 use picket_log::{GateState, Time};
-use picket_succession::{Connection, Entries, Stalls};
+use picket_succession::{Connection, Entries, Reach, Stalls};
 use picket_transport::{Progress, Stall};
 
 use super::entry::seen_by_host;
@@ -23,6 +23,10 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 const CHOSEN_FOR: Duration = Duration::from_secs(5);
 /// About the longest that it takes to find a narrow entry and move the address.
 const MOVED_WITHIN: Duration = Duration::from_secs(15);
+/// By then the large pings have shown whether a narrow connection is one of most.
+const SHRUNK_AFTER: Duration = Duration::from_secs(4);
+/// If so, other hosts' paths are tried first.
+const MOST_SHRUNK_AFTER: Duration = Duration::from_secs(25);
 
 /// A peer, and its capacity in satoshis. The largest sorts first.
 type Peer = (Reverse<u64>, NodeId);
@@ -33,6 +37,7 @@ pub(super) fn watch(instance: &Arc<Instance>) {
     let (inner, gate) =
         (inner_addresses(&instance.config), instance.active.wait().journal.log.gate());
     let (mut entries, mut chosen, mut last_carrier) = (Entries::default(), None, None);
+    let mut mostly_narrow_at = None::<Instant>;
     loop {
         sleep(LOOK_EVERY);
         let routed = tunnel.filter(|_| instance.config.routed_address().is_some());
@@ -50,28 +55,40 @@ pub(super) fn watch(instance: &Arc<Instance>) {
                 has_address: progress.has_address,
             }
         };
-        let connections =
-            Vec::from_iter(look(workers, &mut chosen).into_iter().flatten().map(connection));
-        *instance.health.stalls.lock() = Stalls::of(&connections);
+        let has_lost_peers = instance.health.reach.lock().own().has_lost_peers();
+        let looked = look(workers, &mut chosen, has_lost_peers);
+        let connections = Vec::from_iter(looked.into_iter().flatten().map(connection));
+        let stalls = Stalls::of(&connections);
+        *instance.health.stalls.lock() = stalls;
+        mostly_narrow_at = stalls.are_most_narrow().then(Instant::now).or(mostly_narrow_at);
+        if !connections.is_empty() {
+            let are_most = mostly_narrow_at.is_some_and(|at| at.elapsed() < SHRUNK_AFTER);
+            let after = if are_most { MOST_SHRUNK_AFTER } else { SHRUNK_AFTER };
+            workers.visit_each(ANSWER_WITHIN, move |_, endpoint| endpoint.shrink_narrow(after));
+        }
         if let Some(tunnel) = tunnel {
             // A shut gate darkens every connection, and giving up a fixed entry would end them.
             let counts_dark = routed.is_some() && gate.state() == GateState::Open;
-            let reaches =
-                seen_by_host(instance).map(|it| it.filter(|_| counts_dark)?.least_share());
+            let reaches = seen_by_host(instance)
+                .map(|seen| seen.filter(|_| counts_dark).map_or(Reach::Unknown, |it| it.reach()));
             tunnel.set_stalled(entries.judge(Time::now(), &connections, reaches));
         }
     }
 }
 
-/// The capacity and the progress of the largest peers. `None` while no connection is stalled.
+/// The capacity and the progress of the largest peers. `None` while no connection is stalled, unless
+/// this host `has_lost_peers` in its tests: idle connections would show nothing until their next ping.
 fn look(
     workers: &Workers,
     chosen: &mut Option<(Instant, Vec<Peer>)>,
+    has_lost_peers: bool,
 ) -> Option<Vec<(u64, Progress)>> {
     let found = workers.visit_each(ANSWER_WITHIN, |_, endpoint| {
         [Stall::Narrow, Stall::Dark].into_iter().find(|&stall| endpoint.has_stall(stall))
     })?;
-    found.iter().flatten().next()?;
+    if !has_lost_peers && found.iter().all(Option::is_none) {
+        return None;
+    }
     if chosen.as_ref().is_none_or(|(at, _)| at.elapsed() >= CHOSEN_FOR) {
         *chosen = Some((Instant::now(), choose(workers)?));
     }
@@ -82,7 +99,10 @@ fn look(
     });
     let progress = progress?.concat();
     // Among thousands of peers some small one is always dark, which is no reason to trouble the rest.
-    if found.contains(&Some(Stall::Narrow)) || progress.iter().any(|(_, it)| it.stall.is_some()) {
+    if has_lost_peers
+        || found.contains(&Some(Stall::Narrow))
+        || progress.iter().any(|(_, it)| it.stall.is_some())
+    {
         workers.visit_each(ANSWER_WITHIN, move |_, endpoint| {
             peers.iter().for_each(|(_, id)| endpoint.probe(id));
         });

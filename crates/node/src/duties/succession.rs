@@ -84,6 +84,7 @@ pub(super) fn keep(instance: &Arc<Instance>, complaints: &Mutex<Complaints>) {
             others,
             link_trial: link_trial.map(|(_, trial)| trial),
             is_relayed: instance.entry.tunnel.is_some(),
+            is_mending: instance.entry.tunnel.as_ref().is_some_and(|tunnel| tunnel.is_mending()),
             parked_for: parked.map(|since: Instant| since.elapsed()),
             is_uplink_up,
             held_for: began.elapsed(),

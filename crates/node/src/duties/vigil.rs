@@ -9,7 +9,7 @@ use picket_api::shared::Outage;
 use picket_log::{GateState, Offline};
 use picket_succession::Complaints;
 
-use super::{stalls, succession};
+use super::{entry, stalls, succession};
 use crate::health::{Following, Screen, Space, Stillness, Watch};
 use crate::instance::Instance;
 
@@ -66,7 +66,8 @@ pub fn keep(instance: &Arc<Instance>, screen: &Screen) {
         let (flaps, is_stalled) = (seen.flaps(), seen.is_stalled());
         let (is_behind, is_stuck) = (verdict.should_yield, watch.is_hung());
         let is_calm = verdict.trouble.is_none() && stuck.is_none() && starved.is_none() && !flaps;
-        calm = if is_calm && !is_stalled { calm + TICK } else { Duration::ZERO };
+        let is_blocked = entry::is_tunnel_blocked(instance);
+        calm = if is_calm && !is_stalled && !is_blocked { calm + TICK } else { Duration::ZERO };
         longest_calm = longest_calm.max(calm);
         let follows = following.is_level() && pulse.has_source && pulse.obstacle.is_none();
         if let Some(at) = watch.worked_at().filter(|_| is_calm && follows) {
@@ -75,6 +76,8 @@ pub fn keep(instance: &Arc<Instance>, screen: &Screen) {
         let found =
             Complaints { is_behind, is_stuck, cpu_share: starved, longest_calm, worked_until };
         let stalled = is_stalled.then(|| "its connections with most peers are stalled".into());
+        let blocked = "this host's firewall drops peers' packets on the device picket-tun0";
+        let stalled = is_blocked.then(|| blocked.into()).or(stalled);
         let stuck = stuck.map(|wait| format!("a worker has been stuck for {} s", wait.as_secs()));
         let flapping = flaps.then(|| "it keeps losing its peers or its chain source".into());
         let starved = starved.map(|share| {

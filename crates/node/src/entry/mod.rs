@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
 use picket_api::proto::picket as api;
-use picket_config::{Config, HostId};
+use picket_config::{Config, HostId, Service};
 use picket_entry::{Defect, Layout, Options};
 use picket_format::{BelowLevel, ClusterLevel, Level};
 use picket_log::Log;
@@ -34,7 +34,8 @@ impl Entry {
         let (own, timings) = (config.host.index(), config.timings());
         let options =
             Options { layout, own, lease: timings.lease, lost_after: timings.offline_after };
-        let tunnel = Arc::new(Tunnel::start(config.ip(config.host), options)?);
+        let port = config.ports.of(Service::Peers);
+        let tunnel = Arc::new(Tunnel::start(config.ip(config.host), port, options)?);
         let entry = Self { tunnel: Some(tunnel.clone()), ..Self::default() };
         let applicant = keys::Applicant::new(config, holder, tunnel, entry.refusals.clone())?;
         HostId::ALL.into_iter().for_each(|host| drop(runtime.spawn(applicant.clone().keep(host))));
@@ -87,6 +88,7 @@ impl Entry {
                 "the network drops packets of 1,380 bytes to or from its relay".into()
             }
             (Defect::NoUplink, _) => "it reaches no peer".into(),
+            (Defect::CallersOnly, _) => "it reaches no peer, except those that call it".into(),
             (Defect::Stalled, _) => {
                 "packets, or the large ones, were lately lost between it and most of its peers"
                     .into()

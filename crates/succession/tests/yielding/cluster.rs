@@ -24,6 +24,7 @@ pub struct Fate {
     /// What a transfer from this host takes, beyond a round trip.
     pub sending_ms: u32,
     pub is_relayed: bool,
+    pub is_mending: bool,
     pub is_running: bool,
     /// Whether the store stalls, so that an active's tests are void.
     pub is_parked: bool,
@@ -40,6 +41,7 @@ pub const WELL: Fate = Fate {
         round_trip_ms: Some(1),
         commit_ms: 2,
         stalls: picket_succession::Stalls { narrow: 0.0, any: 0.0 },
+        is_tunnel_blocked: false,
     },
     does_first_answer: false,
     complaints: Complaints {
@@ -53,6 +55,7 @@ pub const WELL: Fate = Fate {
     has_hung: false,
     sending_ms: 2,
     is_relayed: false,
+    is_mending: false,
     is_running: true,
     is_parked: false,
     clock_error_ms: 0,
@@ -114,7 +117,7 @@ pub fn yields(seconds: u64, fate: impl Fn(At) -> Fate) -> Vec<(u64, usize)> {
         }
         let (own, ids) = (fates[active], [1, 2].map(|step| (active + step) % 3));
         let (seen, found) = (hosts[active].record.seen(time(now_ms), false), own.complaints);
-        let has_stopped = found.is_behind || found.is_stuck;
+        let has_stopped = found.is_behind || found.is_stuck || own.test.is_tunnel_blocked;
         if has_stopped || found.cpu_share.is_some() || seen.flaps() || seen.is_stalled() {
             calm_since_ms = now_ms;
         } else if !own.has_hung {
@@ -149,6 +152,7 @@ pub fn yields(seconds: u64, fate: impl Fn(At) -> Fate) -> Vec<(u64, usize)> {
             link_trial: is_tried.then(|| LinkTrial::of(times)),
             parked_for: own.is_parked.then(|| Duration::from_millis(now_ms - open_ms)),
             is_relayed: own.is_relayed,
+            is_mending: own.is_mending,
         };
         if let Some(decision) = decide(&situation) {
             hosts[active].starts_at_ms = now_ms + 500;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use picket_succession::{Connection, Entries};
+use picket_succession::{Connection, Entries, Reach};
 
 use super::*;
 
@@ -94,10 +94,32 @@ fn behind_relays_no_stall_moves_the_lease() {
 }
 
 #[test]
-#[should_panic(expected = "known bug relay-5")]
 fn an_active_whose_firewall_drops_the_tunnels_packets_gives_way() {
-    let fate = |at: At| if at.host == 0 { stalling(at, WELL, &[1], "ddd") } else { WELL };
-    assert_ne!(yields(120, |at| Fate { is_relayed: true, ..fate(at) }), [], "known bug relay-5");
+    let blocked = testing(Test { is_tunnel_blocked: true, ..WELL.test });
+    let up_to = |last| {
+        move |at: At| Fate {
+            is_relayed: true,
+            ..if at.host <= last && at.is_active {
+                stalling(at, blocked, &[1], "ddd")
+            } else {
+                WELL
+            }
+        }
+    };
+    assert_one(yields(120, up_to(0)), 1, 500..1_000);
+    let times = yields(600, up_to(2));
+    assert_eq!(Vec::from_iter(times.iter().map(|(ms, _)| ms / 60_000)), [0, 0, 1, 3, 7]);
+}
+
+#[test]
+fn a_handover_waits_for_the_address_to_move_but_not_long_without_a_source() {
+    let moving = |fault, until_ms| {
+        let active = move |at: At| Fate { is_relayed: true, is_mending: at.ms < until_ms, ..fault };
+        yields(30, |at| if at.host == 0 { active(at) } else { WELL })
+    };
+    assert_one(moving(CUT_OFF, 12_000), 1, 12_000..12_100);
+    assert_one(moving(NO_SOURCE, 5_000), 1, 5_000..5_100);
+    assert_one(moving(NO_SOURCE, 12_000), 1, 7_000..7_100);
 }
 
 /// The seconds at which a routed address moves. Connections recover 10 s after it has left a narrow host.
@@ -107,8 +129,11 @@ fn moves(seconds: u64, is_narrow: [bool; 3]) -> Vec<u64> {
         recovery = if is_narrow[host] { second + 10 } else { recovery };
         let mut connections = connections(&[1], if second < recovery { "nn." } else { "..." });
         connections.iter_mut().for_each(|it| it.entry = Some(host));
-        let avoided =
-            entries.judge(Time::default() + Duration::from_secs(second), &connections, [None; 3]);
+        let avoided = entries.judge(
+            Time::default() + Duration::from_secs(second),
+            &connections,
+            [Reach::Unknown; 3],
+        );
         if avoided[host] {
             host = avoided.iter().position(|is_avoided| !is_avoided).unwrap();
             moves.push(second);
@@ -131,8 +156,8 @@ fn of_three_entries_one_is_avoided_only_for_a_fault_of_its_own() {
         let (mut entries, mut connections) =
             (Entries::default(), connections(capacities_sat, states));
         connections.iter_mut().enumerate().for_each(|(index, it)| it.entry = Some(index / 2));
-        entries.judge(Time::default(), &connections, [None; 3]);
-        entries.judge(Time::default() + Duration::from_secs(30), &connections, [None; 3])
+        entries.judge(Time::default(), &connections, [Reach::Unknown; 3]);
+        entries.judge(Time::default() + Duration::from_secs(30), &connections, [Reach::Unknown; 3])
     };
     assert_eq!(avoided(&[1], "..nn.."), [false, true, false]);
     assert_eq!(avoided(&[50, 50, 1, 1], "..nn.."), [false; 3]);
@@ -147,8 +172,11 @@ fn a_dark_entry_is_avoided_only_while_another_host_reaches_most_peers() {
         let (mut entries, mut connections) = (Entries::default(), connections(&[1], states));
         connections.iter_mut().for_each(|it| it.entry = Some(0));
         let judge = |s| {
-            entries.judge(Time::default() + Duration::from_secs(s), &connections, reaches.map(Some))
-                [0]
+            entries.judge(
+                Time::default() + Duration::from_secs(s),
+                &connections,
+                reaches.map(Reach::Share),
+            )[0]
         };
         [0, 3].map(judge) == [false, true]
     };
@@ -156,4 +184,19 @@ fn a_dark_entry_is_avoided_only_while_another_host_reaches_most_peers() {
     assert!(!is_avoided("dddd.", [0.2; 3]) && !is_avoided("dddd.", [1.0, 0.2, 0.2]));
     assert!(is_avoided("wwwdd", [1.0; 3]) && !is_avoided("www..", [1.0; 3]));
     assert!(!is_avoided("dd...", [1.0; 3]) && !is_avoided("d", [1.0; 3]));
+}
+
+#[test]
+fn with_nobody_to_try_dark_peers_give_each_host_one_turn() {
+    let (mut entries, mut connections) = (Entries::default(), connections(&[1], "www"));
+    let (mut host, mut moves) = (0, Vec::new());
+    for second in 0..600 {
+        connections.iter_mut().for_each(|it| it.entry = Some(host));
+        let now = Time::default() + Duration::from_secs(second);
+        if entries.judge(now, &connections, [Reach::NobodyToTry; 3])[host] {
+            host = (host + 1) % 3;
+            moves.push(second);
+        }
+    }
+    assert_eq!(moves, [3, 7]);
 }

@@ -90,6 +90,8 @@ pub struct Vitals {
     pub hung_up: bool,
     /// How TCP was getting nowhere at the last look.
     pub stall: Option<crate::Stall>,
+    /// Since when it has been narrow, with nothing done about that.
+    pub narrow_since: Option<Instant>,
     /// Where input waits for a missing packet, and since when.
     pub gap: Option<(u32, Instant)>,
     /// When the last large ping was queued.
@@ -182,6 +184,12 @@ impl Connection {
             is_suspect: false,
             cipher: Cipher::Handshake(Box::new(Handshake { awaiting, received: Vec::new() })),
         }
+    }
+
+    /// Call it only once the peer has proved who it is.
+    pub fn set_kept(&mut self, is_kept: bool) {
+        self.kept = is_kept;
+        self.route.iter_mut().for_each(|route| route.set_kept(is_kept));
     }
 
     pub fn is_connecting(&self) -> bool {

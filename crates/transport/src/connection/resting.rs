@@ -58,6 +58,14 @@ impl Connection {
         }
     }
 
+    /// The same for our own kernel. Says whether it could be asked.
+    pub fn hurry_own(&self, gate: &Gate) -> Option<()> {
+        let (_, doublings) = self.socket.timers().ok()?;
+        let sent = self.socket.first_unacknowledged().ok()?;
+        self.route.as_ref()?.hurry_own(gate.enter()?, sent, doublings);
+        Some(())
+    }
+
     /// Whether an inherited session may send, and has had new input.
     pub fn has_spoken_both_ways(&self) -> bool {
         matches!(&self.cipher, Cipher::Session(sender, _) if !sender.is_on_trial())

@@ -17,7 +17,9 @@ impl Endpoint {
             let inner = connection.socket.inner();
             let passage = self.passages.of(inner);
             let can_redial = || connection.peer.is_some_and(|peer| self.plan.can_dial(&peer));
+            let is_cut = !connection.inbound && self.passages.has_lost_dials(inner);
             match passage {
+                _ if is_cut && can_redial() => self.end(conn, Ended::EntryLost),
                 Passage::Open { .. } if passage == before.of(inner) => {}
                 // Its next SYN may be seconds away.
                 _ if has_open && connection.is_connecting() => self.end(conn, Ended::EntryLost),
@@ -26,6 +28,9 @@ impl Endpoint {
                 Passage::Lost => self.end(conn, Ended::EntryLost),
                 Passage::Dark | Passage::Overdue => {}
             }
+        }
+        if self.passages.for_dials().any(|inner| before.has_lost_dials(Some(inner))) {
+            self.floating.iter().for_each(super::Floating::repeat_resets);
         }
         let was_out = |inner| before.of(Some(inner)) >= Passage::Overdue;
         if before.open().next().is_none() && self.passages.open().any(was_out) {

@@ -33,7 +33,8 @@ impl Endpoint {
         self.forget_greeted(conn);
         let connection = &mut self.connections[conn];
         self.callers.remove(connection.since, conn);
-        (connection.phase, connection.since, connection.kept) = (Phase::Live, Instant::now(), kept);
+        (connection.phase, connection.since) = (Phase::Live, Instant::now());
+        connection.set_kept(kept);
         connection.features = features.clone();
         if !kept {
             self.strangers.add(connection.since, conn, address.ip());

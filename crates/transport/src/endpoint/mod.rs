@@ -183,7 +183,7 @@ impl Endpoint {
         match self.live.get(&peer) {
             Some(&conn) => {
                 let connection = &mut self.connections[conn];
-                connection.kept = true;
+                connection.set_kept(true);
                 self.strangers.remove(connection.since, conn);
             }
             None => self.plan.dial_first(peer, Instant::now()),
@@ -201,7 +201,7 @@ impl Endpoint {
         self.shared.kept_peers.fetch_sub(1, Relaxed);
         if let Some(&conn) = self.live.get(peer) {
             let connection = &mut self.connections[conn];
-            connection.kept = false;
+            connection.set_kept(false);
             self.strangers.add(connection.since, conn, connection.address.ip());
         }
     }

@@ -68,7 +68,8 @@ impl Endpoint {
         let restored = floating.restore(&heirloom, &self.shared.offer.read(), &self.gate);
         let restored = restored.map_err(|error| error.to_string())?;
         let (subject, address) = (restored.subject, heirloom.remote().into());
-        let connection = Connection::resumed(restored, address, &heirloom);
+        let mut connection = Connection::resumed(restored, address, &heirloom);
+        connection.set_kept(true);
         let conn = self.insert(connection).ok_or("its socket cannot be watched")?;
         let Heirloom { saved, rest, .. } = heirloom;
         let (peer, inbound, memo) = (saved.peer, saved.inbound, saved.memo);

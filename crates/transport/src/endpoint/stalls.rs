@@ -9,6 +9,7 @@ use bitcoin::secp256k1::PublicKey;
 use super::Endpoint;
 use crate::connection::{Connection, Phase};
 use crate::control;
+use crate::socket::{Offsets, unread_bytes};
 
 /// One timeout is an ordinary loss.
 const STALLED_TIMEOUTS: u8 = 2;
@@ -67,10 +68,28 @@ impl Endpoint {
         }
     }
 
-    /// Packets take a new way, after up to so long. Has the peers of stalled connections send again.
+    /// Packets take a new way, after up to so long. Has both ends of stalled connections send again.
     pub fn hurry_stalled(&self, stalled_for: Duration) {
-        let stalled = self.connections.values().filter(|it| it.vitals.stall == Some(Stall::Narrow));
-        stalled.for_each(|connection| connection.hurry_peer(stalled_for, &self.gate));
+        for connection in self.connections.values().filter(|it| it.vitals.stall.is_some()) {
+            connection.hurry_peer(stalled_for, &self.gate);
+            connection.hurry_own(&self.gate);
+        }
+    }
+
+    /// Has both ends of each connection that has been narrow for `so_long` send small packets.
+    pub fn shrink_narrow(&mut self, so_long: Duration) {
+        for Connection { vitals, socket, route, address, .. } in self.connections.values_mut() {
+            if vitals.narrow_since.take_if(|since| since.elapsed() >= so_long).is_some()
+                && let (Some(route), Ok(sent)) = (route, socket.first_unacknowledged())
+                && let Ok(unread) = unread_bytes(socket.descriptor())
+            {
+                tracing::warn!(%address, "large packets are lost on the way to or from a peer");
+                let received = socket.offsets().received.wrapping_add(unread);
+                if let Some(pass) = self.gate.enter() {
+                    route.shrink(pass, Offsets { sent, received });
+                }
+            }
+        }
     }
 }
 
@@ -78,6 +97,8 @@ impl Connection {
     pub(super) fn look_for_stall(&mut self) {
         let is_watched = self.kept && self.phase == Phase::Live;
         self.vitals.stall = if is_watched { self.find_stall() } else { None };
+        let since = || self.vitals.narrow_since.unwrap_or_else(Instant::now);
+        self.vitals.narrow_since = (self.vitals.stall == Some(Stall::Narrow)).then(since);
     }
 
     fn find_stall(&mut self) -> Option<Stall> {

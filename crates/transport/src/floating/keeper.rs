@@ -40,6 +40,8 @@ pub enum Notice {
     Closed(RouteId),
     /// The connection ended, but the peer may not know.
     Abandoned(RouteId),
+    /// Packets reach peers again.
+    CutEnded,
     Stop,
 }
 
@@ -135,6 +137,11 @@ impl Keeper {
                         self.schedule.push(Reverse((Instant::now(), Packet::Ack(id), 0)));
                     }
                     Notice::Abandoned(id) | Notice::Closed(id) => self.forgotten.push(id),
+                    Notice::CutEnded => {
+                        let now = Instant::now();
+                        let afresh = |Reverse((_, packet, _))| Reverse((now, packet, 0));
+                        self.schedule = self.schedule.drain().map(afresh).collect();
+                    }
                     Notice::Stop => return,
                 }
             }

@@ -11,6 +11,7 @@ use super::routes::{Record, Rest, Route, RouteId, Saved};
 use crate::backoff::doublings;
 use crate::noise::KeyUses;
 use crate::socket::Offsets;
+use crate::tunnel::Voucher;
 
 /// A stateful firewall passes only segments within about a window of the last that it saw, so the
 /// logged sequence numbers are kept this near to the true ones.
@@ -28,6 +29,7 @@ pub(crate) struct LoggedRoute {
     offsets: Offsets,
     saved: Option<Saved>,
     closed_by_peer: bool,
+    voucher: Option<Voucher>,
 }
 
 /// The log says that a session rests, so a successor may send with its next nonce.
@@ -46,8 +48,19 @@ impl LoggedRoute {
         let position = shared.record(&mut routes, Record::opened(id, route, offsets));
         drop(routes);
         shared.log.hurry();
-        let (floating, saved, closed_by_peer) = (floating.clone(), None, false);
-        Self { floating, id, position, route, tcp, timestamps, offsets, saved, closed_by_peer }
+        let (floating, (saved, closed_by_peer, voucher)) = (floating.clone(), Default::default());
+        Self {
+            floating,
+            id,
+            position,
+            route,
+            tcp,
+            timestamps,
+            offsets,
+            saved,
+            closed_by_peer,
+            voucher,
+        }
     }
 
     /// The entry of a session that rested when the predecessor ended.
@@ -66,6 +79,7 @@ impl LoggedRoute {
             offsets,
             saved: Some(saved.clone()),
             closed_by_peer: false,
+            voucher: None,
         };
         (this, Resting(floating.clone(), id))
     }
@@ -83,6 +97,22 @@ impl LoggedRoute {
     pub fn hurry(&self, pass: Pass<'_>, received: u32, dark_for: Duration) {
         let doublings = doublings(dark_for, self.tcp.round_trip());
         _ = self.floating.0.shared.packets.hurry(pass, self.route, received, doublings);
+    }
+
+    /// Has our own kernel send again at once what starts at `sent`, after so many `doublings`.
+    pub fn hurry_own(&self, pass: Pass<'_>, sent: u32, doublings: u8) {
+        _ = self.floating.0.shared.packets.hurry_own(pass, self.route, sent, doublings);
+    }
+
+    /// Has both ends send small packets, from the bytes at which the streams are `stuck`.
+    pub fn shrink(&self, pass: Pass<'_>, stuck: Offsets) {
+        _ = self.floating.0.shared.packets.shrink(pass, self.route, stuck);
+    }
+
+    /// Says whether its peer has a channel, and so whether its packets count as evidence.
+    pub fn set_kept(&mut self, is_kept: bool) {
+        let tunnelled = self.floating.0.shared.tunnelled.as_ref().filter(|_| is_kept);
+        self.voucher = tunnelled.and_then(|it| it.vouch(self.route));
     }
 
     /// Says how far the streams have got.

@@ -169,13 +169,18 @@ impl FloatingAddress {
     ) -> io::Result<Floating> {
         let were_open = routes.iter().filter(|(_, entry)| entry.is_open).count();
         let resumes = self.resumes && !is_in_doubt && routes.were_kept_until(epoch);
+        let tunnelled = carrier.map(|carrier| Tunnelled::new(carrier, self.packets.addresses()));
+        if let Some(tunnelled) = &tunnelled {
+            // Only channel peers' sessions are saved, if any are.
+            let known = routes.iter().filter(|(_, entry)| entry.saved.is_some() || !self.resumes);
+            tunnelled.inherited.lock().extend(known.filter_map(|it| tunnelled.vouch(it.1.route)));
+        }
         let taken_over = Record::TakenOver { epoch, resumes };
         log.append(&taken_over.encode());
         routes.change(taken_over);
 
         let (mut heirlooms, mut inherited, mut forgotten) =
             (Vec::new(), Unanswered::default(), Vec::new());
-        let tunnelled = carrier.map(|carrier| Tunnelled::new(carrier, self.packets.addresses()));
         for (id, entry) in routes.iter() {
             let is_ours = |inner| self.packets.addresses().contains(&inner);
             match Heirloom::of(id, entry) {
@@ -296,6 +301,11 @@ impl Floating {
 
     pub(crate) fn wake_when_claimed(&self, waker: Arc<Waker>) {
         self.0.shared.wakers.lock().push(waker);
+    }
+
+    /// Resets the connections that have ended once more, since a cut has swallowed their resets.
+    pub(crate) fn repeat_resets(&self) {
+        drop(self.0.notices.send(Notice::CutEnded));
     }
 
     /// Resets the predecessor's connections with `address` ahead of their turn, so that a dial that

@@ -8,7 +8,7 @@ use picket_log::Pass;
 use socket2::{Domain, Protocol, Socket, Type};
 
 use super::routes::Route;
-use crate::backoff::{TIME_TO_LIVE, WINDOW, unreachable};
+use crate::backoff::{TIME_TO_LIVE, WINDOW, too_large, unreachable};
 use crate::socket::Offsets;
 
 /// Room for a burst of ACKs while the next hop's hardware address is being resolved.
@@ -73,7 +73,27 @@ impl Packets {
     ) -> io::Result<()> {
         let ours = SocketAddrV4::new(self.local(route), route.local_port);
         let report = unreachable(ours, route.remote, received)?;
-        (0..doublings).try_for_each(|_| self.send_to(route, &report))
+        (0..doublings).try_for_each(|_| self.send_to(route.remote, &report))
+    }
+
+    /// The same for our own kernel, and its segment that starts at `sent`. These stay on this host.
+    pub fn hurry_own(
+        &self,
+        _pass: Pass<'_>,
+        route: Route,
+        sent: u32,
+        doublings: u8,
+    ) -> io::Result<()> {
+        let ours = SocketAddrV4::new(self.local(route), route.local_port);
+        let report = unreachable(route.remote, ours, sent)?;
+        (0..doublings).try_for_each(|_| self.send_to(ours, &report))
+    }
+
+    /// Has both kernels send small packets, from the bytes at which the streams are stuck.
+    pub fn shrink(&self, _pass: Pass<'_>, route: Route, stuck: Offsets) -> io::Result<()> {
+        let ours = SocketAddrV4::new(self.local(route), route.local_port);
+        self.send_to(ours, &too_large(route.remote, ours, stuck.sent)?)?;
+        self.send_to(route.remote, &too_large(ours, route.remote, stuck.received)?)
     }
 
     pub fn acknowledge(
@@ -100,11 +120,11 @@ impl Packets {
     fn send(&self, route: Route, segment: PacketBuilderStep<TcpHeader>) -> io::Result<()> {
         let mut packet = Vec::new();
         segment.write(&mut packet, &[]).map_err(io::Error::other)?;
-        self.send_to(route, &packet)
+        self.send_to(route.remote, &packet)
     }
 
-    fn send_to(&self, route: Route, packet: &[u8]) -> io::Result<()> {
-        self.ip.send_to(packet, &SocketAddrV4::new(*route.remote.ip(), 0).into())?;
+    fn send_to(&self, end: SocketAddrV4, packet: &[u8]) -> io::Result<()> {
+        self.ip.send_to(packet, &SocketAddrV4::new(*end.ip(), 0).into())?;
         Ok(())
     }
 }

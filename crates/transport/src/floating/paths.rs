@@ -39,11 +39,13 @@ struct Followed {
     passage: Passage,
     /// When the tunnel last found it dark.
     found_dark: Time,
+    takes_dials: bool,
 }
 
 impl Passages {
     pub(super) fn dark(inner: &[Ipv4Addr], now: Time) -> Self {
-        let dark = |&inner| Followed { inner, passage: Passage::Dark, found_dark: now };
+        let dark =
+            |&inner| Followed { inner, passage: Passage::Dark, found_dark: now, takes_dials: true };
         Self(inner.iter().map(dark).collect())
     }
 
@@ -57,9 +59,21 @@ impl Passages {
         self.0.iter().filter(|it| it.passage.is_open()).map(|it| it.inner)
     }
 
+    /// The open ones from which peers can be dialled.
+    pub fn for_dials(&self) -> impl Iterator<Item = Ipv4Addr> {
+        self.0.iter().filter(|it| it.passage.is_open() && it.takes_dials).map(|it| it.inner)
+    }
+
+    /// Whether peers that were dialled from `inner` are out of reach, and can be dialled from elsewhere.
+    pub fn has_lost_dials(&self, inner: Option<Ipv4Addr>) -> bool {
+        self.0.iter().any(|it| Some(it.inner) == inner && !it.takes_dials)
+            && self.for_dials().next().is_some()
+    }
+
     /// The tunnel finds a path dark, as a standby finds the active gone, about a `lease` late.
     pub(super) fn follow(&mut self, paths: &[Path], lease: Duration, now: Time) {
         for (followed, path) in self.0.iter_mut().zip(paths) {
+            followed.takes_dials = path.takes_dials;
             let is_carrying = path.state == PathState::Carrying;
             match followed.passage {
                 Passage::Open { since, .. } if is_carrying && since == path.since => continue,
@@ -94,7 +108,11 @@ mod tests {
         let at = |count| Time::default() + ms(count);
         let mut passages = Passages::dark(&[inner], at(0));
         let mut follow = |state, since, now| {
-            passages.follow(&[Path { inner, state, since: at(since) }], ms(200), at(now));
+            passages.follow(
+                &[Path { inner, state, since: at(since), takes_dials: true }],
+                ms(200),
+                at(now),
+            );
             passages.of(Some(inner))
         };
         let open = |since, dark_for| Passage::Open { since: at(since), dark_for: ms(dark_for) };

@@ -36,7 +36,10 @@ const STRAGGLERS: Duration = Duration::from_millis(50);
 /// With a few round trips, the time by which a peer that was hurried has retransmitted.
 const SLOW_AFTER: Duration = Duration::from_millis(300);
 const SLOW_AFTER_ROUND_TRIPS: u32 = 4;
+/// The time to send again bytes that a peer has shown to be missing.
 const LOST_AFTER: Duration = Duration::from_secs(6);
+/// A peer that answers no probe would get no reset either, so waiting for it delays nothing.
+const UNHEARD_AFTER: Duration = Duration::from_secs(20);
 /// A segment that acknowledges something further off than this is not of this connection.
 const PLAUSIBLE_BYTES: u32 = 1 << 24;
 const REVIEW_EVERY_MS: u8 = 10;
@@ -79,6 +82,8 @@ pub(crate) struct Trial {
     worker: (Sender<Ruling>, Arc<Waker>),
     /// The first probe and the latest.
     probed: Option<(Instant, Instant)>,
+    /// When the peer first showed that it has sent more than the log has.
+    gap_since: Option<Instant>,
     may_send: bool,
     is_input_whole: bool,
     is_hurried: bool,
@@ -102,7 +107,17 @@ impl Subject {
 impl Trial {
     pub fn new(subject: Subject, conn: ConnId, worker: (Sender<Ruling>, Arc<Waker>)) -> Self {
         let [may_send, is_input_whole, is_hurried, is_slow] = [false; 4];
-        Self { subject, conn, worker, probed: None, may_send, is_input_whole, is_hurried, is_slow }
+        Self {
+            subject,
+            conn,
+            worker,
+            probed: None,
+            gap_since: None,
+            may_send,
+            is_input_whole,
+            is_hurried,
+            is_slow,
+        }
     }
 
     /// Returns the last verdict, if this settles it.
@@ -114,6 +129,9 @@ impl Trial {
         }
         let before = received.wrapping_sub(segment.sequence);
         self.is_input_whole |= before == 0 || before < segment.data_bytes;
+        if before.cast_signed() < 0 {
+            self.gap_since.get_or_insert(now);
+        }
         if !self.may_send {
             let fresh_from = |(first, _)| first + self.subject.tcp.round_trip() + STRAGGLERS;
             match beyond {
@@ -137,7 +155,9 @@ impl Trial {
         }
         // A peer that cannot be dialled calls again only once it has been reset.
         let is_in_vain = follows_stall && self.may_send;
-        (waited > patience && (is_in_vain || waited > LOST_AFTER)).then_some(Verdict::Lost)
+        let has_lasted = |since| waited.min(now.saturating_duration_since(since)) > LOST_AFTER;
+        let is_over = self.gap_since.is_some_and(has_lasted) || waited > UNHEARD_AFTER;
+        (waited > patience && (is_in_vain || is_over)).then_some(Verdict::Lost)
     }
 
     fn find_slow(&mut self) {

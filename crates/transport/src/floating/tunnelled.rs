@@ -12,7 +12,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::routes::Route;
 use super::{Floating, Passages};
-use crate::tunnel::Tunnel;
+use crate::tunnel::{Tunnel, Voucher};
 
 /// The tunnel of an epoch, and what its connections must know of it.
 pub struct Carrier {
@@ -28,11 +28,19 @@ pub(super) struct Tunnelled {
     pub carrier: Carrier,
     pub passages: Mutex<Passages>,
     changes: AtomicU64,
+    /// For the predecessor's connections, until packets pass. Those that are reset show a move too.
+    pub inherited: Mutex<Vec<Voucher>>,
 }
 
 impl Tunnelled {
     pub fn new(carrier: Carrier, inner: &[Ipv4Addr]) -> Self {
-        Self { carrier, passages: Passages::dark(inner, Time::now()).into(), changes: 1.into() }
+        let passages = Passages::dark(inner, Time::now()).into();
+        Self { carrier, passages, changes: 1.into(), inherited: Mutex::default() }
+    }
+
+    pub fn vouch(&self, route: Route) -> Option<Voucher> {
+        let ours = SocketAddrV4::new(route.inner?, route.local_port);
+        Some(self.carrier.tunnel.vouch(ours, route.remote))
     }
 
     /// Returns whether a passage has changed.
@@ -40,6 +48,9 @@ impl Tunnelled {
         let (paths, mut passages) = (self.carrier.tunnel.paths(), self.passages.lock());
         let before = passages.clone();
         passages.follow(&paths, self.carrier.lease, Time::now());
+        if passages.open().next().is_some() {
+            self.inherited.lock().clear();
+        }
         self.changes.fetch_add((*passages != before).into(), SeqCst);
         *passages != before
     }
@@ -70,7 +81,8 @@ impl Floating {
     pub(crate) fn source_for(&self, remote: SocketAddrV4) -> Option<SocketAddrV4> {
         let (shared, rng) = (&self.0.shared, &mut rand::rng());
         let Tunnelled { carrier, passages, .. } = shared.tunnelled.as_ref()?;
-        let open = passages.lock().open().choose(rng);
+        let passages = passages.lock().clone();
+        let open = passages.for_dials().choose(rng).or_else(|| passages.open().choose(rng));
         let inner = open.or_else(|| shared.packets.addresses().choose(rng).copied());
         let routes = shared.routes.lock();
         let is_free = |&local_port: &u16| !routes.lists(Route { inner, local_port, remote });

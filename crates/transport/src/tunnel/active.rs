@@ -1,21 +1,24 @@
 //! An instance's end. Once active, it carries packets between its own kernel and the relays.
 
-use std::collections::VecDeque;
+use std::array::from_fn;
+use std::collections::{HashMap, VecDeque};
 use std::fs::File;
 use std::io::{self, Read, Write};
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket};
 use std::os::fd::AsFd;
 use std::sync::{Arc, OnceLock};
 
-use picket_entry::{Defect, HOSTS, Layout, Links, Options, PathState, Proof, View};
+use picket_entry::{Defect, HOSTS, Layout, Links, Options, PathState, Proof, Sender, View};
 use picket_log::priority::Mutex;
 use picket_log::{Callback, Epoch, Gate, GateState, Time};
 
-use super::packets::{self, Way};
+use super::last_leg::LastLeg;
+use super::packets::{self, Ends, Way};
 use super::receipts::Receipts;
 use super::seal::{Key, Message};
+use super::senders::{ChannelPeers, Voucher};
 use super::waiting::{MOST_PACKETS, Waiting};
-use super::{MTU, PACKETS_PER_TURN, Pump, open_udp, routing, wait_for_any};
+use super::{MTU, PACKETS_PER_TURN, Pump, aliases, open_udp, routing, wait_for_any};
 use crate::tun::Tun;
 
 /// The addresses of the active's sockets, one for each path. The log's routes name them.
@@ -44,6 +47,8 @@ pub struct Path {
     pub state: PathState,
     /// When that last changed, or the tunnel was opened.
     pub since: Time,
+    /// As [`Links::takes_dials`].
+    pub takes_dials: bool,
 }
 
 /// Greets the relays until it is dropped. It needs `CAP_NET_ADMIN`.
@@ -55,6 +60,9 @@ pub struct Tunnel {
 struct Shared {
     udp: UdpSocket,
     device: OnceLock<Tun>,
+    /// Where peers call.
+    port: u16,
+    channel_peers: ChannelPeers,
     state: Mutex<State>,
 }
 
@@ -68,20 +76,33 @@ struct State {
     receipts: [Receipts; HOSTS],
     /// Input waits while the gate is shut, so that its sessions stay at rest for a successor.
     inbound: VecDeque<Vec<u8>>,
+    last_leg: LastLeg,
+    /// The host of each call that came while it [took early ones](Links::takes_early_calls).
+    early_calls: HashMap<Ends, usize>,
     gate: Option<Gate>,
     listeners: Vec<Callback>,
 }
 
 impl Tunnel {
-    /// The tunnel of a standby, on the host whose address is `own`.
-    pub fn start(own: IpAddr, options: Options) -> io::Result<Self> {
-        let dark = |inner| Path { inner, state: PathState::Dark, since: Time::now() };
-        let paths = inner_addresses(options.layout).into_iter().map(dark).collect();
-        let (access, outbound, receipts, inbound, gate, listeners) = Default::default();
-        let links = Links::new(options);
-        let state = State { links, access, paths, outbound, receipts, inbound, gate, listeners };
-        let udp = open_udp((own, 0).into())?;
-        let shared = Arc::new(Shared { udp, device: OnceLock::new(), state: Mutex::new(state) });
+    /// The tunnel of a standby, on the host whose address is `own`. Peers call at `port`.
+    pub fn start(own: IpAddr, port: u16, options: Options) -> io::Result<Self> {
+        let dark =
+            |inner| Path { inner, state: PathState::Dark, since: Time::now(), takes_dials: true };
+        let paths = Vec::from_iter(inner_addresses(options.layout).into_iter().map(dark));
+        let state = Mutex::new(State {
+            links: Links::new(options),
+            access: Default::default(),
+            outbound: Default::default(),
+            receipts: from_fn(|_| Receipts::new(Way::Outbound)),
+            inbound: VecDeque::new(),
+            last_leg: LastLeg::new(SocketAddrV4::new(paths[0].inner, port)),
+            early_calls: HashMap::new(),
+            paths,
+            gate: None,
+            listeners: Vec::new(),
+        });
+        let (udp, (device, channel_peers)) = (open_udp((own, 0).into())?, Default::default());
+        let shared = Arc::new(Shared { udp, device, port, channel_peers, state });
         let pumped = shared.clone();
         Ok(Self { shared, _pump: Pump::start("tunnel", move || pumped.turn())? })
     }
@@ -129,7 +150,7 @@ impl Tunnel {
 
     /// As [`Links::handle_uplinks`].
     pub fn set_uplinks(&self, lacking: [bool; HOSTS]) {
-        self.shared.state.lock().links.handle_uplinks(lacking);
+        self.shared.state.lock().links.handle_uplinks(Time::now(), lacking);
     }
 
     /// As [`Links::handle_stalls`].
@@ -142,9 +163,26 @@ impl Tunnel {
         self.shared.state.lock().links.move_to(Time::now(), host)
     }
 
+    /// Says that the connection between these ends, of which ours is inner, is a channel peer's.
+    pub fn vouch(&self, ours: SocketAddrV4, theirs: SocketAddrV4) -> Voucher {
+        self.shared.channel_peers.vouch(ours, theirs)
+    }
+
+    /// Whether this host drops the packets between the tunnel and its own sockets.
+    pub fn is_blocked(&self) -> bool {
+        self.shared.state.lock().last_leg.is_dead()
+    }
+
+    /// As [`Links::is_mending`].
+    pub fn is_mending(&self) -> bool {
+        self.shared.state.lock().links.is_mending(Time::now())
+    }
+
     /// As [`Links::view`].
     pub fn view(&self) -> View {
-        self.shared.state.lock().links.view(Time::now())
+        let state = self.shared.state.lock();
+        let view = state.links.view(Time::now());
+        View { carrying: view.carrying.map(|it| it && !state.last_leg.is_dead()), ..view }
     }
 }
 
@@ -194,78 +232,145 @@ impl Shared {
                 let worked = state.receipts[host].doubted_since().unwrap_or_else(Time::now);
                 state.outbound.iter_mut().for_each(|waiting| waiting.confirm(host, worked));
             }
-            Message::Inbound { proof, packet } => {
-                if state.receipts[host].handle_inbound(packet) && proof == Some(Proof::Peer) {
-                    state.links.handle_receipt(Time::now(), host);
-                }
-                let path = state.links.handle_arrival(Time::now(), host, proof)?;
-                let is_reset = || packets::segment(packet).is_some_and(|(_, tcp)| tcp.rst());
-                if state.links.may_draw_false_resets() && is_reset() {
-                    return None;
-                }
-                let mut packet = packet.to_vec();
-                packets::translate(&mut packet, Way::Inbound, state.paths[path].inner)?;
-                if state.inbound.len() < MOST_PACKETS {
-                    state.inbound.push_back(packet);
-                }
-            }
+            Message::Inbound { proof, packet } => self.pass_in(state, host, proof, packet)?,
             Message::Greeting(_) | Message::Outbound { .. } => {}
         }
         Some(())
     }
 
+    fn pass_in(
+        &self,
+        state: &mut State,
+        host: usize,
+        proof: Option<Proof>,
+        packet: &[u8],
+    ) -> Option<()> {
+        let now = Time::now();
+        let (is_receipt, mut packet) =
+            (state.receipts[host].handle_answer(packet), packet.to_vec());
+        if packets::our_end(&packet, Way::Inbound)?.port() == self.port {
+            aliases::hide(&mut packet, host, &state.access);
+        }
+        let (path, segment) = (host % state.paths.len(), packets::ends(&packet, Way::Inbound));
+        let sender = match segment {
+            Some((ends, _)) if self.channel_peers.has(state.paths[path].inner, ends) => {
+                if ends.0 == self.port { Sender::Caller } else { Sender::Dialled }
+            }
+            _ => Sender::Stranger,
+        };
+        if is_receipt && proof == Some(Proof::Peer) && state.links.handle_receipt(now, host, sender)
+        {
+            state.outbound[path].handle_return(host, now);
+        }
+        let mut may_pass = state.links.handle_arrival(now, host, sender, proof).is_some();
+        if let Some((ends, tcp)) = segment.filter(|_| proof != Some(Proof::Knock)) {
+            if tcp.syn() && state.links.takes_early_calls(host) {
+                if state.early_calls.len() >= MOST_PACKETS {
+                    state.early_calls.clear();
+                }
+                state.early_calls.insert(ends, host);
+            }
+            may_pass &= !(tcp.rst() && state.links.may_draw_false_resets());
+            may_pass |= state.early_host(ends) == Some(host);
+        }
+        packets::translate(&mut packet, Way::Inbound, state.paths[path].inner)?;
+        (may_pass && state.inbound.len() < MOST_PACKETS).then(|| state.inbound.push_back(packet))
+    }
+
     /// Says whether more is ready.
     fn send_waiting(&self, state: &mut State, mut device: &File) -> bool {
-        let (State { links, access, paths, outbound, receipts, .. }, now) = (state, Time::now());
-        let mut send = |path, packet: &mut [u8]| {
-            let (host, permit) = links.permit(now, path)?;
-            let access = access[host].as_ref()?;
-            if packets::translate(packet, Way::Outbound, access.outer).is_some() {
-                receipts[host].handle_outbound(packet, now);
-                self.tell(access, &Message::Outbound { permit, packet });
-            }
-            Some(())
-        };
-        let mut buffer = [0; 2 * MTU];
+        let (now, mut buffer) = (Time::now(), [0; 2 * MTU]);
         let mut has_more = (0..PACKETS_PER_TURN).all(|_| {
             let Ok(length) = device.read(&mut buffer) else { return false };
-            let inner = packets::our_end(&buffer[..length], Way::Outbound).map(|end| *end.ip());
-            if let Some(path) = paths.iter().position(|path| Some(path.inner) == inner) {
-                outbound[path].push(&buffer[..length]);
-                if paths[path].state != PathState::Carrying {
-                    // An answer would show that the address has moved.
-                    send(path, &mut buffer[..length]);
-                }
+            if state.last_leg.handle_output(&buffer[..length], |it| _ = device.write(it)) {
+                self.take_output(state, &mut buffer[..length], now);
             }
             true
         });
-        for path in (0..paths.len()).filter(|&path| paths[path].state == PathState::Carrying) {
-            has_more |= outbound[path].send(PACKETS_PER_TURN, now, |it| send(path, it).is_some());
+        let mut outbound = std::mem::take(&mut state.outbound);
+        for (path, waiting) in outbound.iter_mut().enumerate() {
+            if state.paths.get(path).is_some_and(|it| it.state == PathState::Carrying) {
+                let send = |packet: &mut _| self.send(state, (path, None), packet, now).is_some();
+                has_more |= waiting.send(PACKETS_PER_TURN, now, send);
+            }
         }
+        state.outbound = outbound;
         has_more
+    }
+
+    fn take_output(&self, state: &mut State, packet: &mut [u8], now: Time) -> Option<()> {
+        let inner = *packets::our_end(packet, Way::Outbound)?.ip();
+        let path = state.paths.iter().position(|path| path.inner == inner)?;
+        let early = packets::ends(packet, Way::Outbound).and_then(|it| state.early_host(it.0));
+        if early.is_some() {
+            return self.send(state, (path, early), packet, now);
+        }
+        state.outbound[path].push(packet);
+        if state.paths[path].state != PathState::Carrying {
+            // An answer would show that the address has moved.
+            self.send(state, (path, None), packet, now);
+        }
+        Some(())
+    }
+
+    /// Sends a packet of `path` through its carrier, unless it must leave at one `host`.
+    fn send(
+        &self,
+        state: &mut State,
+        (path, host): (usize, Option<usize>),
+        packet: &mut [u8],
+        now: Time,
+    ) -> Option<()> {
+        let mut revealed = aliases::reveal(packet, &state.access);
+        let (packet, host) = match &mut revealed {
+            Some((packet, only_at)) => (&mut packet[..], only_at.or(host)),
+            None => (packet, host),
+        };
+        let (host, permit) = match host {
+            Some(host) => (host, state.links.permit_at(host)?),
+            None => state.links.permit(now, path)?,
+        };
+        let access = state.access[host].as_ref()?;
+        if packets::translate(packet, Way::Outbound, access.outer).is_some() {
+            state.receipts[host].handle_sent(packet, now);
+            self.tell(access, &Message::Outbound { permit, packet });
+        }
+        Some(())
     }
 }
 
 impl State {
+    fn early_host(&self, ends: Ends) -> Option<usize> {
+        self.early_calls.get(&ends).copied().filter(|&host| self.links.takes_early_calls(host))
+    }
+
     /// Gives input to the kernel, and says whether more is ready.
     fn deliver(&mut self, mut device: &File) -> bool {
-        self.gate.as_ref().is_some_and(|gate| gate.state() == GateState::Open)
-            && (0..PACKETS_PER_TURN).all(|_| {
-                let Some(packet) = self.inbound.pop_front() else { return false };
-                _ = device.write(&packet);
-                if let Some(arrival) = packets::arrival(&packet)
-                    && let Some(path) =
-                        self.paths.iter().position(|it| it.inner == *arrival.ours.ip())
-                {
-                    self.outbound[path].note_arrival(arrival, Time::now());
-                }
-                true
-            })
+        if self.gate.as_ref().is_none_or(|gate| gate.state() != GateState::Open) {
+            self.last_leg.excuse();
+            return false;
+        }
+        let now = Time::now();
+        self.last_leg.poll_call(now).into_iter().for_each(|call| self.inbound.push_front(call));
+        (0..PACKETS_PER_TURN).all(|_| {
+            let Some(packet) = self.inbound.pop_front() else { return false };
+            _ = device.write(&packet);
+            self.last_leg.handle_input(&packet, now);
+            if let Some(arrival) = packets::arrival(&packet)
+                && let Some(path) = self.paths.iter().position(|it| it.inner == *arrival.ours.ip())
+            {
+                self.outbound[path].note_arrival(arrival, now);
+            }
+            true
+        })
     }
 
     /// Says whether any has changed.
     fn update_paths(&mut self) -> bool {
         let (now, mut has_changed) = (Time::now(), false);
+        if !(0..HOSTS).any(|host| self.links.takes_early_calls(host)) {
+            self.early_calls.clear();
+        }
         for (index, path) in self.paths.iter_mut().enumerate() {
             self.outbound[index].follow(self.links.carrier(now, index), now);
             let state = self.links.state(now, index);
@@ -274,6 +379,8 @@ impl State {
                 tracing::info!(inner = %path.inner, ?state, after_ms, "a path to peers has changed");
                 (path.state, path.since, has_changed) = (state, now, true);
             }
+            let takes_dials = self.links.takes_dials(now, index);
+            has_changed |= std::mem::replace(&mut path.takes_dials, takes_dials) != takes_dials;
         }
         has_changed
     }

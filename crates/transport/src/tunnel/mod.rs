@@ -9,12 +9,15 @@
 
 mod active;
 mod address;
+mod aliases;
 mod knock;
+mod last_leg;
 mod packets;
 mod receipts;
 mod relay;
 mod routing;
 mod seal;
+mod senders;
 mod waiting;
 
 use std::io;
@@ -33,6 +36,7 @@ pub use self::active::{Access, Path, Tunnel, inner_addresses};
 pub use self::address::{Announcement, accept_packets_for};
 pub use self::relay::{GRANTED_FOR, Relay, RelayOptions};
 pub use self::seal::Key;
+pub use self::senders::Voucher;
 use crate::socket::make_room;
 
 /// A datagram is at most 100 bytes longer, which fits the 1,460 of the narrowest common cloud.

@@ -17,8 +17,8 @@ pub(super) enum Way {
 }
 
 impl Way {
-    /// An error travels against the packet that it quotes.
-    fn reversed(self) -> Self {
+    /// An error travels against the packet that it quotes. And to the peer, the ways are reversed.
+    pub fn reversed(self) -> Self {
         match self {
             Self::Inbound => Self::Outbound,
             Self::Outbound => Self::Inbound,
@@ -52,6 +52,15 @@ pub(super) fn destination(packet: &[u8]) -> Option<Ipv4Addr> {
 pub(super) fn segment(packet: &[u8]) -> Option<(Ipv4Addr, TcpHeaderSlice<'_>)> {
     let (IpNumber::TCP, length) = header(packet)? else { return None };
     address(packet, Way::Outbound).zip(TcpHeaderSlice::from_slice(&packet[length..]).ok())
+}
+
+/// Names a connection on one path: our port, and the peer's end.
+pub(super) type Ends = (u16, SocketAddrV4);
+
+/// The connection and the header of a TCP segment.
+pub(super) fn ends(packet: &[u8], way: Way) -> Option<(Ends, TcpHeaderSlice<'_>)> {
+    let (ours, theirs) = (end_of_segment(packet, way)?, end_of_segment(packet, way.reversed())?);
+    Some(((ours.port(), theirs), segment(packet)?.1))
 }
 
 /// Names an inbound segment, if it has data.

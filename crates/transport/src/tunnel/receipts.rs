@@ -1,23 +1,23 @@
-//! Whether what leaves through one host gets anywhere.
+//! Whether the segments that go one way get anywhere.
 //!
 //! Peers' packets go on arriving at a host that cannot send. Only one that acknowledges a segment
-//! which left there shows that the way out works.
+//! which left there shows that the way out works. The same holds for the way into our own kernel.
 
 use std::collections::HashMap;
-use std::net::SocketAddrV4;
 
 use picket_log::Time;
 
-use super::packets;
+use super::packets::{self, Ends, Way};
 use super::waiting::MOST_PACKETS;
 
-/// The segments that have left since a peer last acknowledged one.
-#[derive(Default)]
+/// The segments that have been sent since one was last acknowledged.
 pub(super) struct Receipts {
-    /// The first of each connection, by our port and the peer.
-    awaited: HashMap<(u16, SocketAddrV4), Sent>,
-    /// When the last one that was acknowledged had left.
+    way: Way,
+    /// The first of each connection.
+    awaited: HashMap<Ends, Sent>,
+    /// When the last one that was acknowledged had been sent.
     proven: Time,
+    awaited_since: Option<Time>,
 }
 
 struct Sent {
@@ -26,39 +26,50 @@ struct Sent {
 }
 
 impl Receipts {
-    pub fn handle_outbound(&mut self, packet: &[u8], now: Time) -> Option<()> {
-        let (_, tcp) = packets::segment(packet)?;
-        let peer = SocketAddrV4::new(packets::destination(packet)?, tcp.destination_port());
-        let (connection, sequence) = ((tcp.source_port(), peer), tcp.sequence_number());
+    /// For the segments that go this `way`.
+    pub fn new(way: Way) -> Self {
+        Self { way, awaited: HashMap::new(), proven: Time::default(), awaited_since: None }
+    }
+
+    pub fn handle_sent(&mut self, packet: &[u8], now: Time) -> Option<()> {
+        let (ends, tcp) = packets::ends(packet, self.way)?;
+        let sent = Sent { sequence: tcp.sequence_number(), at: now };
         if self.awaited.len() >= MOST_PACKETS {
             self.awaited.clear();
         }
         if tcp.syn() {
-            self.awaited.insert(connection, Sent { sequence, at: now });
+            self.awaited.insert(ends, sent);
         } else if packets::has_data(packet, &tcp) {
-            self.awaited.entry(connection).or_insert(Sent { sequence, at: now });
+            self.awaited.entry(ends).or_insert(sent);
+        }
+        if !self.awaited.is_empty() {
+            self.awaited_since.get_or_insert(now);
         }
         Some(())
     }
 
-    /// Says whether `packet` is a receipt.
-    pub fn handle_inbound(&mut self, packet: &[u8]) -> bool {
-        let Some((sender, tcp)) = packets::segment(packet) else { return false };
-        let connection = (tcp.destination_port(), SocketAddrV4::new(sender, tcp.source_port()));
-        let Some(sent) = self.awaited.get(&connection) else { return false };
+    /// Says whether `packet`, which goes the other way, is a receipt.
+    pub fn handle_answer(&mut self, packet: &[u8]) -> bool {
+        let Some((ends, tcp)) = packets::ends(packet, self.way.reversed()) else { return false };
+        let Some(sent) = self.awaited.get(&ends) else { return false };
         let is_beyond = tcp.acknowledgment_number().wrapping_sub(sent.sequence).cast_signed() > 0;
         // A firewall may send a reset in the peer's name.
         let is_receipt = tcp.ack() && !tcp.rst() && is_beyond;
         if is_receipt {
-            self.proven = sent.at;
+            (self.proven, self.awaited_since) = (sent.at, None);
             self.awaited.clear();
         }
         is_receipt
     }
 
-    /// From when on nothing is known to have got out, if a receipt is awaited.
+    /// From when on nothing is known to have arrived, if a receipt is awaited.
     pub fn doubted_since(&self) -> Option<Time> {
-        (!self.awaited.is_empty()).then_some(self.proven)
+        self.awaited_since().map(|_| self.proven)
+    }
+
+    /// Since when a receipt has been awaited.
+    pub fn awaited_since(&self) -> Option<Time> {
+        self.awaited_since
     }
 }
 
@@ -86,31 +97,31 @@ mod tests {
 
     #[test]
     fn only_the_first_acknowledgement_of_what_left_here_is_a_receipt() {
-        let mut receipts = Receipts::default();
-        receipts.handle_outbound(&packet(to(1, u32::MAX), b"add"), Time { ns: 1 });
-        receipts.handle_outbound(&packet(to(2, 0).ack(7), b""), Time { ns: 2 });
+        let mut receipts = Receipts::new(Way::Outbound);
+        receipts.handle_sent(&packet(to(1, u32::MAX), b"add"), Time { ns: 1 });
+        receipts.handle_sent(&packet(to(2, 0).ack(7), b""), Time { ns: 2 });
         let answers = [from(1, u32::MAX), from(2, 2), from(1, 2).rst(), from(1, 2), from(1, 2)];
-        let are_receipts = answers.map(|it| receipts.handle_inbound(&packet(it, b"new data")));
+        let are_receipts = answers.map(|it| receipts.handle_answer(&packet(it, b"new data")));
         assert_eq!(are_receipts, [false, false, false, true, false]);
     }
 
     #[test]
     fn a_new_connection_on_old_ports_has_its_own_numbers() {
-        let mut receipts = Receipts::default();
-        receipts.handle_outbound(&packet(to(1, 900), b"add"), Time { ns: 1 });
-        receipts.handle_outbound(&packet(to(1, 5).syn(), b""), Time { ns: 2 });
-        assert!(receipts.handle_inbound(&packet(from(1, 6), b"")));
+        let mut receipts = Receipts::new(Way::Outbound);
+        receipts.handle_sent(&packet(to(1, 900), b"add"), Time { ns: 1 });
+        receipts.handle_sent(&packet(to(1, 5).syn(), b""), Time { ns: 2 });
+        assert!(receipts.handle_answer(&packet(from(1, 6), b"")));
     }
 
     #[test]
     fn one_peer_that_gets_nothing_casts_no_doubt_while_another_answers() {
-        let mut receipts = Receipts::default();
+        let mut receipts = Receipts::new(Way::Outbound);
         for peer in [1, 2] {
-            receipts.handle_outbound(&packet(to(peer, 0), b"add"), Time { ns: peer.into() });
+            receipts.handle_sent(&packet(to(peer, 0), b"add"), Time { ns: peer.into() });
         }
-        assert!(receipts.handle_inbound(&packet(from(2, 3), b"")));
+        assert!(receipts.handle_answer(&packet(from(2, 3), b"")));
         assert_eq!(receipts.doubted_since(), None);
-        receipts.handle_outbound(&packet(to(1, 0), b"add"), Time { ns: 9 });
+        receipts.handle_sent(&packet(to(1, 0), b"add"), Time { ns: 9 });
         assert_eq!(receipts.doubted_since(), Some(Time { ns: 2 }));
     }
 }

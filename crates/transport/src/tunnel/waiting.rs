@@ -89,11 +89,22 @@ impl Waiting {
     /// When a relay no longer carries the path, what it may have missed is sent again.
     pub fn follow(&mut self, carrier: Option<usize>, now: Time) {
         if std::mem::replace(&mut self.carrier, carrier) != carrier {
-            self.unconfirmed.drain(..).rev().for_each(|(_, packet)| self.unsent.push_front(packet));
-            if carrier.is_some() {
-                self.drop_ended();
-                self.hurry_peers(now);
-            }
+            self.send_again(now);
+        }
+    }
+
+    /// So it is when packets get out at `host` again, after a cut.
+    pub fn handle_return(&mut self, host: usize, now: Time) {
+        if self.carrier == Some(host) {
+            self.send_again(now);
+        }
+    }
+
+    fn send_again(&mut self, now: Time) {
+        self.unconfirmed.drain(..).rev().for_each(|(_, packet)| self.unsent.push_front(packet));
+        if self.carrier.is_some() {
+            self.drop_ended();
+            self.hurry_peers(now);
         }
     }
 

@@ -20,7 +20,7 @@ fn start_host(number: u8, log: &MemoryLog) -> Node {
 }
 
 /// A network with one active host, whose every record commits at once.
-fn first_host() -> (MemoryLog, Node) {
+pub fn first_host() -> (MemoryLog, Node) {
     make_network();
     let log = MemoryLog::default();
     let mut first = start_host(1, &log);

@@ -14,3 +14,4 @@ mod reconnect;
 mod resuming;
 mod stalls;
 mod tunnel;
+mod uplink;

@@ -236,6 +236,21 @@ fn after_a_stall_a_peer_that_cannot_be_dialled_still_gets_time_to_retransmit() {
 }
 
 #[test]
+fn a_peer_that_cannot_be_dialled_is_waited_for_while_it_is_out_of_reach() {
+    isolated(|| {
+        let (log, _first, mut peer, _) = resting();
+        unplug(1);
+        drop_on_loopback("tcp sport 9735");
+        let second = lead(Start::of(2), &log.so_far());
+        let conn = expect_resumed(&second, &peer);
+        std::thread::sleep(Duration::from_secs(7));
+        crate::filter::nft("delete table ip narrow");
+        talk(&second, &mut peer, conn);
+        expect_counted(&second, 1, 0);
+    });
+}
+
+#[test]
 fn after_a_stall_a_peer_whose_input_was_swallowed_is_soon_told_to_call_again() {
     isolated(|| {
         let (committed, _first, peer) = with_input_swallowed();

@@ -1,10 +1,13 @@
 //! Paths that drop large packets, and what must not be taken for one.
 
+use std::time::Duration;
+
 use picket_testbed::isolated;
-use picket_transport::Stall;
+use picket_transport::{Event, Stall};
 
 use crate::fixture::*;
-use crate::hosts::{drop_on_loopback, limit_packet_size};
+use crate::floating::first_host;
+use crate::hosts::{drop_on_loopback, ip, limit_packet_size, on_host};
 
 fn probe(node: &Node, peer: &Peer) -> Option<Stall> {
     let ((give, take), id) = (crossbeam_channel::bounded(1), peer.id);
@@ -38,6 +41,28 @@ fn a_path_that_drops_the_peers_large_packets_is_narrow() {
 #[test]
 fn a_path_that_drops_everything_is_dark() {
     isolated(|| assert_found("ip protocol tcp", Stall::Dark));
+}
+
+#[test]
+fn a_narrow_connection_passes_large_messages_both_ways_once_it_has_shrunk() {
+    isolated(|| {
+        let (_, node) = first_host();
+        let (mut peer, conn) = node.connect_kept();
+        let narrow = |device| {
+            ip(&format!("link set {device} gso_max_segs 1"));
+            drop_on_loopback("ip length > 1000");
+        };
+        narrow("lan");
+        on_host(&node, move || narrow("eth0"));
+        let large = vec![0x81; 1_500];
+        peer.send(&large).unwrap();
+        node.send(&peer, conn, 0, &large);
+        wait_until("the peer's message arrives", || {
+            node.on(&peer.id, |endpoint| endpoint.shrink_narrow(Duration::ZERO));
+            matches!(node.events.try_recv(), Ok(Event::Message { .. }))
+        });
+        assert_eq!(peer.receive().unwrap(), large);
+    });
 }
 
 #[test]

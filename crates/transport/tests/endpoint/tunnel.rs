@@ -10,11 +10,11 @@ use parking_lot::Mutex;
 use picket_entry::{Defect, Layout, Options, Request};
 use picket_log::{Epoch, Filter, Gate, Gatekeeper, HolderId, Time};
 use picket_testbed::isolated;
-use picket_transport::tunnel::{Access, Key, Relay, RelayOptions, Tunnel};
+use picket_transport::tunnel::{Access, Key, Relay, RelayOptions, Tunnel, Voucher};
 use socket2::{Domain, Protocol, SockRef, Socket, Type};
 
 use crate::filter::{leaves_after_waiting, nft, plug_in_peer};
-use crate::fixture::{PATIENCE, QUIET, wait_until};
+use crate::fixture::{PATIENCE, QUIET, expect_silence, wait_until};
 use crate::hosts::{ADDRESS, PEERS_ADDRESS, add_firewall, dropped_by_firewall, ip};
 
 const SECRET: [u8; 32] = [7; 32];
@@ -61,7 +61,7 @@ impl Instance {
 
     fn start_in(layout: Layout, epoch: u64) -> Self {
         let options = Options { layout, own: 0, lease: 5 * QUIET, lost_after: PATIENCE };
-        let tunnel = Tunnel::start(Ipv4Addr::LOCALHOST.into(), options).unwrap();
+        let tunnel = Tunnel::start(Ipv4Addr::LOCALHOST.into(), PORT, options).unwrap();
         let (gate, keeper) = Gate::detached();
         tunnel.open(Epoch(epoch), gate).unwrap();
         Self { holder: HolderId::random(), tunnel, keeper }
@@ -72,6 +72,12 @@ impl Instance {
         let key = Key::new(self.holder, &SECRET, &relay.grant(self.holder, 0));
         let access = Access { relay: relay_address(via).into(), outer: ADDRESS, key };
         self.tunnel.set_access(host, Some(access));
+    }
+
+    /// Makes it a channel peer's.
+    fn vouch_for(&self, connection: &Connection) -> Voucher {
+        let Ok(SocketAddr::V4(peer)) = connection.ours.peer_addr() else { panic!() };
+        self.tunnel.vouch(SocketAddrV4::new(INNER, PORT), peer)
     }
 
     fn behind(relay: &Relay, via: u8) -> Self {
@@ -91,7 +97,10 @@ struct Connection {
 
 impl Connection {
     fn open() -> Self {
-        let [peers, spare] = plug_in_peer();
+        Self::between(plug_in_peer())
+    }
+
+    fn between([peers, spare]: [Socket; 2]) -> Self {
         let listener = TcpListener::bind((INNER, PORT)).unwrap();
         peers.connect_timeout(&SocketAddr::from((ADDRESS, PORT)).into(), PATIENCE).unwrap();
         let (ours, caller) = listener.accept().unwrap();
@@ -211,23 +220,43 @@ fn a_peer_that_missed_an_ack_as_the_dark_began_does_not_sit_out_its_backoff() {
     });
 }
 
-/// Left alone, our kernel would send again after about 6.5 s, and then after 13 s.
+/// It takes 7 s. Left alone, our kernel would send again after about 6.5 s, and then after 13 s.
+fn send_into_a_cut(active: &Instance, connection: &mut Connection) -> Voucher {
+    let voucher = active.vouch_for(connection);
+    active.tunnel.set_uplinks([true, false, false]);
+    connection.echoes_a_megabyte();
+    assert_eq!(active.tunnel.view().defects[0], None);
+
+    let hook = "type filter hook postrouting priority 0";
+    nft(&format!("table ip cut {{ chain out {{ {hook}; ip saddr {ADDRESS} drop; }}; }}"));
+    assert!(!connection.is_heard_within(Duration::from_secs(7)));
+    connection.peers.write_all(&[1]).unwrap();
+    connection.ours.read_exact(&mut [0]).unwrap();
+    assert_eq!(active.tunnel.view().defects[0], Some(Defect::NoUplink));
+    voucher
+}
+
+#[test]
+fn what_a_cut_has_dropped_goes_again_at_the_first_receipt() {
+    on_a_host(|| {
+        let relay = start_relay(0);
+        let (active, mut connection) = (Instance::behind(&relay, 0), Connection::open());
+        let mut other =
+            Connection::between([(); 2].map(|()| connection.spare.try_clone().unwrap()));
+        let _vouchers = [active.vouch_for(&other), send_into_a_cut(&active, &mut connection)];
+        nft("delete table ip cut");
+        assert!(other.is_heard_within(PATIENCE));
+        connection.peers.set_read_timeout(Some(10 * QUIET)).unwrap();
+        connection.peers.read_exact(&mut [0]).expect("the lost byte goes again at once");
+    });
+}
+
 #[test]
 fn a_host_that_cannot_send_loses_the_address_and_what_it_dropped_goes_again() {
     on_a_host(|| {
         let first = start_relay(0);
         let (active, mut connection) = (Instance::behind(&first, 0), Connection::open());
-        active.tunnel.set_uplinks([true, false, false]);
-        connection.echoes_a_megabyte();
-        assert_eq!(active.tunnel.view().defects[0], None);
-
-        let hook = "type filter hook postrouting priority 0";
-        nft(&format!("table ip cut {{ chain out {{ {hook}; ip saddr {ADDRESS} drop; }}; }}"));
-        assert!(!connection.is_heard_within(Duration::from_secs(7)));
-        connection.peers.write_all(&[1]).unwrap();
-        connection.ours.read_exact(&mut [0]).unwrap();
-        assert_eq!(active.tunnel.view().defects[0], Some(Defect::NoUplink));
-
+        let _voucher = send_into_a_cut(&active, &mut connection);
         drop(first);
         nft("delete table ip cut");
         let second = start_relay(1);
@@ -249,8 +278,10 @@ fn translated(relay: &Relay) -> Instance {
 fn a_reset_ends_a_connection_unless_a_translated_address_is_on_the_move() {
     on_a_host(|| {
         let relay = start_relay(0);
-        let (active, Connection { mut ours, peers, spare }) =
-            (translated(&relay), Connection::open());
+        let (active, connection) = (translated(&relay), Connection::open());
+        let _voucher = active.vouch_for(&connection);
+        connection.echoes_a_megabyte();
+        let Connection { mut ours, peers, spare } = connection;
         let listener = TcpListener::bind((INNER, PORT)).unwrap();
         spare.connect_timeout(&SocketAddr::from((ADDRESS, PORT)).into(), PATIENCE).unwrap();
         let is_ended_by = |peers: TcpStream, ours: &mut TcpStream, patience| {
@@ -279,30 +310,83 @@ fn send_stray_ack() {
 }
 
 #[test]
-fn known_bug_a_stray_ack_proves_a_move() {
+fn a_stranger_is_answered_at_a_host_that_asks_for_a_translated_address_and_proves_no_move() {
     on_a_host(|| {
-        nft("flush ruleset");
+        nft("delete table ip firewall");
         let relay = start_relay(0);
-        let active = translated(&relay);
-        wait_until("known bug relay-7 shows: the address counts as moved", || {
-            send_stray_ack();
-            active.tunnel.view().carrying[0]
-        });
+        let (active, connection) = (translated(&relay), Connection::open());
+        send_stray_ack();
+        connection.echoes_a_megabyte();
+        assert_eq!(active.tunnel.view().carrying, [false; 3]);
+        let _voucher = active.vouch_for(&connection);
+        connection.echoes_a_megabyte();
+        wait_until("the address counts as moved", || active.tunnel.view().carrying[0]);
+    });
+}
+
+/// Whether a program on the active's host that calls `from` this address of it gets an answer.
+fn is_answered(from: Ipv4Addr, patience: Duration) -> bool {
+    let _listener = TcpListener::bind((INNER, PORT)).unwrap();
+    let caller = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+    caller.bind(&SocketAddr::from((from, 0)).into()).unwrap();
+    caller.connect_timeout(&SocketAddr::from((ADDRESS, PORT)).into(), patience).is_ok()
+}
+
+#[test]
+fn a_program_on_the_actives_host_can_call_from_its_own_address_and_from_the_routed_one() {
+    on_a_host(|| {
+        let relay = start_relay(0);
+        let _active = Instance::behind(&relay, 0);
+        assert_eq!([Ipv4Addr::LOCALHOST, ADDRESS].map(|it| is_answered(it, PATIENCE)), [true; 2]);
     });
 }
 
 #[test]
-fn known_bug_a_program_on_the_actives_host_gets_no_answer() {
+fn known_bug_a_program_that_calls_from_a_further_address_of_the_actives_host_gets_no_answer() {
     on_a_host(|| {
         nft("flush ruleset");
         ip("address add 198.51.100.9 dev lo");
         let relay = start_relay(0);
-        let (_active, _listener) =
-            (Instance::behind(&relay, 0), TcpListener::bind((INNER, PORT)).unwrap());
-        let caller = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
-        caller.bind(&SocketAddr::from(([198, 51, 100, 9], 0)).into()).unwrap();
-        let called = caller.connect_timeout(&SocketAddr::from((ADDRESS, PORT)).into(), 10 * QUIET);
-        assert!(called.is_err(), "known bug relay-11 no longer shows");
+        let _active = Instance::behind(&relay, 0);
+        let is_answered = is_answered([198, 51, 100, 9].into(), 10 * QUIET);
+        assert!(!is_answered, "known bug relay-11 no longer shows");
+    });
+}
+
+#[test]
+fn a_firewall_that_drops_the_devices_packets_is_found_and_so_is_its_repair() {
+    on_a_host(|| {
+        let relay = start_relay(0);
+        let (active, mut connection) = (Instance::behind(&relay, 0), Connection::open());
+        let _listener = TcpListener::bind((INNER, PORT)).unwrap();
+        for (hook, device) in [("input", "iifname"), ("output", "oifname")] {
+            let chain = format!("type filter hook {hook} priority 0; {device} picket-tun0 drop");
+            nft(&format!("table ip block {{ chain blocking {{ {chain}; }}; }}"));
+            connection.peers.write_all(&[1]).unwrap();
+            wait_until("it is found", || active.tunnel.is_blocked());
+            assert_eq!(active.tunnel.view().carrying, [false; 3]);
+            nft("delete table ip block");
+            wait_until("packets pass again", || active.tunnel.view().carrying[0]);
+            connection.ours.read_exact(&mut [0]).unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_firewall_that_drops_one_caller_blocks_no_tunnel() {
+    on_a_host(|| {
+        let relay = start_relay(0);
+        let (active, mut connection) = (Instance::behind(&relay, 0), Connection::open());
+        let _listener = TcpListener::bind((INNER, PORT)).unwrap();
+        nft(&format!(
+            "add rule ip firewall input iifname picket-tun0 ip saddr {PEERS_ADDRESS} drop"
+        ));
+        connection.peers.write_all(&[1]).unwrap();
+        for _ in 0..15 {
+            sleep(QUIET);
+            assert!(!active.tunnel.is_blocked());
+        }
+        expect_silence(&connection.ours);
     });
 }
 
