@@ -1,6 +1,6 @@
 # audit-6: one IPv6 announcement makes `picket status` fail
 
-Rank 3. Open.
+Rank 3. Fixed.
 
 **Found** by an independent tester, a model, on 0.7.0.
 
@@ -8,6 +8,8 @@ Rank 3. Open.
 
 **Cause.** The test of reach uses an address that never worked, in a family that no host can dial.
 
-**Fix.** Not attempted. Addresses with no route could be left out.
+**Fix.** IPv6 addresses that have never worked are left out, if the host has a route to none of them.
 
-**Test.** None yet.
+**Test.** `an_ipv6_address_with_no_route_is_tried_only_if_it_has_worked`.
+
+**Cost.** None.

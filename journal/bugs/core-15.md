@@ -23,6 +23,8 @@ not kept. The waits of 17 to 50 s with takeovers 3 s apart were not traced.
 
 **What bounds it.** The peer's wait before it calls again: 60 s in that workload, and 1 s to over 5 minutes for [real peers](../../docs/internals/interop.md). Without a floating address see [edge 12](edge-12.md).
 
-**Fix.** None. Keeping every session means logging each byte before the kernel acknowledges it, in a format that 0.5.0 could not take over from.
+**Fix.** None for that. Keeping every session takes a new protocol: the successor must send the very same ciphertext again, or it reuses a nonce, and it needs updates that only memory has.
+
+A trial did also end a session whose peer could not be dialled and answered nothing for 6 s. It now waits 20 s, unless the peer has shown that input is missing. `a_peer_that_cannot_be_dialled_is_waited_for_while_it_is_out_of_reach` shows it.
 
 **Test.** `a_takeover_at_any_message_boundary_keeps_every_connection` is expected to fail.

@@ -1,6 +1,6 @@
 # A busy node does not notice that the network has lost its routed address
 
-Rank 2. Fixed, where knocks pass.
+Rank 2. Fixed.
 
 **Found** by an independent tester, a model.
 
@@ -17,4 +17,6 @@ A first version made a path dark that still worked: with translation, a relay th
 
 **Test.** `a_node_that_was_never_quiet_fetches_its_address_back_too` and the four after it, in `crates/entry/tests/placement`. Each failed first.
 
-**Left.** Where no knock passes, a lost address still looks like quiet peers. `picket entry check` fails such a network.
+**Second fix.** Where no knock passes, the address counts as gone once most connections are dark while another host reaches the peers, and nothing has arrived for 3 s. The [simulation](../lasting-faults.md) has that fault.
+
+**Left.** Only a connection that has something to send can be dark. So without knocks an idle node notices at its next ping, within 30 s. `picket entry check` fails such a network.

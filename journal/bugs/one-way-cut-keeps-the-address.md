@@ -47,8 +47,9 @@ The peers of `zones-slow-move` at a tenth of the size, and a cut of 25 s. One ru
 **Tests.** `a_host_that_hears_peers_and_reaches_none_loses_the_address_in_time` and `a_way_out_that_comes_and_goes_moves_the_address_once` in virtual time, and
 `a_host_that_cannot_send_loses_the_address_and_what_it_dropped_goes_again` on real sockets.
 
-**What stays,** from reading the code.
+**Second fix.** Since [relay-3](relay-3.md), one busy peer no longer keeps the address where most are dark. If no peer has an IP address, there are no tests, and each other host now gets the address once, on trial.
+That keeps connections. Its cost is two needless moves when all hosts share the outage, and more, ever more rarely, if knocks do not pass either.
+`with_nobody_to_try_dark_peers_give_each_host_one_turn` and the [simulation](../lasting-faults.md) show it.
 
-- One busy peer that the host still reaches keeps the address there.
-- A node whose peers have no IP address makes no tests, so such a cut moves nothing.
-- A node that has sent nothing for 2 s goes by the tests alone.
+**Left.** At the hosts' own addresses, with no peer that has an IP address, such a host stays an entry. Giving it up on trial would end connections that only their peers can renew.
+`with_nobody_to_try_a_fixed_entry_that_cannot_send_is_given_up` is expected to fail.

@@ -1,6 +1,6 @@
 # relay-7: a stranger's bare ACKs prove the move of a translated address
 
-Rank 2. Open.
+Rank 2. Fixed.
 
 **Found** by an independent tester, a model, on 0.7.0.
 
@@ -8,6 +8,8 @@ Rank 2. Open.
 
 **Cause.** A relay takes the ACK flag for a packet from the middle of a connection.
 
-**Fix.** The command now runs to its end ([relay-2](relay-2.md)), so the address moves. The node still sends too early, and can miss a later loss of the address. The active must judge a proof by its own connections, which also needs [relay-8](relay-8.md), or a successor with none could never send.
+**Fix.** The command runs to its end ([relay-2](relay-2.md)). And the active judges each proof: with translation, only a knock counts, or a packet on a channel peer's connection, its predecessor's included. No message changes, so relays of 0.7.0 will do.
 
-**Test.** `known_bug_a_stray_ack_proves_a_move`.
+**Test.** `a_stranger_is_answered_at_a_host_that_asks_for_a_translated_address_and_proves_no_move`, which replaces one that showed the bug.
+
+**Cost.** Where knocks do not pass, a translated address counts as dark and on its way until the node has a channel peer.

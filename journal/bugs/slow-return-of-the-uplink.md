@@ -1,6 +1,6 @@
 # If the node parks while the uplink is out, channels take 25 s to resume
 
-Open.
+Rank 2. Fixed.
 
 **Showed** in one run of the test `uplink`, with `resume_p99_s` at 25.4. Payments started on time, so the peers were not [starved](starved-peers-in-tests.md).
 The node had parked three times: for 3 ms at 5 s into the outage, and 7 and 9 s after it.
@@ -15,4 +15,10 @@ The node had parked three times: for 3 ms at 5 s into the outage, and 7 and 9 s 
 **Traced,** in one run, to two peers whose old connections ended only 55 and 57 s after the cut. That is when a near peer retransmits for the eighth time.
 
 **The likely cause,** not confirmed: parking resets connections that have unacknowledged output, and the outage swallows the resets. The uplink's return revives only connections that the node still has.
-A peer that refuses a second connection then holds the old one until it retransmits. If so, the fix is to reset the ended connections again when the uplink returns.
+A peer that refuses a second connection then holds the old one until it retransmits.
+
+**Fix.** The resets of ended connections start afresh when the uplink returns.
+
+**Test.** `a_reset_that_the_outage_swallowed_is_repeated`.
+
+**Cost.** None.

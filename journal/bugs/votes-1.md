@@ -26,3 +26,5 @@ that twelfth into the active's, at the chain's tip. `a_third_fault_early_in_a_tu
 `a_thread_that_hangs_with_the_lease_is_no_new_fault_for_showing_late` is the case that defeated the attempt. This was run only in virtual time.
 
 **Left.** A third fault in the first 5 s of a turn, or 17 s for a lack of CPU, stalled connections and flapping. Without some such time there is no back-off.
+`a_third_fault_in_the_first_seconds_of_a_turn_waits_for_no_back_off` is expected to fail. A cap on the hold would not do: until the lease has moved, that fault looks to every host like one that follows the lease,
+which would then pass it round at the cap for ever.

@@ -368,3 +368,21 @@ fn a_cut_is_noticed_soon_enough_to_leave_time_for_a_backlog() {
     let yields = yields(10, |at| if at.host == 0 { CUT_OFF } else { WELL });
     assert!(yields[0].0 <= 1_000, "known bug core 3: {yields:?}");
 }
+
+#[test]
+#[should_panic(expected = "known bug fence-3")]
+fn a_cut_from_one_peer_moves_the_lease() {
+    assert_ne!(yields(60, |at| cut_from(at, usize::from(at.host == 0))), [], "known bug fence-3");
+}
+
+#[test]
+#[should_panic(expected = "known bug votes-1")]
+fn a_third_fault_in_the_first_seconds_of_a_turn_waits_for_no_back_off() {
+    let fate = |at: At| match (at.ms / 1_000, at.host) {
+        (0..14, 0) | (10..14, 1) | (16.., 2) => CUT_OFF,
+        _ => WELL,
+    };
+    let yields = yields(25, fate);
+    assert!(matches!(yields[..], [(_, 1), (_, 2), ..]), "{yields:?}");
+    assert_eq!(yields.len(), 3, "known bug votes-1");
+}

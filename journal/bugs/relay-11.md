@@ -1,0 +1,17 @@
+# relay-11: a program on the active's host cannot call the node there
+
+Rank 3. Fixed, for calls from a host's own address or the routed one.
+
+**Found** by an independent tester, a model, on 0.7.0.
+
+**Showed.** A call from a host to its own port for peers worked until that host became active.
+
+**Cause.** The kernel drops a packet that comes through `picket-tun0` from one of its own addresses, and would route an answer past the tunnel.
+
+**Fix.** The tunnel gives such a caller an alias in 169.254.97.0/24, which is the same on every host.
+
+**Test.** `a_program_on_the_actives_host_can_call_from_its_own_address_and_from_the_routed_one`.
+
+**Cost.** The API shows the alias. Such a connection ends at a takeover to or from 0.7.0.
+
+**Left.** A program that calls from some further address of the active's host. The other hosts do not know that address, so a successor could not undo its alias. `known_bug_a_program_that_calls_from_a_further_address_of_the_actives_host_gets_no_answer` shows it.
