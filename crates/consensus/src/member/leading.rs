@@ -137,13 +137,21 @@ impl Member {
         pace.is_none_or(|pace| outpaces(theirs, pace)).then_some(peer)
     }
 
+    /// One that the hosts would reach, if they do not reach this member.
+    fn successor_in_reach(&self, pace: Ticks) -> Option<MemberId> {
+        let others = self.others().filter(|_| self.is_secluded(self.id()));
+        let (theirs, peer) = self
+            .best_successor(others.filter(|it| self.could_succeed(it) && !self.is_secluded(it)))?;
+        (!outpaces(pace, theirs)).then_some(peer)
+    }
+
     /// Passes the lead if that gets round a disk or a link that holds it up. If every successor needs
     /// that disk too, a slow leader is better than none.
     fn yield_if_outpaced(&mut self) {
         let pace = self.pace_of(self.id(), self.voters(), self.heard());
         let stuck = Some(self.sync_of(self.id())).filter(|own| *own > STUCK_SYNC);
         let pace = pace.map(|it| it.max(stuck.unwrap_or(0)));
-        let better = self.successor_that_outpaces(pace);
+        let better = self.successor_that_outpaces(pace).or_else(|| self.successor_in_reach(pace?));
         let Leading { outpaced, respite, since_passing, .. } = &mut self.leading;
         *respite = respite.saturating_sub(1);
         *outpaced = if better.is_some() { outpaced.saturating_add(1) } else { 0 };
@@ -164,6 +172,7 @@ impl Member {
         let own = self.pace_of(self.id(), self.voters(), self.heard());
         let is_quick = |theirs| theirs <= quick && !own.is_some_and(|own| outpaces(own, theirs));
         if self.could_succeed(peer)
+            && (self.is_secluded(self.id()) || !self.is_secluded(peer))
             && self.pace_after_passing(peer, self.heard()).is_some_and(is_quick)
             && !self.is_clearing()
             && self.leading.since_passing > SECOND

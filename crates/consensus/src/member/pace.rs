@@ -50,6 +50,16 @@ impl Member {
         self.peers().filter(|id| self.sessions.report(id).is_some()).with(self.id())
     }
 
+    /// Whether a member hears at most one host, counting itself. Only hosts have clients, so as a leader it
+    /// would keep two instances from the store.
+    pub(super) fn is_secluded(&self, id: MemberId) -> bool {
+        let hears = |host| match self.sessions.report(id) {
+            Some(report) => host == id || report.missing.of(host).is_none(),
+            None => self.heard().contains(host),
+        };
+        Members::THREE.filter(hears).count() < 2
+    }
+
     /// How long a member's disk is known to take.
     pub(super) fn sync_of(&self, id: MemberId) -> Ticks {
         match id == self.id() {

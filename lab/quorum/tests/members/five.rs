@@ -308,3 +308,21 @@ fn a_member_that_has_met_only_the_leader_slows_no_commit() {
         (0..30).for_each(|_| store.commits_within(leader, ms(10)));
     });
 }
+
+#[test]
+fn a_leader_that_only_the_arbiters_reach_gives_way_and_does_not_draw_the_lead_back() {
+    for (seed, alone) in (0..12).zip(MemberId::ALL.into_iter().cycle()) {
+        let store = &mut Store::new(seed, |settings| settings.members = Members::FIVE);
+        store.wait(ms(1_000));
+        store.ask(alone, Request::Lead);
+        store.wait(ms(100));
+        assert_eq!(store.leader(), alone);
+        cut(store, alone, &alone.others(), 3_600_000);
+        store.commits_within(alone.others()[0], ms(4_000));
+        for host in MemberId::ALL.repeat(3) {
+            store.ask(alone, Request::Lead);
+            store.wait(ms(700));
+            store.commits_within(host, ms(100));
+        }
+    }
+}
