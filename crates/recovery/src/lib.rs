@@ -10,6 +10,7 @@ mod asker;
 mod case;
 mod claimer;
 mod command;
+mod deposits;
 mod guard;
 mod keeper;
 mod list;

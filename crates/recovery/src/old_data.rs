@@ -1,14 +1,13 @@
 //! Reads old copies of machines' data folders, and pools what they know. It writes to none of them.
 
 use std::collections::HashSet;
-use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, anyhow, ensure};
 use picket_chain::{Breaches, PartlyRetired, Retired};
 use picket_channel::{Channel, ChannelKey, Height, Outcome, Preimage, RetiredHtlc};
 use picket_config::Config;
-use picket_history::{Archive, Change, History, OtherHosts};
+use picket_history::{Archive, Change, History};
 use picket_log::Observed;
 use picket_log::protocol::WholeLog;
 use picket_router::moving::Move;
@@ -16,6 +15,7 @@ use picket_router::own::{InvoiceState, Payment};
 use picket_router::{Item, Record};
 use picket_store::Salvage;
 
+use crate::deposits::Deposits;
 use crate::{ChannelList, FILE_NAME, Listed};
 
 /// The copies. None outranks another, since an old store that has run has the highest epoch.
@@ -28,6 +28,7 @@ struct Copy {
     folder: PathBuf,
     name: String,
     state: State,
+    deposits: Deposits,
     /// Why its newest part is missing, or all of it.
     damage: Option<String>,
 }
@@ -42,18 +43,10 @@ struct State {
     retired: HashSet<(u64, Vec<u8>)>,
 }
 
-struct NoHosts;
-
-impl OtherHosts for NoHosts {
-    fn copies(&self, _: u64) -> Box<dyn Iterator<Item = io::Result<Vec<u8>>> + '_> {
-        Box::new(std::iter::empty())
-    }
-}
-
 impl OldData {
     /// Fails only for a name that looks mistyped, before anything that cannot be undone.
     pub fn read(config: &Config, folders: &[PathBuf]) -> Result<OldData> {
-        let mut copies = Vec::new();
+        let (mut copies, secret) = (Vec::new(), config.seed()?.derive("deposits"));
         for folder in folders {
             let (name, store) = (folder.display(), folder.join("store"));
             ensure!(
@@ -65,6 +58,9 @@ impl OldData {
             for disk in picket_store::disks_set_aside(&store) {
                 copies.push(Copy::read(config, folder, &disk, disk.display().to_string()));
             }
+        }
+        for copy in &mut copies {
+            copy.deposits = Deposits { folder: copy.folder.join("store/deposits"), secret };
         }
         Ok(OldData(copies))
     }
@@ -79,6 +75,12 @@ impl OldData {
             copy
         };
         OldData(copies.into_iter().map(copy).collect())
+    }
+
+    /// Adds a copy of an arbiter's whose store is unreadable.
+    #[cfg(test)]
+    pub fn add_deposits(&mut self, deposits: Deposits) {
+        self.0.push(Copy { deposits, ..Copy::default() });
     }
 
     /// The channel as each copy has it.
@@ -143,7 +145,7 @@ impl OldData {
     /// A line on each copy, and one on each part that it lacks.
     pub fn describe(&self) -> String {
         let mut text = String::new();
-        for Copy { folder, name, state, damage } in &self.0 {
+        for Copy { folder, name, state, damage, .. } in &self.0 {
             let channels = state.router.links().len();
             let height = state.chain.tip().map_or(Height(0), |(height, _)| height);
             text += &format!("{name} holds {channels} channels as of block {height}.\n");
@@ -164,21 +166,25 @@ impl OldData {
     /// The HTLCs of these revoked commitments that any copy knows.
     pub fn retired_htlcs(&self, breaches: &Breaches) -> Retired {
         let mut all = Retired::new();
-        for Copy { folder, state, .. } in &self.0 {
+        for Copy { folder, state, deposits, .. } in &self.0 {
             let history = &state.history.clone().unwrap_or_default();
-            let archive = Archive::new(history_in(folder), Box::new(NoHosts));
+            let archive = Archive::new(history_in(folder), Box::new(deposits.clone()));
             let found = picket_chain::retired_htlcs(&archive, history, breaches);
             let found = found.unwrap_or_else(|gap| {
                 eprintln!("Warning: the history in {} is incomplete or damaged", folder.display());
                 gap.downcast().map(|PartlyRetired(found, _)| found).unwrap_or_default()
             });
             found.into_iter().for_each(|(key, htlcs)| all.entry(key).or_default().extend(htlcs));
-            for (channel, htlc) in &state.retired {
-                let Some((key, number)) = breaches.get_key_value(&ChannelKey(*channel)) else {
-                    continue;
-                };
-                let htlc = postcard::from_bytes::<RetiredHtlc>(htlc).ok();
-                all.entry(*key).or_default().extend(htlc.filter(|htlc| htlc.is_in(*number)));
+            let mut visit = |channel: u64, htlc: &[u8]| {
+                if let Some((key, number)) = breaches.get_key_value(&ChannelKey(channel)) {
+                    let htlc = postcard::from_bytes::<RetiredHtlc>(htlc).ok();
+                    all.entry(*key).or_default().extend(htlc.filter(|htlc| htlc.is_in(*number)));
+                }
+            };
+            state.retired.iter().for_each(|(channel, htlc)| visit(*channel, htlc));
+            if !deposits.names().is_empty() {
+                let commitments = Vec::from_iter(breaches.iter().map(|(key, it)| (key.0, it.0)));
+                archive.visit_deposited_htlcs(&commitments, visit);
             }
         }
         all
@@ -195,7 +201,7 @@ impl Copy {
         let mut state = State::default();
         let damage = state.replay(config, disk).unwrap_or_else(|why| Some(format!("{why:#}")));
         state.take_arrivals();
-        Copy { folder: folder.into(), name, state, damage }
+        Copy { folder: folder.into(), name, state, damage, ..Copy::default() }
     }
 }
 

@@ -31,6 +31,16 @@ pub fn stands_in<'a>(name: &str, lacking: impl IntoIterator<Item = &'a String>) 
 }
 
 impl Archive {
+    /// Shows at least the HTLCs of these commitments that any deposit has, whatever a log says.
+    pub fn visit_deposited_htlcs(
+        &self,
+        commitments: &[(u64, u64)],
+        mut visit: impl FnMut(u64, &[u8]),
+    ) {
+        let all = Label { table: TableId::Penalty, first: 1, last: u64::MAX };
+        self.salvage_htlcs(&Default::default(), &[all], commitments, &mut visit);
+    }
+
     /// The arbiters' runs of HTLCs and their segments, from segment `first` to `last`.
     pub(crate) fn deposited(&self, first: u64, last: u64) -> (Vec<Run>, Vec<u64>) {
         let (mut runs, mut segments) = (Vec::<Run>::new(), Vec::new());

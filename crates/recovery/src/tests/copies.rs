@@ -213,3 +213,42 @@ fn a_forward_whose_outgoing_htlc_came_back_is_not_given_up() {
     assert_eq!(taken, [output(&closes[1], 60_000).unwrap()].into());
     assert_eq!(last.given_up, [].into());
 }
+
+#[test]
+fn a_cheats_htlc_is_found_in_an_arbiters_segment_or_run() {
+    use picket_history::deposit::{Key, Vault};
+    use picket_history::{Archive, History};
+
+    use crate::deposits::Deposits;
+
+    let mut pairs = [Pair::open(1)];
+    pairs[0].offer(PEER, 1, 70_000);
+    pairs[0].rest();
+    let number = pairs[0].ends[US].terms().commitment_number(&pairs[0].commitment(PEER)).unwrap();
+    pairs[0].settle(US, 1);
+    pairs[0].rest();
+    for segments in [1, 8] {
+        let ([host, arbiter], mut history) = ([(); 2].map(|()| tempfile::tempdir().unwrap()), None);
+        let changes = back_up(&pairs)
+            .into_iter()
+            .filter_map(|item| if let Item::History(it) = item { Some(it) } else { None });
+        let filler = Change::Add(Entry::RetiredHtlc { channel: 0, htlc: vec![0xff; 1 << 20] });
+        let changes = changes.chain([Change::BeganFolding]).chain(vec![filler; segments]);
+        changes.for_each(|change| History::apply(&mut history, change));
+        let archive = Archive::new(host.path().into(), Box::new(Deposits::default()));
+        archive.save(history.as_ref().unwrap()).unwrap();
+        History::apply(&mut history, Change::Saved(segments as u64));
+        let history = history.unwrap();
+        let history =
+            archive.fold(&history).unwrap().map_or(history.clone(), |it| history.after(&it));
+        let (vault, secret) = (Vault(arbiter.path().into()), [7; 32]);
+        for file in archive.files_since_base(&history).unwrap() {
+            let put = |size, offset, piece: Vec<u8>| vault.put(&file.name(), size, offset, &piece);
+            archive.deposit(&history, &file, &Key::new(&secret), put).unwrap();
+        }
+        let mut old = OldData::default();
+        old.add_deposits(Deposits { folder: vault.0, secret });
+        let found = old.retired_htlcs(&[(ChannelKey(1), number)].into());
+        assert_eq!(found.into_values().flatten().count(), 1, "{segments} segments");
+    }
+}
