@@ -9,4 +9,5 @@ reads nothing more once a megabyte waits. So it never read that pong.
 
 **Fix.** After 32 tries on a connection, the gaps between them double.
 
-**Test.** `a_busy_peer_that_keeps_announcing_itself_still_hears`, seen to fail. It has no node.
+**Test.** `a_busy_peer_that_keeps_announcing_itself_still_hears`, seen to fail. It has no node. With six hubs of 600 channels and the same node, the old lab
+left 2,133 channels unopened, and the new one opened all in 25 s. Each ran once.

@@ -106,7 +106,7 @@ def faults(seconds: int, rng: random.Random, deck: list[str], gap_s: float) -> I
 
 def with_a_lost_quorum(drawn: list[Table]) -> list[Table]:
     """A run in which the store never lacks a quorum would leave a promise untested."""
-    majority = (fault for fault in drawn if fault["target"] == "store_majority")
+    majority = (fault for fault in drawn if fault.get("target") == "store_majority")
     losses = (fault for fault in majority if fault["action"] != "slow_disk")
     if not drawn or any(float(fault["for_s"]) >= NO_QUORUM_S for fault in losses):
         return drawn

@@ -131,8 +131,9 @@ class StandIn(Doctored):
 
 class Forms(unittest.TestCase):
     def test_every_plan_takes_the_quorum_away_for_long_enough_to_judge(self) -> None:
-        for seed in range(100):
-            faults = tomllib.loads(plan.workload(seed, 180, plan.Form()))["faults"]
+        for seed in range(200):
+            form = plan.Form(arbiters=seed >= 100)
+            faults = tomllib.loads(plan.workload(seed, 180, form))["faults"]
             losses = [f for f in faults if f["target"] == "store_majority" and "sync_ms" not in f]
             self.assertTrue(any(f["for_s"] > service.ONSET_S + 1 for f in losses), seed)
 
