@@ -32,5 +32,6 @@ considered, since our own payment gives it some. `our_largest_htlc_as_funder_lea
 **Third step.** A new channel that we fund gives its peer only the slots that the cap covers: one for each 8,600 sat, and at least LND's minimum of 5. That also bounds our own HTLCs on it.
 The test is `a_small_channel_that_we_fund_has_only_slots_whose_fee_is_kept_back`.
 
-**What stays.** The cap is too low at 10 sat/vB under 43,000 sat, under 258,000 if 0.7.0 opened the channel, or under 4,200,000 with 483 slots. Without it a small channel could send nothing.
+**What stays.** The cap is too low at 10 sat/vB under 43,000 sat, under 258,000 if 0.7.0 opened the channel, or under 4,200,000 with 483 slots. Without it a small channel could send nothing:
+483 slots cost 207,000 sat at that rate. The slots are a signed term, and BOLT 2 lets the peer fill them before it reads our update, so no other guard is ours to apply.
 The test that says `known bug resume 4` is expected to fail.

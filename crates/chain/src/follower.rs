@@ -80,9 +80,10 @@ impl Follower {
 
     /// The blocks that a new node starts from. It has nothing in them, but needs their hashes to
     /// follow a reorganisation.
-    pub fn first_blocks(&self) -> Option<Recent> {
+    pub fn first_blocks(&self, since: Option<Height>) -> Option<Recent> {
         self.ranked().iter().filter(|(_, reading)| reading.is_synced).find_map(|(source, it)| {
-            let [first, last] = [REORG, FINAL].map(|depth| it.info.blocks.saturating_sub(depth));
+            let top = since.map_or(it.info.blocks, |since| since.0.min(it.info.blocks));
+            let [first, last] = [REORG, FINAL].map(|depth| top.saturating_sub(depth));
             Some((first..).map(Height).zip(source.rpc.hashes(first..=last).ok()?).collect())
         })
     }

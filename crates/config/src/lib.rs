@@ -24,6 +24,7 @@ mod settings;
 mod shared;
 mod tls;
 mod volume;
+mod wallet_since;
 
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::path::{Path, PathBuf};

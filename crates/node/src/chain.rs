@@ -27,6 +27,7 @@ pub fn options(config: &Config) -> Result<picket_chain::Options> {
         network: config.network.bitcoin(),
         seed: *config.seed()?.expose(),
         keys: config.keys()?,
+        wallet_since: config.wallet_since(),
     })
 }
 

@@ -1,7 +1,10 @@
 //! This instance's copy of what the log says of a move from LND, and the active's way to change it.
 
+use std::sync::OnceLock;
+
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
+use picket_channel::Height;
 use picket_config::{Config, Fees};
 use picket_format::Level;
 use picket_history::clock;
@@ -39,14 +42,16 @@ pub struct Keeper {
     pub paid: Mutex<PaidHashes>,
     /// Held from a decision until it has been carried out.
     pub turn: Mutex<()>,
+    /// The first tip that this instance has seen in the log.
+    pub first_tip: OnceLock<Height>,
 }
 
 impl Keeper {
     pub fn new(config: &Config) -> Result<Self> {
         let keys = config.keys()?.imported_digest();
         let is_expected = config.cluster.moving_in;
-        let (logged, paid, turn) = Default::default();
-        Ok(Self { keys, is_expected, logged, paid, turn })
+        let (logged, paid, turn, first_tip) = Default::default();
+        Ok(Self { keys, is_expected, logged, paid, turn, first_tip })
     }
 
     /// `None` unless the cluster was made for a move.

@@ -169,6 +169,9 @@ impl Replica {
                         Item::Chain(bytes) => {
                             self.chain.apply(&bytes)?;
                             self.targets.landmark.set(&self.chain);
+                            if let Some((height, _)) = self.chain.tip() {
+                                self.moving.first_tip.get_or_init(|| height);
+                            }
                         }
                         Item::Endpoints(bytes) => self.routes.apply(&bytes)?,
                         Item::Shared(image) => self.shared.apply(&image)?,

@@ -63,7 +63,7 @@ impl Running {
     }
 
     fn begin(&mut self) -> Option<(Height, BlockHash)> {
-        let recent = self.follower.first_blocks()?;
+        let recent = self.follower.first_blocks(self.wallet_since)?;
         let state = State { recent, market: self.market.rates, ..State::default() };
         self.journal.record(Record::Image(Box::new(state)));
         self.open_books();

@@ -57,6 +57,8 @@ pub struct Options {
     pub keys: Keys,
     /// What may be logged.
     pub level: picket_format::ClusterLevel,
+    /// The height from which a new store reads the chain, if not the tip.
+    pub wallet_since: Option<picket_channel::Height>,
 }
 
 /// The active's side of the chain.
@@ -108,6 +110,7 @@ pub(crate) struct Running {
     markers: Vec<Sender<()>>,
     sized_at: Option<Instant>,
     opening_tried: Option<Instant>,
+    wallet_since: Option<picket_channel::Height>,
     last_error: Option<String>,
     pulse: Arc<Mutex<Pulse>>,
     is_stopped: bool,
@@ -157,8 +160,12 @@ impl Service {
     /// returns, or be in the `watchlist`.** The service forgets the others, and would not notice a peer cheating on one.
     /// The node must also have answered the [`Node::htlc_fees`] that [`Service::new`] asked.
     pub fn run(self, watchlist: Watchlist, await_shards: impl FnOnce()) {
-        let Service { options: Options { network, seed, keys, .. }, handle, landmark, inbox } =
-            self;
+        let Service {
+            options: Options { network, seed, keys, wallet_since, .. },
+            handle,
+            landmark,
+            inbox,
+        } = self;
         let Handle { needs, commands, journal, sources, pulse, .. } = handle;
         let state = journal.state();
         let (scanner, wallet) = (Scanner::new(&state), Wallet::load(&seed, network, &state));
@@ -194,6 +201,7 @@ impl Service {
             markers: Vec::new(),
             sized_at: None,
             opening_tried: None,
+            wallet_since,
             last_error: None,
             pulse,
             is_stopped: false,

@@ -179,6 +179,7 @@ impl Host {
             evidence: None,
             options: Options {
                 endpoints,
+                wallet_since: None,
                 network: Network::Regtest,
                 seed: [seed; 32],
                 keys: Keys::from_seed(&[seed; 32]),

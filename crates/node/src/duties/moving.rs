@@ -16,8 +16,10 @@ const LOOK_EVERY: Duration = Duration::from_millis(200);
 
 pub fn keep(instance: &Arc<Instance>) {
     let (keeper, mut seen) = (&instance.moving, None);
+    let mut noted = None;
     loop {
         sleep(LOOK_EVERY);
+        note_wallet(instance, &mut noted);
         match (instance.active.get(), keeper.unfinished()) {
             (Some(_), None) => return,
             (None, None) => {}
@@ -47,4 +49,20 @@ pub fn keep(instance: &Arc<Instance>) {
             }
         }
     }
+}
+
+/// Keeps the wallet's first height outside the store until the move is live. `noted` is whether that
+/// was so when it last did this.
+fn note_wallet(Instance { moving, active, config, .. }: &Instance, noted: &mut Option<bool>) {
+    let is_live = moving.read(|it| it.progress().phase == Phase::Live);
+    let tip = || Some(active.get()?.chain.with_state(|chain| chain.tip())?.0);
+    match is_live.filter(|_| is_live != *noted) {
+        None => return,
+        Some(true) => config.forget_wallet_since(),
+        Some(false) => {
+            let Some(height) = moving.first_tip.get().copied().or_else(tip) else { return };
+            config.note_wallet_since(height);
+        }
+    }
+    *noted = is_live;
 }

@@ -54,3 +54,12 @@ fn gifts_under_way_share_the_room_across_shards_and_keep_out_no_other_channel() 
     leave_room(&node, 1);
     assert!(accepts(&mut node, RECEIVER, 0));
 }
+
+#[test]
+#[should_panic(expected = "known bug listed-27")]
+fn two_pushes_do_not_show_the_room_to_the_satoshi() {
+    let mut node = Fixture::new();
+    leave_room(&node, 12_345);
+    let [over, within] = [12_346, 12_345].map(|sat| accepts(&mut node, PAYER, sat));
+    assert_eq!(over, within, "known bug listed-27");
+}

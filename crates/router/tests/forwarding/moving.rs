@@ -479,6 +479,16 @@ fn a_private_zero_conf_channel_gets_them_under_that_alias_since_lnd_takes_no_oth
     assert_eq!(id_beside_a_taken_alias(crate::zero_conf::unconfirmed()), Some(FIRST));
 }
 
+#[test]
+#[should_panic(expected = "known bug mover-2")]
+fn no_peer_at_all_gets_an_update_under_a_moved_channels_alias() {
+    assert_ne!(
+        id_beside_a_taken_alias(crate::zero_conf::unconfirmed()),
+        Some(FIRST),
+        "known bug mover-2"
+    );
+}
+
 /// Has the payer offer an HTLC with a number that the node does not expect.
 fn skip_a_number(node: &mut Fixture) {
     node.pay(Payment::new(6));
@@ -504,6 +514,15 @@ fn a_broken_rule_closes_nothing_until_a_payment_has_gone_each_way() {
     assert!(!link(&node, PAYER).is_on_probation());
     skip_a_number(&mut node);
     assert!(node.channel(PAYER).is_closed());
+}
+
+#[test]
+#[should_panic(expected = "known bug listed-33")]
+fn an_onion_from_before_the_move_is_not_forwarded_again() {
+    let mut node = moved_in();
+    node.replay();
+    node.settle();
+    assert_eq!(node.peers[RECEIVER].received.len(), 1, "known bug listed-33");
 }
 
 #[test]

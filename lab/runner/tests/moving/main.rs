@@ -246,6 +246,30 @@ fn a_lost_store_can_neither_strand_lnd_nor_free_it_and_a_host_needs_the_keys() {
 }
 
 #[test]
+fn a_store_that_is_made_anew_during_a_move_finds_the_wallets_coins() {
+    isolated(|| {
+        let (server, mut hub) = (start_chain(), Site::new(1));
+        eventually("the notes", || {
+            hub.configs
+                .iter()
+                .all(|it| it.wallet_since().is_some())
+                .then_some(())
+                .ok_or(String::new())
+        });
+        deposit(&hub, &server.client());
+        server.client().mine(20).unwrap();
+        hub.start_empty();
+        eventually("the coins", || {
+            let wallet = hub.attempt("wallet", &[])?.remove(0);
+            (wallet["confirmed_sat"] == Amount::ONE_BTC.to_sat())
+                .then_some(())
+                .ok_or(wallet.to_string())
+        });
+        hub.insist("balance", &[]);
+    });
+}
+
+#[test]
 fn a_past_that_outgrows_the_log_leaves_the_move_in_its_checkpoints() {
     const PAYMENTS: u64 = 30_000;
     let paid = |index: u64| {

@@ -16,7 +16,7 @@ const FINISH: &str = "finish";
 const UNDO: &str = "undo";
 const ALREADY_FINAL: &str = "LND's mark is final, so this store has forgotten a commit. If the node \
     has ever been live, only `picket recover` is safe. If not, prove, try and commit again";
-const EARLIER_COINS: &str = "If the store was made anew, its wallet does not show the coins from before. \
+const EARLIER_COINS: &str = "If the hosts were set up anew, the wallet does not show the coins from before. \
     They are still the seed's: keep that, and get them with `picket recover wallet`";
 
 /// What lets the exporter do `verb` to this attempt's mark, so that nobody does it by hand.
