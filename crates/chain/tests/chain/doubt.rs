@@ -55,7 +55,36 @@ fn the_peers_commitment_ends_a_withheld_close() {
     world.set_fees(1, 1, 1);
     world.hosts[PEER].force_close();
     world.confirm(world.funding);
-    let is_known = |world: &World| world.hosts[US].evidence.as_ref().is_some_and(|it| it.is_known);
+    let is_known =
+        |world: &World| world.hosts[US].evidence.clone().flatten().is_some_and(|it| it.is_known);
     world.until("the report of the close", is_known);
     world.audit(CloseKind::RemoteForce, 0, USUAL_FEES);
+}
+
+#[test]
+fn a_successor_reports_that_a_close_has_not_confirmed() {
+    let mut world = with_a_logged_close(false);
+    world.hosts[US].crash();
+    world.hosts[US].evidence = None;
+    world.hosts[US].take_over();
+    world.until("the report", |world| world.hosts[US].evidence == Some(None));
+}
+
+#[test]
+fn the_books_add_up_after_a_close_by_an_agreement_that_the_store_has_lost() {
+    for host in [US, PEER] {
+        let mut world = World::open(false);
+        let old = world.channel(host).clone();
+        world.pay(US, 100_000);
+        world.hosts[PEER].act(|channel, env, effects| channel.shutdown(env, effects));
+        world.exchange();
+        world.until("the close", |world| world.spender(world.funding).is_some());
+        world.hosts[host].crash();
+        world.hosts[host].channel = Some(old);
+        world.hosts[host].take_over();
+        world.confirm(world.funding);
+        world.until("its report", |world| matches!(world.hosts[host].evidence, Some(Some(_))));
+        let (books, wallet) = (world.hosts[host].books(), world.hosts[host].wallet());
+        assert_eq!(books.total_msat(), wallet.to_sat() as i64 * 1000);
+    }
 }

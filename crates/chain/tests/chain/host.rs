@@ -127,7 +127,7 @@ pub struct Host {
     /// Whether they tell a successor to withhold the channel's close.
     pub is_in_doubt: bool,
     /// What it was last told of a confirmed close.
-    pub evidence: Option<picket_onchain::Evidence>,
+    pub evidence: Option<Option<picket_onchain::Evidence>>,
     pub options: Options,
     gate: Gate,
     /// Where a successor starts to read the log.
@@ -375,7 +375,7 @@ impl Host {
                     assert_eq!(*self.outcomes.entry((key, id)).or_insert(outcome.clone()), outcome);
                     self.act(|channel, _, effects| channel.resolve_on_chain(id, outcome, effects));
                 }
-                Finding::Closed(evidence) => self.evidence = evidence,
+                Finding::Closed(evidence) => self.evidence = Some(evidence),
                 Finding::Ahead(_) => self.is_proven_old = true,
                 Finding::Claimed(ids) => self.weigh(&ids),
                 Finding::Resolved => {

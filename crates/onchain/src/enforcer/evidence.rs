@@ -2,7 +2,7 @@
 
 use bitcoin::Amount;
 use picket_channel::commitment::ANCHOR;
-use picket_channel::{Direction, Height, HtlcId};
+use picket_channel::{Channel, Direction, Height, HtlcId};
 
 use super::{Enforcer, rights};
 use crate::deadlines::{FINAL, is_buried};
@@ -26,6 +26,13 @@ pub struct Evidence {
     pub unexplained: Vec<Amount>,
 }
 
+/// Whether a close by agreement can have come from this state.
+pub(super) fn could_agree(channel: &Channel) -> bool {
+    channel.is_shutting_down()
+        && channel.incoming().all(|htlc| htlc.is_settled())
+        && channel.outgoing().all(|htlc| htlc.is_removed())
+}
+
 impl Enforcer {
     /// The evidence of `trail` at `height`.
     pub fn evidence(&mut self, trail: &Trail, height: Height) -> Evidence {
@@ -35,11 +42,7 @@ impl Enforcer {
         let is_known = match layout.kind {
             CloseKind::Unknown => false,
             CloseKind::Breach => self.later_commitment(&trail.tx).is_none(),
-            CloseKind::Cooperative => {
-                channel.is_shutting_down()
-                    && channel.incoming().all(|htlc| htlc.is_settled())
-                    && channel.outgoing().all(|htlc| htlc.is_removed())
-            }
+            CloseKind::Cooperative => could_agree(channel),
             CloseKind::LocalForce | CloseKind::RemoteForce | CloseKind::NeverFunded => true,
         };
         let claimable = if is_known && layout.kind == CloseKind::Breach {

@@ -10,6 +10,7 @@ use picket_channel::commitment::{ANCHOR, Contents, Htlc};
 use picket_channel::{Channel, Direction, Msat, Side};
 use picket_history::Kind;
 
+use super::evidence::could_agree;
 use super::{Enforcer, rights};
 use crate::layout::Layout;
 use crate::{CloseKind, Trail};
@@ -112,6 +113,9 @@ fn cooperative(
     let is_own = |it: &TxOut| is_own(it) || is_promised(it);
     let paid_out: Amount = outputs.iter().map(|output| output.value).sum();
     let received: Amount = outputs.iter().filter(|it| is_own(it)).map(|it| it.value).sum();
+    if !could_agree(channel) {
+        return settlement.add(Kind::UnknownClose, msat(received) - msat(ours));
+    }
     // The side that did not fund the channel gets its whole balance, or no output.
     let due = if terms.funder == Side::Local {
         let are_they_paid = outputs.len() == 2 || paid_out == theirs && received == Amount::ZERO;

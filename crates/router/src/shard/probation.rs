@@ -23,7 +23,7 @@ impl Link {
     /// A payment either way shows that the peer agreed with the imported state.
     fn may_have_come_old(&self) -> bool {
         let now = self.channel.counters();
-        self.in_doubt && self.probation == Some((now.received, now.sent))
+        self.probation == Some((now.received, now.sent))
     }
 }
 

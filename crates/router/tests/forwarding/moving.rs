@@ -368,6 +368,8 @@ fn its_peer_gets_the_old_state_on_one_connection_and_a_bare_error_on_the_next() 
             assert!(!node.is_connected(PAYER));
         }
         node.hang_up(PAYER);
+        let key = node.key(PAYER);
+        node.turn(PAYER, |shard| shard.vouch(key));
     }
     assert_eq!(answers, [REESTABLISH, ERROR, REESTABLISH]);
 }
