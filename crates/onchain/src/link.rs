@@ -100,6 +100,8 @@ pub enum Finding {
     Confirmed(ShortChannelId),
     /// How the funding output stands now. It is said with each view until it is sound again.
     Funding(Standing),
+    /// Where a funding that has [moved](Standing::Moved) is now.
+    MovedTo(ShortChannelId),
     /// The funding output has been missing for two weeks, or can never confirm. Force-close the channel.
     FundingLost,
     /// The funding output is spent. Close the channel and answer with [`ToChain::Enforce`].

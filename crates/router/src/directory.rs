@@ -70,6 +70,8 @@ struct Entries {
     by_peer: BTreeSet<(NodeId, ChannelKey)>,
     /// A reorganisation can give a closed channel's short id to another.
     names: HashMap<ShortChannelId, SmallVec<[ChannelKey; 1]>>,
+    /// The new places of fundings that have moved. Core Lightning names its channel by that.
+    moved: HashMap<ShortChannelId, ChannelKey>,
     /// Channels that payers may know only by their alias, with that.
     alias_only: HashMap<ChannelKey, ShortChannelId>,
     /// Each channel's [usable id](Channel::usable_id).
@@ -91,7 +93,19 @@ impl Default for Entries {
             (ByKey::from_iter([(Source::OWN, own::HOME)]), [Source::OWN].into_iter().collect());
         let (peers, by_peer, names, alias_only, scids, unfunded, spent, doubted) =
             Default::default();
-        Self { owners, peers, by_peer, names, alias_only, scids, open, unfunded, spent, doubted }
+        Self {
+            moved: HashMap::new(),
+            owners,
+            peers,
+            by_peer,
+            names,
+            alias_only,
+            scids,
+            open,
+            unfunded,
+            spent,
+            doubted,
+        }
     }
 }
 
@@ -105,7 +119,8 @@ impl Entries {
     }
 
     fn bearer(&self, scid: ShortChannelId) -> Option<ChannelKey> {
-        self.bearers(scid).max_by_key(|key| self.is_open(*key))
+        let named = self.bearers(scid).max_by_key(|key| self.is_open(*key));
+        named.or_else(|| self.moved.get(&scid).copied())
     }
 
     /// Whether money may have left by the channel for an HTLC that its state lacks.
@@ -341,6 +356,10 @@ impl Directory {
         .unwrap_or_default()
     }
 
+    pub(crate) fn note_moved(&self, key: ChannelKey, place: ShortChannelId) {
+        self.entries.write().moved.insert(place, key);
+    }
+
     pub(crate) fn funding(&self, key: ChannelKey) -> Standing {
         self.entries.read().unfunded.get(&key).copied().unwrap_or_default()
     }
@@ -531,6 +550,7 @@ impl Directory {
         entries.by_peer.remove(&(channel.peer(), channel.key()));
         entries.scids.remove(&channel.key());
         entries.unfunded.remove(&channel.key());
+        entries.moved.retain(|_, key| *key != channel.key());
         entries.spent.remove(&channel.key());
         entries.doubted.remove(&channel.key());
         entries.alias_only.remove(&channel.key());

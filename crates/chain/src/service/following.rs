@@ -5,7 +5,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use bitcoin::{Block, BlockHash};
 use picket_channel::Height;
-use picket_onchain::{Finding, View};
+use picket_onchain::{Finding, Standing, View};
 use tracing::{info, warn};
 
 use super::{Running, TICK};
@@ -127,6 +127,10 @@ impl Running {
             let standings =
                 is_whole.then(|| self.fundings.standings(&self.journal.state(), height));
             for (key, standing) in standings.unwrap_or_default() {
+                let place = self.journal.state().fundings.get(&key).copied();
+                if let (Standing::Moved, Some(place)) = (standing, place) {
+                    self.journal.node.report(key, Finding::MovedTo(place));
+                }
                 self.journal.node.report(key, Finding::Funding(standing));
             }
             self.journal.node.show(self.shown.insert(view).clone());

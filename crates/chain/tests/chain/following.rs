@@ -98,6 +98,7 @@ fn a_reorganisation_that_moves_a_confirmed_funding_stops_its_channel_until_it_is
             assert_eq!(world.hosts[US].standing, standing);
         }
         assert_eq!((world.channel(US).closure(), world.channel(US).scid()), (None, scid));
+        assert!(world.hosts[US].moved_to > scid);
     });
 }
 

@@ -120,6 +120,7 @@ pub struct Host {
     pub outcomes: HashMap<(ChannelKey, HtlcId), Outcome>,
     pub funded: Option<Result<OutPoint, String>>,
     pub standing: Standing,
+    pub moved_to: Option<picket_channel::ShortChannelId>,
     pub is_resolved: bool,
     pub is_proven_old: bool,
     /// Whether they answer nothing more once the service runs.
@@ -177,6 +178,7 @@ impl Host {
             has_busy_shards: false,
             is_in_doubt: false,
             evidence: None,
+            moved_to: None,
             options: Options {
                 endpoints,
                 wallet_since: None,
@@ -367,6 +369,7 @@ impl Host {
                     self.act(|channel, env, effects| channel.funding_confirmed(env, scid, effects))
                 }
                 Finding::Funding(standing) => self.standing = standing,
+                Finding::MovedTo(place) => self.moved_to = Some(place),
                 // Each review repeats it until `Forget` has arrived, and a shard ignores that too.
                 Finding::FundingLost if self.is_resolved && self.channel.is_none() => {}
                 Finding::FundingLost => self.force_close(),

@@ -67,6 +67,7 @@ impl Shard {
         match finding {
             Finding::Confirmed(scid) => self.funding_confirmed(key, scid),
             Finding::Funding(standing) => self.funding_stands(key, standing),
+            Finding::MovedTo(place) => self.directory.note_moved(key, place),
             Finding::FundingLost => self.funding_lost(key),
             Finding::Spent => {
                 self.decide(key, |channel, _, effects| channel.closed_on_chain(effects));

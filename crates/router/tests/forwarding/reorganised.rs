@@ -102,3 +102,16 @@ fn a_successor_asks_about_a_shared_id_by_its_alias_and_takes_a_settlement_under_
         );
     }
 }
+
+#[test]
+fn a_channel_whose_funding_has_moved_forwards_under_its_new_place_too() {
+    let mut node = Fixture::new();
+    let key = node.key(RECEIVER);
+    node.pay(Payment { scid: scid(5), ..Payment::new(2) });
+    node.settle();
+    node.turn(RECEIVER, |shard| shard.handle_finding(key, Finding::MovedTo(scid(5))));
+    node.pay(Payment { scid: scid(5), ..Payment::new(4) });
+    node.pay(Payment::new(6));
+    node.wait(1);
+    assert_eq!(ends(&node), (2, vec![Reason::UnknownChannel]));
+}
