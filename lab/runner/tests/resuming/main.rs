@@ -23,6 +23,15 @@ fn takeovers() -> [Fault; 4] {
     ]
 }
 
+/// They send no pings. A session is not at rest while it answers one, so a takeover then resets it.
+fn quiet_peers(count: usize, dialable: bool) -> Setup {
+    let mut setup = Setup::with_peers(count);
+    for peer in &mut setup.peers {
+        (peer.dialable, peer.silence_timeout) = (dialable, Duration::from_secs(3_600));
+    }
+    setup
+}
+
 /// The peer of each connection that has ended.
 fn disconnected(scenario: &Scenario) -> Vec<usize> {
     let ends = scenario.history().into_iter();
@@ -52,9 +61,8 @@ fn peers_that_cannot_be_dialled_keep_their_connections_through_every_kind_of_tak
     isolated(|| {
         const PEERS: usize = 4;
         let faults = takeovers();
-        let mut setup = Setup::with_peers(PEERS);
+        let mut setup = quiet_peers(PEERS, false);
         (setup.floating_address, setup.faults) = (true, faults.to_vec());
-        setup.peers.iter_mut().for_each(|peer| peer.dialable = false);
         assert_resumed(&Scenario::start(setup), &faults, PEERS);
     });
 }

@@ -8,9 +8,8 @@ use super::*;
 const PEERS: usize = 12;
 
 fn start(hosts: &str, faults: &[Fault], dialable: bool) -> Scenario {
-    let mut setup = Setup::with_peers(PEERS);
+    let mut setup = quiet_peers(PEERS, dialable);
     (setup.layout, setup.faults) = (toml::from_str(hosts).unwrap(), faults.to_vec());
-    setup.peers.iter_mut().for_each(|peer| peer.dialable = dialable);
     Scenario::start(setup)
 }
 
