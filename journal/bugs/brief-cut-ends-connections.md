@@ -20,6 +20,8 @@ Rank 2. Fixed.
 **Fix.** A fixed path is kept for 3 s after its uplink is found to be out, and the first receipt has the tunnel send again what it holds.
 At the uplink's return, ICMP errors undo the back-off of both kernels, and a connection ends only if it then answers no ping. After an outage of up to 8 s, a peer that cannot be dialled has as long again to answer.
 
+The cuts of 4 s behind a proxy and of 3 s at the active's host then ended no connection, and cost 7.3 and 6.7 s at p99. That is one run each, on a busy machine.
+
 **Test.** `a_brief_cut_from_the_peers_loses_no_fixed_path`, `what_a_cut_has_dropped_goes_again_at_the_first_receipt` and `a_connection_that_has_backed_off_is_kept_and_sends_again_at_once`.
 
 **Cost.** A fixed entry whose uplink stays out is given up after about 6 s, and not 3.

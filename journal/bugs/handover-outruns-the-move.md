@@ -9,6 +9,8 @@ Another host asked for the address, and 0.8 s later the active handed over, befo
 
 **Fix.** A handover for the peers or the chain source waits while the address moves, for up to 10 s, and for 1.5 s after that. With fixed entries it waits while a [brief cut](brief-cut-ends-connections.md) is waited out. Without a source it waits 7 s at most, since forwards stop after 10.
 
+In two runs since, 15 and 0 connections ended. The first was on a machine so busy that the active parked.
+
 **Test.** `a_handover_waits_for_the_address_to_move_but_not_long_without_a_source` and `a_move_counts_as_mending_until_what_waited_has_left_or_it_is_slow`.
 
 **Cost.** Peers over IPv6 or Tor, which are outside the tunnel, wait that much longer.

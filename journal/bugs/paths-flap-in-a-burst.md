@@ -10,6 +10,8 @@ Rank 2. Fixed.
 
 **Fix.** A relay is silent if no answer has come for a lease, or all have been late for a second more.
 
+One set-up at full size logged 298 changes before the fix and 4 after, but the machine was about twice as busy the first time.
+
 **Test.** `a_queue_that_delays_answers_darkens_a_path_only_if_it_lasts`.
 
 **Cost.** A link that stays slower than a lease is given up a second later, and a dead one a round trip later.

@@ -17,7 +17,7 @@ The node had parked three times: for 3 ms at 5 s into the outage, and 7 and 9 s 
 **The likely cause,** not confirmed: parking resets connections that have unacknowledged output, and the outage swallows the resets. The uplink's return revives only connections that the node still has.
 A peer that refuses a second connection then holds the old one until it retransmits.
 
-**Fix.** The resets of ended connections start afresh when the uplink returns.
+**Fix.** The resets of ended connections start afresh when the uplink returns. With the freezes, `resume_p99_s` was then 3.2, in one run on a busy machine.
 
 **Test.** `a_reset_that_the_outage_swallowed_is_repeated`.
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::decision::{SLOW_MS, lasting};
+use crate::decision::{PEERS_ADVANTAGE, SLOW_MS, lasting};
 use crate::stalls::SOME_PEERS;
 use crate::{Reach, Test};
 
@@ -66,10 +66,14 @@ impl Seen {
         }
     }
 
-    /// Whether its latest test reached notably fewer of the peers than an earlier one.
+    /// Whether its latest test reached notably fewer of the peers than an earlier one, but too many
+    /// for the tests alone to move the lease.
     pub fn has_lost_peers(&self) -> bool {
         let mut shares = self.tests.iter().filter_map(|(_, test)| test.peers);
-        shares.next().is_some_and(|latest| shares.any(|share| share > latest + SOME_PEERS))
+        let (Some(latest), Some(best)) = (shares.next(), shares.reduce(f32::max)) else {
+            return false;
+        };
+        best > latest + SOME_PEERS && best <= PEERS_ADVANTAGE * latest
     }
 
     /// Whether commits were slow in the last two tests, which calls for a [`LinkTrial`](crate::LinkTrial).

@@ -55,7 +55,8 @@ pub(super) fn watch(instance: &Arc<Instance>) {
                 has_address: progress.has_address,
             }
         };
-        let has_lost_peers = instance.health.reach.lock().own().has_lost_peers();
+        let has_lost_peers =
+            tunnel.is_none() && instance.health.reach.lock().own().has_lost_peers();
         let looked = look(workers, &mut chosen, has_lost_peers);
         let connections = Vec::from_iter(looked.into_iter().flatten().map(connection));
         let stalls = Stalls::of(&connections);
@@ -99,12 +100,16 @@ fn look(
     });
     let progress = progress?.concat();
     // Among thousands of peers some small one is always dark, which is no reason to trouble the rest.
-    if has_lost_peers
-        || found.contains(&Some(Stall::Narrow))
-        || progress.iter().any(|(_, it)| it.stall.is_some())
-    {
+    let has_stall =
+        found.contains(&Some(Stall::Narrow)) || progress.iter().any(|(_, it)| it.stall.is_some());
+    if has_stall || has_lost_peers {
         workers.visit_each(ANSWER_WITHIN, move |_, endpoint| {
-            peers.iter().for_each(|(_, id)| endpoint.probe(id));
+            for (_, id) in &peers {
+                // A successor resets a connection whose ping was lost.
+                if has_stall || endpoint.progress(id).is_some_and(|it| it.has_address) {
+                    endpoint.probe(id);
+                }
+            }
         });
     }
     Some(progress)

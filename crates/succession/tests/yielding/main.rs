@@ -284,6 +284,18 @@ fn only_failures_that_keep_coming_back_are_flapping() {
     assert!(!flaps("xx..xx......"));
 }
 
+/// Pings into a whole cut would only keep a successor from resuming those sessions.
+#[test]
+fn only_a_loss_that_the_tests_cannot_judge_calls_for_pings() {
+    let has_lost_peers = |share| {
+        let (mut record, later) = (Record::default(), Time { ns: 500_000_000 });
+        record.add(Time::default(), WELL.test, true, false);
+        record.add(later, reaching(share).test, true, false);
+        record.seen(later, false).has_lost_peers()
+    };
+    assert_eq!([0.95, 0.7, 0.5, 0.0].map(has_lost_peers), [false, true, true, false]);
+}
+
 #[test]
 fn a_cut_from_peers_that_cannot_be_dialled_moves_the_lease() {
     let fate = |at: At| {

@@ -180,6 +180,7 @@ impl Keeper {
             self.renew_at = Instant::now() + RENEW_EVERY;
             // Before any dial or ACK, or their answers would go to the previous holder.
             self.send(Packet::Announcement, 0);
+            self.shared.tunnelled.iter().for_each(|it| it.carrier.tunnel.note_claimed());
             self.shared.claimed.store(true, Ordering::Release);
             self.shared.wake_workers();
             tracing::debug!("claimed the floating address");

@@ -77,6 +77,8 @@ struct State {
     /// Input waits while the gate is shut, so that its sessions stay at rest for a successor.
     inbound: VecDeque<Vec<u8>>,
     last_leg: LastLeg,
+    /// Whether the kernel's output is waiting to be read, and so perhaps its answers.
+    is_behind: bool,
     /// The host of each call that came while it [took early ones](Links::takes_early_calls).
     early_calls: HashMap<Ends, usize>,
     gate: Option<Gate>,
@@ -96,6 +98,7 @@ impl Tunnel {
             receipts: from_fn(|_| Receipts::new(Way::Outbound)),
             inbound: VecDeque::new(),
             last_leg: LastLeg::new(SocketAddrV4::new(paths[0].inner, port)),
+            is_behind: false,
             early_calls: HashMap::new(),
             paths,
             gate: None,
@@ -166,6 +169,11 @@ impl Tunnel {
     /// Says that the connection between these ends, of which ours is inner, is a channel peer's.
     pub fn vouch(&self, ours: SocketAddrV4, theirs: SocketAddrV4) -> Voucher {
         self.shared.channel_peers.vouch(ours, theirs)
+    }
+
+    /// Says that this host has only now got the inner addresses, and could answer nothing before.
+    pub(crate) fn note_claimed(&self) {
+        self.shared.state.lock().last_leg.excuse();
     }
 
     /// Whether this host drops the packets between the tunnel and its own sockets.
@@ -287,6 +295,7 @@ impl Shared {
             }
             true
         });
+        state.is_behind = has_more;
         let mut outbound = std::mem::take(&mut state.outbound);
         for (path, waiting) in outbound.iter_mut().enumerate() {
             if state.paths.get(path).is_some_and(|it| it.state == PathState::Carrying) {
@@ -327,7 +336,11 @@ impl Shared {
             None => (packet, host),
         };
         let (host, permit) = match host {
-            Some(host) => (host, state.links.permit_at(host)?),
+            Some(host) => match state.links.permit_at(host) {
+                Some(permit) => (host, permit),
+                // It is dropped, or the path's other packets would wait for that host too.
+                None => return Some(()),
+            },
             None => state.links.permit(now, path)?,
         };
         let access = state.access[host].as_ref()?;
@@ -351,7 +364,11 @@ impl State {
             return false;
         }
         let now = Time::now();
-        self.last_leg.poll_call(now).into_iter().for_each(|call| self.inbound.push_front(call));
+        if !self.is_behind
+            && let Some(call) = self.last_leg.poll_call(now)
+        {
+            self.inbound.push_front(call);
+        }
         (0..PACKETS_PER_TURN).all(|_| {
             let Some(packet) = self.inbound.pop_front() else { return false };
             _ = device.write(&packet);

@@ -342,6 +342,20 @@ fn a_program_on_the_actives_host_can_call_from_its_own_address_and_from_the_rout
 }
 
 #[test]
+fn a_packet_for_a_program_on_a_lost_host_holds_up_no_other() {
+    on_a_host(|| {
+        let relay = start_relay(0);
+        let (active, mut connection) = (Instance::behind(&relay, 0), Connection::open());
+        active.join(&start_relay_at(1, [127, 0, 0, 8].into()), 1, 1);
+        let (ours, its_alias) =
+            (Socket::new(Domain::IPV4, Type::STREAM, None).unwrap(), [169, 254, 97, 12]);
+        ours.bind(&SocketAddr::from((INNER, 9)).into()).unwrap();
+        ours.connect_timeout(&SocketAddr::from((its_alias, 9)).into(), QUIET).unwrap_err();
+        assert!(connection.is_heard_within(PATIENCE));
+    });
+}
+
+#[test]
 fn known_bug_a_program_that_calls_from_a_further_address_of_the_actives_host_gets_no_answer() {
     on_a_host(|| {
         nft("flush ruleset");
