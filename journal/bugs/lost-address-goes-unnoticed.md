@@ -17,6 +17,6 @@ A first version made a path dark that still worked: with translation, a relay th
 
 **Test.** `a_node_that_was_never_quiet_fetches_its_address_back_too` and the four after it, in `crates/entry/tests/placement`. Each failed first.
 
-**Second fix.** Where no knock passes, the address counts as gone once most connections are dark while another host reaches the peers, and nothing has arrived for 3 s. The [simulation](../lasting-faults.md) has that fault.
+**Second fix.** Where no knock passes, the address counts as gone once most connections are dark while another host reaches the peers, and nothing has arrived for 3 s. `an_address_that_is_lost_for_good_is_shown_as_dark_even_without_knocks` shows it, in virtual time.
 
 **Left.** Only a connection that has something to send can be dark. So without knocks an idle node notices at its next ping, within 30 s. `picket entry check` fails such a network.

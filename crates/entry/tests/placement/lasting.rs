@@ -334,6 +334,21 @@ fn an_outage_that_all_hosts_share_moves_nothing_if_tests_can_show_that() {
 }
 
 #[test]
+fn an_address_that_is_lost_for_good_is_shown_as_dark_even_without_knocks() {
+    for seed in 0..20 {
+        let network =
+            Network { passes_knocks: false, ..network(&mut ChaCha8Rng::seed_from_u64(seed)) };
+        let mut cluster = Cluster::new(network, 1);
+        (0..HOSTS).for_each(|host| cluster.strike(Fault::FailingMove(host)));
+        cluster.strike(Fault::LostAddress);
+        for _ in 0..if cluster.is_routed() { 10 } else { 0 } {
+            cluster.run(PROMISED_MS);
+            assert_eq!(cluster.zones.view().carrying, [false; HOSTS], "{network:?}");
+        }
+    }
+}
+
+#[test]
 #[should_panic(expected = "known bug one-way-cut-keeps-the-address")]
 fn with_nobody_to_try_a_fixed_entry_that_cannot_send_is_given_up() {
     let [has_proxy, passes_knocks, has_targets, has_stranger] = [false; 4];
