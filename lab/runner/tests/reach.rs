@@ -229,8 +229,11 @@ fn an_active_that_is_cut_off_from_a_third_of_its_peers_hands_over() {
 #[test]
 fn so_does_one_that_has_nothing_to_send_them() {
     isolated(|| {
-        let scenario = with_layout("entry = 'segment'", Setup::with_peers(6));
+        let mut setup = Setup::with_peers(6);
+        setup.channels.iter_mut().for_each(|channel| channel.announced = false);
+        let scenario = with_layout("entry = 'segment'", setup);
         scenario.pay(1, 2, 10_000);
+        // Time for the last revocations. With announced channels, gossip would follow.
         std::thread::sleep(Duration::from_secs(1));
         let held = scenario.testbed.epoch();
         lose_packets(held.host, 1..3, 0);
