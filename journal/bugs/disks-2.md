@@ -27,6 +27,9 @@ nothing else, the log grows from 6.0 MB to 8.9, 11.9 and 14.8. Then no image fit
   The replay table must also follow every channel's image, and the earlier images may be those of 0.5.0. One image wrongly taken as logged is a channel that the trim deletes for good. That is worse than a wait
   which a higher quota ends, so this half was not built.
 
+A safe form of the second was weighed, and not built: skip an image only if the very same bytes were logged since the open mark. That cannot take a missing image for logged.
+But a channel that has moved since has other bytes, and the store fills in bursts, when most have. It would pass the test and leave the case.
+
 **Test.** `a_change_logs_nothing_until_the_store_has_room_and_reads_go_on` in `crates/api`, and `a_large_image_has_the_store_to_itself_from_the_start`
 in `crates/log`. Each fails with its part of the fix taken out. In five runs of the tester's script, with one or two kills, API clients and slow syncs, the store
 never filled. Three of those end as "set-up failed" for that reason, so claims in a store that a burst has filled were not seen again.

@@ -6,4 +6,6 @@ Rank 3. The answer is fixed. It was also found as mover 10.
 
 **Cause.** The copy's code leaves out the recovery key on purpose, since hosts differ while they are sealed in turn. `picket seed seal` promised a refusal all the same.
 
-**Fix.** For a seed that was sealed already, it says that no new check is enforced. There is no test of those words.
+**Fix.** For a seed that was sealed already, it says that no new check is enforced.
+
+**Test.** `a_second_sealing_promises_no_check_that_the_node_does_not_enforce`.

@@ -18,14 +18,15 @@ use crate::instance::Instance;
 const CHECK_EVERY: Duration = Duration::from_secs(2);
 const READ_BACK_EVERY: Duration = Duration::from_secs(24 * 60 * 60);
 
-/// The names of the runs that the log is about to adopt. Nothing is removed without this lock.
-static PENDING: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
+/// The last segment of the step that the log was last about to adopt, and its runs' names.
+/// Nothing is removed without this lock.
+static PENDING: Mutex<(u64, BTreeSet<String>)> = Mutex::new((0, BTreeSet::new()));
 
 /// Deposits the files of `step` before the log adopts it, and returns how many arbiters hold them all.
 pub fn secure(instance: &Instance, history: &History, step: &Adopted) -> usize {
     let files = instance.history.archive.runs_since(&history.after(step), history.folded());
     let Ok(files) = files else { return 0 };
-    *PENDING.lock() = files.iter().map(Deposit::name).collect();
+    *PENDING.lock() = (step.manifest.label.last, files.iter().map(Deposit::name).collect());
     let holds_all = |arbiter: &&Arbiter| supply(instance, arbiter, &files).all(|it| it.is_ok());
     instance.hosts.arbiters().iter().filter(holds_all).count()
 }
@@ -113,8 +114,8 @@ fn clear_out(instance: &Instance, arbiter: &Arbiter) -> io::Result<()> {
     let (pending, history) = (PENDING.lock(), instance.history.snapshot());
     let runs =
         instance.history.archive.runs_since(&history, history.base()).map_err(io::Error::other)?;
-    let wanted =
-        HashSet::<_>::from_iter(runs.iter().map(Deposit::name).chain(pending.iter().cloned()));
+    let unadopted = pending.1.iter().filter(|_| pending.0 > history.folded()).cloned();
+    let wanted = HashSet::<_>::from_iter(runs.iter().map(Deposit::name).chain(unadopted));
     let lacking = &wanted - &HashSet::from_iter(names.iter().cloned());
     names.retain(|name| {
         !is_wanted(whole_name(name), &wanted, &history) && !stands_in(name, &lacking)

@@ -123,3 +123,18 @@ fn an_arbiter_keeps_htlcs_until_it_has_their_run_and_its_damaged_files_are_repla
         assert!(replaced.exists());
     });
 }
+
+#[test]
+fn the_active_that_made_the_deposits_removes_them_once_the_host_is_back() {
+    isolated(|| {
+        let (scenario, vaults) = &start_five();
+        let away = scenario.testbed.active().others()[0];
+        let absence = strike(scenario, Target::Host(away), Action::Kill);
+        seal_a_segment(scenario);
+        await_metric(scenario, "history_folded_segments", 16.0);
+        let kept = || vaults.iter().flat_map(|vault| names(vault)).count();
+        assert!(kept() > 0);
+        heal(scenario, absence);
+        scenario.eventually("their removal", || (kept() == 0).then_some(()));
+    });
+}
