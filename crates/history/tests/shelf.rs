@@ -297,14 +297,18 @@ fn a_blank_host_copies_what_remains_of_runs_that_are_written_off() {
 
 #[test]
 fn a_last_copy_that_cannot_be_opened_is_a_fault_and_not_a_loss() {
-    let hosts = Hosts::new(1);
-    // Root opens any file, but not a folder.
-    let (mut run, shelf) = (hosts.runs[0].clone(), hosts.shelf());
-    fs::create_dir_all(shelf.path(&run).join("so that it has a size")).unwrap();
-    (run.root.offset, run.root.length) = (fs::metadata(shelf.path(&run)).unwrap().len(), 0);
-    hosts.ways.iter().for_each(|way| way.to.shelf().remove(&run).unwrap());
-    let hosts = Hosts { runs: vec![run], ..hosts };
-    assert!(hosts.shelf().scrub(&hosts.runs[0], |_| {}).is_err());
-    assert_eq!(hosts.restock(), (1, 0));
-    assert!(hosts.shelf().stock().fault.unwrap().contains("permissions"));
+    for has_its_size in [false, true] {
+        let mut hosts = Hosts::new(1);
+        // Root opens any file, but not a folder.
+        let path = hosts.shelf().path(&hosts.runs[0]);
+        fs::create_dir_all(path.join("so that it has a size")).unwrap();
+        if has_its_size {
+            let root = &mut hosts.runs[0].root;
+            (root.offset, root.length) = (fs::metadata(path).unwrap().len(), 0);
+        }
+        hosts.ways.iter().for_each(|way| way.to.shelf().remove(&hosts.runs[0]).unwrap());
+        assert!(hosts.shelf().scrub(&hosts.runs[0], |_| {}).is_err());
+        assert_eq!(hosts.restock(), (1, 0));
+        assert!(hosts.shelf().stock().fault.unwrap().contains("permissions"));
+    }
 }

@@ -1,6 +1,7 @@
 //! Keeps every run on this host's disk, and says how far that has got. No query waits for it.
 
 use std::collections::{HashMap, HashSet};
+use std::io::ErrorKind;
 use std::sync::mpsc;
 use std::thread::scope;
 use std::time::{Duration, Instant};
@@ -168,6 +169,11 @@ impl Shelf {
         self.flaw(run).is_some()
     }
 
+    fn unreadable(&self, run: &Run) -> Option<Error> {
+        let why = self.read(&run.file_name(), 0..1).err()?;
+        (why.kind() != ErrorKind::NotFound).then(|| self.failed(why))
+    }
+
     fn flaw(&self, run: &Run) -> Option<Flaw> {
         self.findings.lock().flaws.get(&run.root.hash).copied()
     }
@@ -208,8 +214,12 @@ impl Shelf {
                         match self.fetch_part(&mut download, run, has_room) {
                             Ok(part) => has_fetched = fetched.send((run, part)).is_ok(),
                             // A file that cannot be opened may be the last copy, and sound.
-                            Err(error) => outcomes
-                                .push((run, own.filter(|_| is_loss(&error)).unwrap_or(Err(error)))),
+                            Err(error) => outcomes.push((
+                                run,
+                                own.or_else(|| self.unreadable(run).map(Err))
+                                    .filter(|_| is_loss(&error))
+                                    .unwrap_or(Err(error)),
+                            )),
                         }
                     }
                     Some(outcome) => outcomes.push((run, outcome)),
