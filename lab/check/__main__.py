@@ -20,8 +20,10 @@ from strike import Striker
 
 
 def run(options: argparse.Namespace) -> int:
-    if options.upgrade_from and options.aged:
-        raise SystemExit("An aged history is of today's format, which the last release may lack.")
+    if options.upgrade_from and (options.arbiters or options.changes or options.aged):
+        raise SystemExit(
+            "The check upgrades no arbiter, and ages a history only in today's format."
+        )
     folder: Path = options.folder.resolve()
     folder.mkdir(parents=True)
     is_attached = "--attach" in options.lab_options
