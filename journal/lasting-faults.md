@@ -12,6 +12,7 @@ Placement and the verdicts are the production code. TCP and the store are not th
 |---|---|
 | With no peer to test, the one trial move went to a second faulty host | Each host gets a turn |
 | A handover for a lost uplink went to a host with a blocked tunnel, which waited 2.4 s more | That yields after two tests |
+| A handover 10 s into a failing move started its 20 s afresh (seeds 1345 and 1517, the only failures in 2,000) | It waits for the next host's move too |
 
 ## What passes 10 s and the move
 

@@ -7,7 +7,7 @@ Another host asked for the address, and 0.8 s later the active handed over, befo
 
 **Likely cause,** not traced. Bytes that no peer has received are only in the old active's kernel and tunnel. The successor finds those streams broken, and resets them.
 
-**Fix.** A handover for the peers or the chain source waits while the address moves, for up to 10 s, and for 1.5 s after that. With fixed entries it waits while a [brief cut](brief-cut-ends-connections.md) is waited out. Without a source it waits 7 s at most, since forwards stop after 10.
+**Fix.** A handover for the peers or the chain source waits while the address moves, for up to 30 s, and for 1.5 s after that. With fixed entries it waits while a [brief cut](brief-cut-ends-connections.md) is waited out. Without a source it waits 7 s at most, since forwards stop after 10.
 
 In two runs since, 15 and 0 connections ended. The first was on a machine so busy that the active parked.
 

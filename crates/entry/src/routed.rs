@@ -107,9 +107,10 @@ impl Routed {
         }
     }
 
-    /// Whether a move is under way and not yet slow, or has only just ended.
+    /// Whether a move is under way at its first two hosts, or has only just ended. A successor
+    /// would also start the patience afresh.
     pub fn is_unsettled(&self, now: Time) -> bool {
-        self.moving_since.is_some_and(|since| now < since + SLOW)
+        self.moving_since.is_some_and(|since| now < since + FIRST_PATIENCE + SLOW)
             || self.moved.is_some_and(|at| now < at + SETTLED_AFTER)
     }
 

@@ -66,14 +66,13 @@ impl Seen {
         }
     }
 
-    /// Whether its latest test reached notably fewer of the peers than an earlier one, but too many
-    /// for the tests alone to move the lease.
-    pub fn has_lost_peers(&self) -> bool {
-        let mut shares = self.tests.iter().filter_map(|(_, test)| test.peers);
-        let (Some(latest), Some(best)) = (shares.next(), shares.reduce(f32::max)) else {
-            return false;
-        };
-        best > latest + SOME_PEERS && best <= PEERS_ADVANTAGE * latest
+    /// Whether its latest test reached notably fewer of the peers than that of one of the `others`,
+    /// but too many for the tests alone to move the lease.
+    pub fn has_lost_peers(&self, others: &[Other]) -> bool {
+        let ours = self.tests.first().and_then(|(_, test)| test.peers);
+        let best = others.iter().filter_map(|other| other.latest()?.peers).reduce(f32::max);
+        ours.zip(best)
+            .is_some_and(|(ours, best)| best > ours + SOME_PEERS && best <= PEERS_ADVANTAGE * ours)
     }
 
     /// Whether commits were slow in the last two tests, which calls for a [`LinkTrial`](crate::LinkTrial).

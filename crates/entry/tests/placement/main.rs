@@ -203,9 +203,9 @@ fn a_brief_cut_from_the_peers_loses_no_fixed_path() {
 
 #[test]
 fn a_move_counts_as_mending_until_what_waited_has_left_or_it_is_slow() {
-    for (move_ms, until_ms) in [(1_000, 2_500), (NEVER, 10_000)] {
+    for (move_ms, until_ms) in [(1_000, 2_500), (NEVER, 30_000)] {
         let mut zones = Zones::settled(ROUTED, 0);
-        zones.hosts[1].move_ms = move_ms;
+        zones.hosts.iter_mut().for_each(|host| host.move_ms = move_ms);
         zones.set_uplinks([true, false, false]);
         zones.run(5);
         let mended_ms = zones.ms_until(|zones| {

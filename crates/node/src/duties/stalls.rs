@@ -55,8 +55,9 @@ pub(super) fn watch(instance: &Arc<Instance>) {
                 has_address: progress.has_address,
             }
         };
-        let has_lost_peers =
-            tunnel.is_none() && instance.health.reach.lock().own().has_lost_peers();
+        let record = instance.health.reach.lock();
+        let has_lost_peers = tunnel.is_none() && record.own().has_lost_peers(&record.others());
+        drop(record);
         let looked = look(workers, &mut chosen, has_lost_peers);
         let connections = Vec::from_iter(looked.into_iter().flatten().map(connection));
         let stalls = Stalls::of(&connections);

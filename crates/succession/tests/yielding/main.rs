@@ -4,7 +4,7 @@ mod cluster;
 mod progress;
 
 use picket_log::{Cause, Time};
-use picket_succession::{Complaints, Record, Stalls, Test, hold};
+use picket_succession::{Complaints, Other, Record, Stalls, Test, hold};
 
 use crate::cluster::{At, Fate, WELL, takeover, yields};
 use crate::progress::{cut_from, stalling};
@@ -287,12 +287,13 @@ fn only_failures_that_keep_coming_back_are_flapping() {
 /// Pings into a whole cut would only keep a successor from resuming those sessions.
 #[test]
 fn only_a_loss_that_the_tests_cannot_judge_calls_for_pings() {
-    let has_lost_peers = |share| {
-        let (mut record, later) = (Record::default(), Time { ns: 500_000_000 });
-        record.add(Time::default(), WELL.test, true, false);
-        record.add(later, reaching(share).test, true, false);
-        record.seen(later, false).has_lost_peers()
+    let seen = |share| {
+        let mut record = Record::default();
+        record.add(Time::default(), reaching(share).test, true, false);
+        record.seen(Time::default(), false)
     };
+    let others = [Other { seen: Some(seen(1.0)), ..Other::default() }];
+    let has_lost_peers = |share| seen(share).has_lost_peers(&others);
     assert_eq!([0.95, 0.7, 0.5, 0.0].map(has_lost_peers), [false, true, true, false]);
 }
 
