@@ -1,22 +1,22 @@
-//! A payment that a doubt finds between two attempts may have had more, over any channel.
+//! A payment that a doubt finds without its whole amount offered may have had more attempts, over any channel.
 //!
-//! So it takes no new attempt and does not fail, for as long as any channel may hide an HTLC.
+//! So it sends nothing and does not fail, for as long as any channel may hide an HTLC.
 
 use std::collections::HashSet;
 
-use picket_channel::{PaymentHash, Preimage, Source};
+use picket_channel::{FailureCode, Msat, Outcome, PaymentHash, Preimage, Source};
 
 use super::Shard;
-use crate::own::{self, Payment, Status};
+use crate::mail::Settle;
+use crate::own::{self, Attempt, Payment, Status};
 
 impl Shard {
-    /// After a takeover: finds such payments. One with an `unanswered` HTLC has not gone on, unless
-    /// that HTLC's own channel turns out to be old. One without an invoice ends with its pending routes.
+    /// After a takeover: finds such payments. One that `unanswered` HTLCs carry whole has not gone on,
+    /// unless one of their own channels turns out to be old.
     pub(crate) fn resume_retried(&mut self, unanswered: &HashSet<Source>) {
         let is_between = |payment: &&Payment| {
-            let is_last =
-                |id| unanswered.contains(&own::source(id)) || payment.order.request.is_empty();
-            !payment.standing().any(|attempt| is_last(attempt.id))
+            let offered = payment.standing().filter(|it| unanswered.contains(&own::source(it.id)));
+            offered.map(|it| it.path.amount()).sum::<Msat>() < payment.order.amount
         };
         self.retried =
             self.state.own.doubted().filter(is_between).map(|it| it.order.hash).collect();
@@ -31,6 +31,8 @@ impl Shard {
         for hash in self.retried.clone() {
             if let Some(preimage) = self.directory.revealed_anywhere(hash) {
                 self.end_retried(hash, Some(preimage));
+            } else if self.state.own.payments[&hash].preimage().is_some() {
+                self.end_retried(hash, None);
             } else if is_sure {
                 self.retried.remove(&hash);
                 self.end_payment_if_idle(hash);
@@ -40,15 +42,30 @@ impl Shard {
 
     /// Whether nothing but that doubt keeps the payment in flight.
     pub(super) fn may_have_been_retried(&self, hash: PaymentHash) -> bool {
-        self.retried.contains(&hash) && self.state.own.payments[&hash].standing().next().is_none()
+        let is_unsent = |it: &Attempt| {
+            self.inherited_attempts.contains(&it.id)
+                && self.directory.doubted_for(it.path.hops[0]).is_empty()
+        };
+        self.retried.contains(&hash) && self.pending_attempts(hash).all(is_unsent)
     }
 
-    /// If so, ends it as paid with `preimage`, or else as failed.
+    fn pending_attempts(&self, hash: PaymentHash) -> impl Iterator<Item = &Attempt> {
+        self.state.own.payments[&hash].attempts.iter().filter(|it| it.end.is_none())
+    }
+
+    /// If so, ends it as paid with `preimage`, or else as its known attempts say.
     pub(super) fn end_retried(&mut self, hash: PaymentHash, preimage: Option<Preimage>) {
         if !self.may_have_been_retried(hash) {
             return;
         }
-        self.retried.remove(&hash);
+        for id in Vec::from_iter(self.pending_attempts(hash).map(|it| it.id)) {
+            let unsent = Outcome::Failed(FailureCode::TemporaryChannelFailure.into());
+            self.settle_attempt(Settle::here(own::source(id), unsent));
+        }
+        // A part that was paid has ended it by now.
+        if !self.retried.remove(&hash) {
+            return;
+        }
         let Some(preimage) = preimage else { return self.end_payment_if_idle(hash) };
         let amount = self.state.own.payments[&hash].order.amount;
         self.book_payment(Source::OWN, Some(hash), (amount, amount));

@@ -304,8 +304,8 @@ impl Shard {
             self.renew_a_connection();
             self.advance_proposals();
             self.give_up_on_verdicts();
-            self.hand_over_inherited_attempts();
             self.review_retried();
+            self.hand_over_inherited_attempts();
             self.review_unknown_outcomes();
             self.review_suspected();
             self.give_up_on_callers();

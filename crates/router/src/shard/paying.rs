@@ -171,14 +171,15 @@ impl Shard {
         }
     }
 
-    /// One whose channel is in doubt stays in flight, since a lost state may have offered it.
+    /// One whose channel is in doubt stays in flight, since a lost state may have offered it. So does one
+    /// that a lost state may have [replaced](super::lost_attempts).
     pub(super) fn hand_over_inherited_attempts(&mut self) {
         for id in std::mem::take(&mut self.inherited_attempts) {
             let Some(&(hash, _)) = self.state.own.onions.get(&id) else { continue };
             let hop = self.attempt(hash, id).path.hops[0];
             if let Some((key, preimage)) = self.directory.revealed(hop, hash) {
                 self.pay_lost_attempt(key, id, preimage);
-            } else if !self.directory.doubted_for(hop).is_empty() {
+            } else if !self.directory.doubted_for(hop).is_empty() || self.retried.contains(&hash) {
                 self.inherited_attempts.push(id);
             } else {
                 self.hand_over_attempt(id);

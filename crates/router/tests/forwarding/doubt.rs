@@ -309,6 +309,9 @@ fn an_own_payment_that_a_channel_in_doubt_may_have_offered_stays_in_flight() {
     let mut node = with_an_attempt_in_doubt();
     node.wait(200);
     assert_eq!(statuses(&node), []);
+    node.connect(PAYER);
+    node.wait(2);
+    assert_eq!(statuses(&node), []);
     node.connect(RECEIVER);
     node.wait(2);
     assert_eq!(statuses(&node), [Status::Succeeded(Payment::new(2).preimage)]);

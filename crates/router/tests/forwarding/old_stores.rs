@@ -66,6 +66,7 @@ fn no_payment_is_both_paid_and_failed_wherever_the_store_is_put_back() {
             let mut close = close_by(&node, RECEIVER);
             let was_paid = !node.peers[RECEIVER].received.is_empty();
             node.put_back(records);
+            node.connect(PAYER);
             for tip in [TIP, FINAL, Height(EXPIRY.0 - 1)] {
                 node.mine(&close, tip);
             }
@@ -184,6 +185,40 @@ fn a_payment_whose_attempt_the_store_has_lost_is_neither_failed_nor_made_again()
         end(&mut node, preimage).unwrap();
         assert_eq!(node.ended()[0].amount_msat, preimage.map_or(0, |_| AMOUNT.0));
         assert!(sweep(&mut node) && alerts(&node) == 0);
+    }
+}
+
+#[test]
+fn a_waiting_attempt_is_not_sent_while_a_lost_state_may_have_paid_over_another_channel() {
+    for was_retried in [false, true] {
+        let (mut node, hash) = (Fixture::new(), PREIMAGE.hash());
+        let order = Order { hash, amount: AMOUNT, request: String::new() };
+        node.at_home(|shard| shard.begin_payment(order, Duration::from_secs(600))).unwrap();
+        let mut first = to_receiver(&node, AMOUNT);
+        (first.hops[0].node, first.hops[0].scid) = (node.channel(PAYER).peer(), scid(PAYER));
+        node.hang_up(PAYER);
+        node.send(hash, &first).unwrap();
+        let records = node.log.len();
+        node.wait(30);
+        if was_retried {
+            node.send(hash, &to_receiver(&node, AMOUNT)).unwrap();
+            node.settle();
+        }
+        node.put_back(records);
+        node.connect(PAYER);
+        node.wait(91);
+        assert_eq!(
+            (node.peers[PAYER].received.len(), statuses(&node), alerts(&node)),
+            (0, vec![], 1)
+        );
+        if was_retried {
+            end(&mut node, Some(PREIMAGE)).unwrap();
+        } else {
+            node.connect(RECEIVER);
+        }
+        node.wait(3);
+        assert_eq!(statuses(&node), [Status::Succeeded(PREIMAGE)]);
+        assert_eq!(node.peers[PAYER].received.len() + node.peers[RECEIVER].received.len(), 1);
     }
 }
 
