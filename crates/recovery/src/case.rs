@@ -268,8 +268,10 @@ pub fn undone_forwards<'a>(cases: impl Iterator<Item = &'a Case>) -> HashSet<Pay
     unrefunded.into_iter().filter_map(|(hash, count)| (count <= 0).then_some(hash)).collect()
 }
 
+/// A peer may have copied our key, and our balance on its commitment then looks the same.
 fn is_peers_balance_on_ours(terms: &Terms, output: &TxOut) -> bool {
-    output.script_pubkey == to_remote_script(&terms.remote.keys.payment).to_p2wsh()
+    terms.remote.keys.payment != terms.local.keys.payment
+        && output.script_pubkey == to_remote_script(&terms.remote.keys.payment).to_p2wsh()
 }
 
 /// The claim on those of its inputs that are `kept`, if it has any, and a deadline.

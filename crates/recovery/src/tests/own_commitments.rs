@@ -79,3 +79,16 @@ fn a_claim_takes_no_coin_from_an_unconfirmed_withdrawal_and_asks_for_more_if_it_
         assert_eq!(claimer.progress(EXPIRY).unfunded.to_sat(), 70_000);
     });
 }
+
+#[test]
+fn the_commitment_of_a_peer_that_copied_our_payment_key_is_not_taken_for_ours() {
+    use crate::case::{Case, Why};
+    let (list, _) = one_channel();
+    let (mut terms, mut close) =
+        (list.channels[&KEY].terms.clone(), peers_commitment(&list, 500_000));
+    terms.remote.keys.payment = terms.local.keys.payment;
+    close.output.extend([b"HTLC", b"peer"].map(|it| paying(70_000, Script::from_bytes(it))));
+    let trail = picket_onchain::Trail::new(close, NOW);
+    let case = Case::new((&terms, keys().channel(KEY)), trail, Vec::new(), &keys()).unwrap();
+    assert_eq!(case.left(&[], &[].into())[0].why, Why::InNoCopyWithBalance);
+}

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -72,13 +73,34 @@ fn replay(folder: &Folder, image: Image) -> Result<(Image, Option<String>), Trou
     for entry in fs::read_dir(folder.log())? {
         let entry = entry?;
         let mut copy = File::create(scratch.path().join(entry.file_name()))?;
-        io::copy(&mut File::open(entry.path())?, &mut copy)?;
+        let file = File::open(entry.path())?;
+        copy_past_errors(
+            file.metadata()?.len(),
+            |page, at| file.read_exact_at(page, at),
+            &mut copy,
+        )?;
     }
     let (log, damage) = open_sound_part(scratch.path())?;
-    let lost = Watch::count(folder)?.saturating_sub(log.appends());
+    let lost = Watch::count(folder).unwrap_or(0).saturating_sub(log.appends());
     let lacks = (lost > 0).then(|| format!("store/raft/log lacks its last {lost} writes"));
     let (stored, bad_entry) = log.load_sound_part(image)?;
     Ok((stored.replayed()?, bad_entry.or(damage).map(cause).or(lacks)))
+}
+
+/// A page that cannot be read becomes garbage, which the log's checksums then find.
+fn copy_past_errors(
+    bytes: u64,
+    read: impl Fn(&mut [u8], u64) -> io::Result<()>,
+    copy: &mut impl io::Write,
+) -> io::Result<()> {
+    const PAGE_BYTES: usize = 4096;
+    (0..bytes).step_by(PAGE_BYTES).try_for_each(|offset| {
+        let page = &mut [0; PAGE_BYTES][..PAGE_BYTES.min((bytes - offset) as usize)];
+        if read(page, offset).is_err() {
+            page.fill(0xff);
+        }
+        copy.write_all(page)
+    })
 }
 
 /// Cuts the log in `scratch` off before its first damage, and says what that is.
@@ -132,6 +154,15 @@ mod tests {
         }
         let aside = disks_set_aside(&store);
         assert_eq!(aside.iter().filter(|disk| salvage(&config, disk).is_ok()).count(), 5);
+    }
+
+    #[test]
+    fn a_page_that_cannot_be_read_costs_only_that_page() {
+        let read =
+            |page: &mut [u8], at| (at != 4096).then(|| page.fill(7)).ok_or(io::Error::other("EIO"));
+        let mut copy = Vec::new();
+        copy_past_errors(9_000, read, &mut copy).unwrap();
+        assert!(copy == [vec![7; 4096], vec![0xff; 4096], vec![7; 808]].concat());
     }
 
     #[test]

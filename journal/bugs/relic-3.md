@@ -1,0 +1,11 @@
+# relic-3: a channel that only a lost state had is never swept
+
+Rank 2. Open, with no attempt and no test.
+
+**Found** by an independent tester, a model.
+
+**Showed.** All hosts were put back to before the node funded a channel of 5,000,000 sat. The peer closed it. Nothing swept our balance or raised an alert, and the books called it a withdrawal.
+
+**Cause.** A `channel_reestablish` for an unknown channel is answered to the peer alone. Nothing compares `channels.json` with the state.
+
+**To try.** Name each listed channel that neither the state nor the closes have. The list also keeps channels that were never funded, so that needs the chain's word on each funding.
