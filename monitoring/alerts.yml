@@ -66,6 +66,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} lacks its packet filter, or is allowed to. `picket status` says why."
+      - alert: PicketInputSetAside
+        expr: max_over_time(picket_inputs_set_aside[20m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has set aside a peer, a chain source, a closed channel or a call that keeps crashing it."
       - alert: PicketHistoryLost
         expr: max(picket_history_lost) > 0
         for: 1m

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use bitcoin::{FeeRate, OutPoint};
 use picket_router::OpenRequest;
+use picket_suspects::{contain, on_behalf};
 use tokio::sync::{Mutex, Semaphore, watch};
 
 use crate::lnd::{Feeds, Seat};
@@ -106,7 +107,7 @@ impl Active {
         call: impl FnOnce(&dyn Node) -> Result<T, Failure> + Send + 'static,
     ) -> Result<T, Failure> {
         let node = self.node.clone();
-        let answer = tokio::task::spawn_blocking(move || call(&*node)).await;
+        let answer = tokio::task::spawn_blocking(on_behalf(move || call(&*node))).await;
         answer.unwrap_or(Err(Failure::Uncommitted))
     }
 
@@ -148,12 +149,14 @@ impl Active {
         self.querying.run(move || call(&*node)).await
     }
 
-    /// Runs a call that may wait for the graph.
+    /// Runs a call that may wait for the graph. A panic fails only this call: it can leave no
+    /// more than a route's score half changed.
     pub async fn with_network<T: Send + 'static>(
         &self,
         call: impl FnOnce(&picket_graph::Network) -> T + Send + 'static,
     ) -> Result<T, Failure> {
-        self.read(|node| Ok(call(&node.network()))).await
+        let bug = || Failure::Refused("this call has met a bug, which the node's log shows".into());
+        self.read(move |node| contain(|| call(&node.network())).ok_or_else(bug)).await
     }
 
     pub async fn change<T: Send + 'static>(

@@ -31,6 +31,7 @@ use crate::books::actions::{self, Begun};
 use crate::budget::Budget;
 use crate::callers::Line;
 use crate::consent::Consent;
+use crate::crashes;
 use crate::instance::Instance;
 use crate::links::Links;
 use crate::methods::{Call, OPEN_CHANNEL, URGENT, moves_money, spends_coins, weight};
@@ -261,7 +262,8 @@ impl Dispatcher {
                     continue;
                 }
                 // This host may have gone by its files, or by an older log, when the call came.
-                let (_, holder) = match self.tokens.admit(parts.uri.path(), &parts.headers) {
+                let admitted = self.tokens.admit(parts.uri.path(), &parts.headers);
+                let (_, holder) = match crashes::check(parts.uri.path()).and(admitted) {
                     Err(refusal) if may_have_acted => return Err(in_doubt(refusal.message())),
                     admitted => admitted?,
                 };
@@ -432,7 +434,8 @@ impl Dispatcher {
         action: Option<Begun>,
         turn: Option<OwnedMutexGuard<()>>,
     ) -> Result<Response, Status> {
-        let routed = self.local.clone().oneshot(request);
+        let path = request.uri().path().to_owned();
+        let routed = crashes::blamed(&path, self.local.clone().oneshot(request));
         let answer = async move {
             let Ok(response) = Consent::cover(consent, routed).await;
             if let Some(action) = action {

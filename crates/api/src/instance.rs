@@ -103,6 +103,7 @@ impl Instance {
         let failing = |fault| format!("a chain source keeps failing: {fault}");
         let remarks =
             remarks.chain(health.source_faults.iter().map(failing)).chain(health.undeposited);
+        let remarks = remarks.chain(picket_suspects::alerts());
         let remarks = remarks.chain(health.entry.iter().flat_map(|entry| entry.remarks()));
         Host {
             role: role_name(status.role).to_owned(),

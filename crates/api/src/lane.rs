@@ -24,7 +24,8 @@ impl QueryLane {
         let place = self.0.clone().acquire_owned().await.expect("a lane is never closed");
         let caller = Caller::default();
         let interest = caller.interest();
-        let answer = tokio::task::spawn_blocking(move || (interest.serve(query), place).0).await;
+        let work = picket_suspects::on_behalf(move || (interest.serve(query), place).0);
+        let answer = tokio::task::spawn_blocking(work).await;
         answer.unwrap_or(Err(Failure::Uncommitted))
     }
 }

@@ -12,6 +12,7 @@ mod callers;
 pub mod cli;
 mod close;
 mod consent;
+mod crashes;
 mod dispatch;
 mod entry;
 pub mod funding;

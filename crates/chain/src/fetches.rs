@@ -39,6 +39,7 @@ impl Fetches {
 fn start(rpc: Rpc, heights: RangeInclusive<u32>) -> Result<Receiver<Result<Vec<Block>>>> {
     let (sender, fetch) = mpsc::channel();
     thread::Builder::new().name("chain-blocks".into()).spawn(move || {
+        let _blamed = picket_suspects::blame(rpc.suspect());
         let blocks = rpc.blocks(heights);
         rpc.note(Job::Blocks, &blocks);
         sender.send(blocks).ok();

@@ -170,6 +170,7 @@ impl Follower {
         recent: &Recent,
         fetches: &mut Fetches,
     ) -> Result<Branch> {
+        let _blamed = picket_suspects::blame(rpc.suspect());
         let mut after = |(fork, hash): (Height, BlockHash)| -> Result<Option<Branch>> {
             if fork.0 >= best {
                 return Ok(None);

@@ -113,6 +113,7 @@ impl Syncer {
 
     fn handle(&mut self, peer: NodeId, heard: Heard, context: &Context) {
         let Some(source) = self.sources.get_mut(&peer) else { return };
+        let _blamed = picket_suspects::blame(picket_suspects::Suspect::Peer(peer.0));
         let (network, unix_s) = (context.network, context.unix_s);
         let Heard::Message(kind, body) = heard else { return source.handle_connected(context) };
         // What does not parse is ignored, as it is from any other peer.

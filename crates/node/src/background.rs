@@ -21,7 +21,7 @@ pub fn report<T: Send>(query: impl FnOnce() -> T + Send) -> T {
         give_way();
         interest.serve(query)
     };
-    std::thread::scope(|scope| scope.spawn(work).join())
+    std::thread::scope(|scope| scope.spawn(picket_suspects::on_behalf(work)).join())
         .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 

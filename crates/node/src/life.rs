@@ -1,7 +1,7 @@
 //! `picket instance`: one process's life. It follows the log, may win one epoch, and then exits.
 
 use std::sync::{Arc, OnceLock};
-use std::{panic, thread};
+use std::thread;
 
 use anyhow::Result;
 use picket_config::ConfigArg;
@@ -35,12 +35,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    // A thread that has panicked leaves state that nobody can vouch for. A standby takes over.
-    let report = panic::take_hook();
-    panic::set_hook(Box::new(move |info| {
-        report(info);
-        exit(101);
-    }));
+    crate::crashes::end_process_on_panic(exit);
     match live(args) {
         Ok(()) => finish(0),
         Err(error) => fail(error),
@@ -62,6 +57,7 @@ fn live(args: Args) -> Result<()> {
     let folder = config.node_dir();
     crate::folder::prepare(&folder)?;
     crate::folder::check_owner(&config)?;
+    picket_suspects::Notes::adopt(folder.join("crashes"));
     let channel_list = picket_recovery::Keeper::start(&folder, &config.cluster.id)?;
     let runtime = runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     let mesh = picket_mesh::Client::new(&config.tls()?);

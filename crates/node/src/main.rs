@@ -7,6 +7,7 @@ mod api;
 mod background;
 mod chain;
 mod core_dumps;
+mod crashes;
 mod duties;
 mod entry;
 mod errands;

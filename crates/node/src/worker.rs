@@ -79,7 +79,13 @@ impl Worker {
             if events.iter().any(|event| matches!(event, Event::Message { .. })) {
                 self.active.workers.note_heard();
             }
-            events.drain(..).for_each(|event| self.handle_event(event));
+            for event in events.drain(..) {
+                if let Some(_blamed) =
+                    crate::crashes::admit(&event, &self.shard, &mut self.endpoint)
+                {
+                    self.handle_event(event);
+                }
+            }
             while let Ok(task) = self.inbox.try_recv() {
                 match task {
                     Task::Mail(mail) => {

@@ -72,7 +72,9 @@ impl Workers {
 
     /// Runs `job` on a shard, and does not wait.
     pub fn tell(&self, shard: ShardId, job: impl FnOnce(&mut Shard) + Send + 'static) {
+        let suspect = picket_suspects::current();
         let job = move |shard: &mut Shard| {
+            let _blamed = suspect.map(picket_suspects::blame);
             job(shard);
             Box::new(|| ()) as Box<dyn FnOnce()>
         };
@@ -93,7 +95,9 @@ impl Workers {
         job: J,
     ) -> impl Future<Output = T> + use<T, J> {
         let (reply, answer) = oneshot::channel();
+        let suspect = picket_suspects::current();
         let job = move |shard: &mut Shard| {
+            let _blamed = suspect.map(picket_suspects::blame);
             let result = job(shard);
             Box::new(move || drop(reply.send(result))) as Box<dyn FnOnce()>
         };

@@ -64,6 +64,9 @@ impl Transcoder {
         bytes: usize,
         work: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
+        let bug =
+            || Err(anyhow::anyhow!("its conversion has met a bug, which the node's log shows"));
+        let work = move || picket_suspects::contain(work).unwrap_or_else(bug);
         if bytes <= INLINE_BYTES {
             return work();
         }

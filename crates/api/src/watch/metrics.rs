@@ -98,6 +98,8 @@ fn add_health(m: &mut Metrics, verdict: &Verdict) {
         "Whether it refuses work, fails at it, or as a standby would",
         verdict.reason().is_some(),
     );
+    let set_aside = picket_suspects::alerts().count() as u64;
+    m.gauge("inputs_set_aside", "Senders that this host shuns for crashing it", set_aside);
     m.gauge("warnings", "Things to put right on this host", health.warnings.len() as u64);
     m.gauge("unfenced", "Whether it lacks its packet filter, or may", health.unfenced.is_some());
     let faults = health.source_faults.len() as u64;

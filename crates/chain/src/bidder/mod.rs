@@ -15,6 +15,7 @@ use bitcoin::{FeeRate, OutPoint, ScriptBuf, Txid, Weight};
 use picket_channel::{ChannelKey, Height};
 use picket_onchain::deadlines::CONFIRM;
 use picket_onchain::{Bid, Claim, Market};
+use picket_suspects::{Blamed, Suspect, blame};
 use tracing::error;
 
 use self::build::Built;
@@ -34,6 +35,12 @@ pub(crate) struct Wanted {
     pub claim: Claim,
     /// The tip since which its parent, if it has one, has been out alone.
     pub since: Height,
+}
+
+impl Wanted {
+    fn blame(&self) -> Option<Blamed> {
+        self.key.map(|key| blame(Suspect::Close(key.0)))
+    }
 }
 
 /// What became of a claim.
@@ -94,6 +101,7 @@ impl<'a> Bidder<'a> {
 
     /// Makes or raises a claim. Its coins are then safe from the claims that come after it.
     fn pursue(&mut self, wanted: &Wanted) -> Outcome {
+        let _blamed = wanted.blame();
         let outcome = self.raise(wanted);
         self.purse.protect(&self.purse.attempts_for(&wanted.claim));
         outcome

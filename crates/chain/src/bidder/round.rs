@@ -61,7 +61,7 @@ impl Bidder<'_> {
                 None => (it.since.plus(COOPERATIVE) <= self.height).then_some(it),
             }
         }));
-        let mut ranked: Vec<_> = claims.iter().map(|each| (self.rank(&each.claim), each)).collect();
+        let mut ranked: Vec<_> = claims.iter().map(|each| (self.rank(each), each)).collect();
         ranked.sort_by(|(one, _), (other, _)| one.cmp(other));
         for (turn, (_, each)) in ranked.iter().enumerate() {
             self.purse.schedule(&each.claim, turn);
@@ -131,7 +131,8 @@ impl Bidder<'_> {
         joined
     }
 
-    fn rank(&self, claim: &Claim) -> Rank {
+    fn rank(&self, wanted @ Wanted { claim, .. }: &Wanted) -> Rank {
+        let _blamed = wanted.blame();
         let ceiling = claim.ceiling(self.package_weight(claim), self.height, &self.market);
         let own = self.purse.attempts_for(claim);
         let is_at_limit =

@@ -10,6 +10,8 @@ use anyhow::Result;
 use bitcoin::{Amount, OutPoint, Transaction, Txid};
 use picket_channel::{Channel, ChannelKey, Height, Keys, Preimage};
 use picket_onchain::{Enforcer, Feerates, Finding};
+use picket_sabotage::sabotaged;
+use picket_suspects::{Suspect, blame, is_set_aside};
 use tracing::error;
 
 use self::case::Case;
@@ -27,6 +29,8 @@ pub(crate) struct Closes {
     journal: Journal,
     keys: Keys,
     cases: BTreeMap<ChannelKey, Case>,
+    /// Those that have crashed this host. They wait, as if their shards had yet to answer.
+    set_aside: BTreeMap<ChannelKey, Channel>,
     /// Channels whose shard has been told of a spend and has not answered yet.
     awaited: HashSet<ChannelKey>,
     /// Those whose commitment must not be the first to show their state.
@@ -71,6 +75,7 @@ impl Closes {
             journal,
             keys,
             cases: BTreeMap::new(),
+            set_aside: BTreeMap::new(),
             awaited: HashSet::new(),
             withheld: HashSet::new(),
             asking_since: None,
@@ -81,6 +86,14 @@ impl Closes {
 
     pub fn enforce(&mut self, channel: Channel) {
         let key = channel.key();
+        if is_set_aside(&Suspect::Close(key.0)) {
+            let funding = channel.terms().funding;
+            if self.set_aside.insert(key, channel).is_none() {
+                error!(%funding, "{} is set aside, so no new claim is made on it", Suspect::Close(key.0));
+            }
+            return;
+        }
+        self.set_aside.remove(&key);
         self.awaited.remove(&key);
         match self.cases.get_mut(&key) {
             Some(case) => case.enforcer.update(channel),
@@ -88,6 +101,15 @@ impl Closes {
                 drop(self.cases.insert(key, Case::new(Enforcer::new(channel, self.keys.clone()))))
             }
         }
+    }
+
+    /// Takes up the channels that are no longer set aside. Returns whether there are any.
+    pub fn end_rests(&mut self) -> bool {
+        let rested = self.set_aside.extract_if(.., |key, _| !is_set_aside(&Suspect::Close(key.0)));
+        let rested = Vec::from_iter(rested);
+        let is_any = !rested.is_empty();
+        rested.into_iter().for_each(|(_, channel)| self.enforce(channel));
+        is_any
     }
 
     pub fn withhold(&mut self, key: ChannelKey) {
@@ -104,6 +126,7 @@ impl Closes {
 
     pub fn forget(&mut self, key: ChannelKey) {
         self.cases.remove(&key);
+        self.set_aside.remove(&key);
         self.release(key);
     }
 
@@ -121,7 +144,12 @@ impl Closes {
             }
         }
         self.note_pins(mempools, height);
+        self.withhold_set_aside(review);
         for (&key, case) in &mut self.cases {
+            let _blamed = blame(Suspect::Close(key.0));
+            if sabotaged("panic_on_input") {
+                assert_ne!(case.enforcer.channel().balances().local.0 % 1000, 666);
+            }
             case.set_withheld(self.withheld.contains(&key), &self.journal, mempools, review);
             let is_abandoned = fundings.is_abandoned(key);
             let claims = case.review(&self.journal, is_abandoned, wallet, mempools, height, review);
@@ -133,6 +161,14 @@ impl Closes {
                 review.claims.push(Wanted { key: Some(key), claim, since });
             }
         }
+    }
+
+    /// What is logged for a channel that is set aside still goes out, but never a state that is in doubt.
+    fn withhold_set_aside(&self, review: &mut Review) {
+        let is_held = |key| self.set_aside.contains_key(&key) && self.withheld.contains(&key);
+        let state = self.journal.state();
+        let held = state.live_attempts().filter(|(_, attempt)| attempt.key.is_some_and(is_held));
+        review.withheld.extend(held.map(|(_, attempt)| attempt.package[0].compute_txid()));
     }
 
     fn note_pins(&mut self, mempools: &Mempools, height: Height) {

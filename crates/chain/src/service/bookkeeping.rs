@@ -9,6 +9,7 @@ use picket_format::Level;
 use picket_history::clock::unix_ms;
 use picket_history::{Booking, Kind, Line};
 use picket_onchain::Holdings;
+use picket_suspects::{Suspect, blame};
 
 use super::Running;
 use crate::books::pruning::{self, Pruning};
@@ -106,6 +107,7 @@ impl Running {
 
     /// What a channel gained is lost while its funding is given up, or if it `is_last` seen without one.
     fn book_close(&mut self, key: ChannelKey, is_last: bool) -> Option<(Amount, i64)> {
+        let _blamed = blame(Suspect::Close(key.0));
         let state = self.journal.state();
         let is_lost = state.is_overdue(key) || is_last && !state.is_funded(key);
         let enforcer = self.closes.enforcer(key).filter(|_| state.books.is_open)?;

@@ -364,7 +364,8 @@ impl Running {
             return;
         };
         let resends = self.follower.take_recoveries(height);
-        if self.reviewed.replace(hash) == Some(hash) && !resends {
+        let has_more = self.closes.end_rests();
+        if self.reviewed.replace(hash) == Some(hash) && !resends && !has_more {
             return;
         }
         for (key, finding) in self.fundings.review(&self.journal, height) {

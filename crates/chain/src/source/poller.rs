@@ -67,7 +67,10 @@ impl Poller {
 
     fn lane(&self, name: &str, mut job: impl FnMut(&Poller) + Send + 'static) -> Lane {
         let poller = self.clone();
-        Lane::new(name, move || job(&poller))
+        Lane::new(name, move || {
+            let _blamed = picket_suspects::blame(poller.rpc.suspect());
+            job(&poller)
+        })
     }
 
     fn info(&self) -> Option<ChainInfo> {

@@ -14,6 +14,8 @@ use bitcoin::consensus::encode::{deserialize_hex, serialize_hex};
 use bitcoin::{Block, BlockHash, FeeRate, Network, OutPoint, Transaction, TxOut, Txid};
 use picket_config::ChainEndpoint;
 use picket_log::{Gate, GateState};
+use picket_sabotage::sabotaged;
+use picket_suspects::{Suspect, blame, is_set_aside};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
@@ -130,6 +132,11 @@ impl Rpc {
         self.faults.lasting(Instant::now())
     }
 
+    /// Whom a crash over its answers is put down to.
+    pub fn suspect(&self) -> Suspect {
+        Suspect::Source(self.url().into())
+    }
+
     /// Where it listens.
     pub fn url(&self) -> &str {
         self.endpoint.url.as_str()
@@ -153,6 +160,7 @@ impl Rpc {
         params: Vec<Value>,
         within: Duration,
     ) -> Result<Vec<T>> {
+        let _blamed = blame(self.suspect());
         self.exchange(method, params, within).with_context(|| format!("{method} at {}", self.url()))
     }
 
@@ -162,6 +170,8 @@ impl Rpc {
         params: Vec<Value>,
         within: Duration,
     ) -> Result<Vec<T>> {
+        ensure!(!is_set_aside(&self.suspect()), "it has crashed this host, and is set aside");
+        assert!(!(sabotaged("panic_on_input") && self.is_gated() && self.url().ends_with("panic")));
         let request = self.agent.post(self.url()).content_type("application/json");
         let mut request = request.config().timeout_global(Some(within)).build();
         // Read on each call, because bitcoind writes a new cookie file when it restarts.

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use bitcoin::Network;
 use picket_channel::Height;
 use picket_config::ChainEndpoint;
+use picket_suspects::blame;
 
 use super::poller::TRIAL_PERIOD;
 use super::trial::Trials;
@@ -73,6 +74,7 @@ impl Scout {
     /// Keeps trying each source's calls, for as long as `goes_on`.
     pub fn try_calls(&self, goes_on: impl Fn() -> bool + Sync) {
         let keep_trying = |rpc: &Rpc| {
+            let _blamed = blame(rpc.suspect());
             let mut trials = Trials::default();
             while goes_on() {
                 let info = self.tip_of(rpc);
@@ -98,6 +100,7 @@ impl Scout {
 }
 
 fn probe_one(rpc: Arc<Rpc>, network: Network, landmark: &Landmark) -> Result<Height> {
+    let _blamed = blame(rpc.suspect());
     let info = rpc.chain_info(network)?;
     let is_recent = Recency::default().is_recent(&info);
     ensure!(is_synced(&info, network, true), "{} is behind the chain", rpc.url());

@@ -109,6 +109,7 @@ fn audit(instance: &Arc<Instance>) {
         let mut rpcs = active.chain.sources_at_tip();
         let first = failures % rpcs.len().max(1);
         rpcs.rotate_left(first);
+        let _blamed = rpcs.first().map(|rpc| picket_suspects::blame(rpc.suspect()));
         let sources = Sources(rpcs, network);
         let outcome = if sources.0.is_empty() {
             Ok(false)

@@ -4,6 +4,7 @@ use std::mem;
 
 use picket_channel::{NodeId, Signing};
 use picket_history::Entry;
+use picket_suspects::{Suspect, blame};
 
 use super::Shard;
 use crate::schedule::Job;
@@ -68,6 +69,11 @@ impl Shard {
         mem::take(&mut self.turn.output)
     }
 
+    /// Whom a crash is put down to that comes of work for `peer`.
+    pub fn suspect(&self, peer: NodeId) -> Suspect {
+        if self.has_real_channel(peer) { Suspect::Peer(peer.0) } else { Suspect::Strangers }
+    }
+
     pub(super) fn finish_signings(&mut self) {
         for (peer, signing) in mem::take(&mut self.turn.signings) {
             self.send_all(peer, [signing.finish()]);
@@ -87,6 +93,7 @@ impl Shard {
             // Only now, because the check rations offers by how long this job has waited.
             self.scheduler.leave(key, job);
             if job == Job::Sign {
+                let _blamed = self.channel(key).map(|it| blame(self.suspect(it.peer())));
                 self.offer_and_sign(key);
             }
         }

@@ -6,6 +6,7 @@
 use std::sync::Weak;
 
 use picket_channel::{Channel, ChannelKey, Errand, Message, NodeId};
+use picket_suspects::blame;
 
 use super::Shard;
 use crate::Link;
@@ -59,6 +60,7 @@ impl Shard {
 
     pub(super) fn take_in_unread(&mut self, key: ChannelKey) {
         let Some(Unread { peer, signature, behind }) = self.unread.remove(&key) else { return };
+        let _blamed = blame(self.suspect(peer));
         // A signature that this turn has decided on must leave ahead of the revocation.
         self.finish_signings();
         self.admission.storage.ration = self.ration(key);

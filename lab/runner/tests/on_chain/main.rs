@@ -6,6 +6,7 @@ mod batches;
 mod books;
 mod closes;
 mod cold_storage;
+mod crashes;
 mod cut_calls;
 mod doubt;
 mod expiry;
