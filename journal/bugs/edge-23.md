@@ -1,10 +1,14 @@
 # edge 23: any token shows an invoice with no amount
 
-No fix is possible within the protocol.
+Rank 1. Fixed for readers. Whoever else has seen such an invoice can still use it, as with every node.
 
 **Found** by a model that read the code and the journal.
 
-**Evidence.** The payee of such an invoice takes any amount from whoever knows its secret, and the invoice holds the secret. Hiding `payment_request` from the read-only token would break
-the tools that list invoices with it, as LND lets them. [Attacks](../../docs/internals/attacks.md#what-stays-open) has the advice: give invoices an amount. That the fees token can set a fee of zero is its purpose.
+**Cause.** The payee of such an invoice takes any amount from whoever knows its secret. A reader that also runs a node on the route could buy the preimage
+for a millisatoshi, and keep the payment.
 
-**Test.** `a_hop_cannot_buy_the_preimage_of_an_invoice_with_no_amount_for_a_satoshi` is expected to fail.
+**Fix.** Until it is paid, its `payment_request` and `payment_addr` are shown only to callers that may add invoices.
+
+**Test.** `a_reader_does_not_learn_the_secret_of_an_unpaid_invoice_without_an_amount`, seen to fail.
+
+**Cost.** A tool that displays such invoices needs an `invoice` macaroon. LND shows them to any reader.

@@ -27,3 +27,7 @@ round trip, and a client that takes 5 s to answer a `PING` gets `UNAVAILABLE`.
 
 **Left.** A proxy that speaks HTTP/2 answers for its client, and is the caller. Since [api 16](api-16.md), a cancellation that it passes on counts until the
 effect is logged. A call that was delayed before it reached the proxy can still start late. A host of 0.5.0 has neither check.
+
+No host can tell such a call from a prompt one: gRPC's timeout is a span, so the two have the same bytes. Refusing a withdrawal that equals a recent one would refuse honest
+ones. `a_withdrawal_that_was_held_up_before_a_proxy_is_not_made` is expected to fail. A client can name its deadline in its macaroon, as `lncli` does, and that
+now binds until the effect is logged: `a_withdrawal_does_not_start_after_the_timeout_of_its_macaroon`, seen to fail.

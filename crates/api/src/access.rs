@@ -11,7 +11,7 @@ use ring::hmac;
 use tonic::Status;
 
 use crate::instance::Instance;
-use crate::macaroon::{BAKE, Grant, Oven, preset};
+use crate::macaroon::{Grant, Oven, preset};
 use crate::methods::{self, Call, PRICING, SEED};
 use crate::shared::Token;
 
@@ -141,8 +141,7 @@ impl Tokens {
         holder.address = self.address(headers);
         holder.grant.caveats.check(holder.address).map_err(Status::unauthenticated)?;
         let (call, needs) = methods::find(path)?;
-        // By these a holder could go on acting after its timeout.
-        if call != Call::Duplex && path != BAKE {
+        if methods::outlasts_call_timeout(call, path) {
             holder.grant.caveats = holder.grant.caveats.lasting();
         }
         let refusal = match holder.access {

@@ -34,7 +34,7 @@ use crate::consent::Consent;
 use crate::crashes;
 use crate::instance::Instance;
 use crate::links::Links;
-use crate::methods::{Call, OPEN_CHANNEL, URGENT, moves_money, spends_coins, weight};
+use crate::methods::{Call, OPEN_CHANNEL, URGENT, check_size, moves_money, spends_coins, weight};
 use crate::resend::{
     CALL_NUMBER, HAS_WAITED, fenced, is_unstarted, never_arrived, rebuild, unstarted,
 };
@@ -197,6 +197,7 @@ impl Dispatcher {
         let (body, mut stream) =
             if call == Call::Duplex { (Body::empty(), Some(body)) } else { (body, None) };
         let body = budget.receive(body, weight(call, parts.uri.path())).await?;
+        check_size(call, parts.uri.path(), body.len())?;
         let passed_on = parts.headers.remove(PASSED_ON);
         if call == Call::Repeatable && passed_on.is_none() {
             parts.headers.insert(CALL_NUMBER, rand::random::<u64>().into());
@@ -205,12 +206,13 @@ impl Dispatcher {
             parts.headers.remove(WANTED_MS).and_then(|it| it.to_str().ok()?.parse().ok());
         let stamps = [(passed_on.as_ref(), wanted_ms), (parts.headers.get(CALLERS_STAMP), None)]
             .map(|(stamp, wanted_ms)| Some((Stamp::from_header(stamp?)?, wanted_ms.unwrap_or(0))));
+        let is_asked_by_standby = stamps[0].is_some();
         let stamps = Vec::from_iter(stamps.into_iter().flatten().filter(|_| !call.is_read()));
         let moves_money = moves_money(call, parts.uri.path());
         let mut only_follows = parts.headers.contains_key(ONLY_FOLLOWS);
         let mut caller =
-            parts.extensions.get::<Caller>().filter(|_| moves_money && stamps.is_empty());
-        let mut wanted_until = None;
+            parts.extensions.get::<Caller>().filter(|_| moves_money && !is_asked_by_standby);
+        let (mut wanted_until, mut stamped_until) = (None, None);
         let mut copy = || match stream.take() {
             Some(stream) => rebuild(&parts, &body).map(|_| tonic::body::Body::new(stream)),
             None => rebuild(&parts, &body),
@@ -236,6 +238,8 @@ impl Dispatcher {
                 return Err(turned_away(TOO_LATE, may_have_acted));
             }
             if let Some(it) = caller.filter(|_| Some(Instant::now()) >= wanted_until) {
+                // A caller that does not answer must hold up nobody else.
+                drop(turn);
                 match it.seen_within(CALLER_WITHIN).await {
                     Some(seen) => wanted_until = Some(Instant::from(seen) + CALLER_WITHIN),
                     None if may_have_acted => (caller, only_follows) = (None, true),
@@ -245,9 +249,10 @@ impl Dispatcher {
             }
             // The log's time stands still in an outage, so a stamp's end never moves later.
             let end = |(stamp, ms): &(Stamp, _)| Some(Instant::now() + stamp.time_left(head?, *ms));
-            wanted_until = stamps.iter().filter_map(end).chain(wanted_until).min();
-            let deadline = moves_money
-                .then(|| wanted_until.filter(|_| !only_follows).unwrap_or_else(Instant::now));
+            stamped_until = stamps.iter().filter_map(end).chain(stamped_until).min();
+            let until = stamped_until.into_iter().chain(wanted_until).min();
+            let deadline =
+                moves_money.then(|| until.filter(|_| !only_follows).unwrap_or_else(Instant::now));
             // Until a host has all of the stopped log, it may take a revoked token for a valid one.
             if call == Call::Local && status.offline != Some(Offline::Stopped) {
                 return Err(Status::failed_precondition(
@@ -290,7 +295,7 @@ impl Dispatcher {
                 };
                 if consent.is_none_or(|consent| consent.refusal().is_none()) {
                     return check_repeat(response, may_have_acted, parts.uri.path());
-                } else if caller.is_none() || Instant::now() >= give_up {
+                } else if caller.is_none() || !stamps.is_empty() || Instant::now() >= give_up {
                     return Err(turned_away(Consent::LAPSED, may_have_acted));
                 }
                 continue;

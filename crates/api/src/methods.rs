@@ -232,6 +232,27 @@ pub fn weight(call: Call, path: &str) -> usize {
     if call.is_read() && descriptor(path).is_some_and(has_list) { 32 } else { 1 }
 }
 
+/// A change is decoded twice, and may grow a hundredfold. Only transactions and Picket's own lists
+/// need to be large.
+pub fn check_size(call: Call, path: &str, bytes: usize) -> Result<(), Status> {
+    const MOST_BYTES: usize = 64 << 10;
+    if bytes <= MOST_BYTES
+        || call.is_read()
+        || path.starts_with("/picket.")
+        || find(path)?.1.contains("onchain:write")
+        || path.ends_with("/SignMessage")
+    {
+        return Ok(());
+    }
+    Err(Status::resource_exhausted(format!("this request has at most {MOST_BYTES} bytes")))
+}
+
+/// Whether `lncli` may wait on it for longer than the timeout that it gives each call's macaroon.
+pub fn outlasts_call_timeout(call: Call, path: &str) -> bool {
+    let waits = ["/routerrpc.Router/TrackPaymentV2", "/lnrpc.State/SubscribeState"];
+    call == SpendStream || waits.contains(&path)
+}
+
 pub fn descriptor(path: &str) -> Option<MethodDescriptor> {
     let (service, method) = path.strip_prefix('/')?.split_once('/')?;
     PROTOS.get_service_by_name(service)?.methods().find(|it| it.name() == method)

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bitcoin::{Address, Network, WitnessProgram};
+use futures_util::{StreamExt, TryStreamExt};
 use lightning::bolt11_invoice::{self as bolt11, Fallback, SignedRawBolt11Invoice};
 use picket_channel::{Msat, Preimage, Side};
 use picket_config::Config;
@@ -13,6 +14,7 @@ use super::payments::{page, parse_hash};
 use super::routes::either_unit;
 use super::subscriptions::{self, Events};
 use super::{Answer, Lnd, features, signed, whole_sat};
+use crate::access::Holder;
 use crate::active::Active;
 use crate::input::parse_node_id;
 use crate::model::{Channel, Stage, View};
@@ -140,8 +142,9 @@ pub async fn look_up(payments: &dyn Payments, request: &PaymentHash) -> Result<I
 
 pub async fn list(
     active: &Active,
-    request: &ListInvoiceRequest,
+    request: &Request<ListInvoiceRequest>,
 ) -> Result<ListInvoiceResponse, Status> {
+    let (shown, request) = (shown_to(request), request.get_ref());
     let only = if request.pending_only { Only::Open } else { Only::Any };
     let limit = if request.num_max_invoices == 0 { DEFAULT_PAGE } else { request.num_max_invoices };
     let unix_s = (request.creation_date_start, request.creation_date_end);
@@ -149,7 +152,7 @@ pub async fn list(
     let answer = |found: Vec<own::Invoice>| ListInvoiceResponse {
         first_index_offset: found.first().map_or(0, |invoice| invoice.index),
         last_index_offset: found.last().map_or(0, |invoice| invoice.index),
-        invoices: found.iter().map(invoice).collect(),
+        invoices: found.iter().map(invoice).map(shown).collect(),
     };
     Ok(active.list(active.node.payments().invoices(page), answer).await?)
 }
@@ -163,7 +166,8 @@ impl Invoices for Lnd {
         request: Request<SubscribeSingleInvoiceRequest>,
     ) -> Answer<Events<Invoice>> {
         let hash = parse_hash(&request.get_ref().r_hash)?;
-        Ok(subscriptions::invoices::single(self.payments()?, hash).into())
+        let states = subscriptions::invoices::single(self.payments()?, hash);
+        Ok(states.map_ok(shown_to(&request)).boxed().into())
     }
 
     async fn cancel_invoice(
@@ -214,6 +218,17 @@ impl Invoices for Lnd {
             InvoiceState::Cancelled => Err(Status::failed_precondition("invoice already canceled")),
             _ => Err(Status::failed_precondition("invoice still open")),
         }
+    }
+}
+
+/// What the caller of `request` is shown of each invoice. A node on the route that knows the secret
+/// of one without an amount can keep the payment, so only those who may make invoices see that.
+pub fn shown_to<T>(request: &Request<T>) -> impl Fn(Invoice) -> Invoice + use<T> {
+    let holder = request.extensions().get::<Holder>().expect("each call has been admitted");
+    let is_issuer = holder.grant.permissions.allows("/lnrpc.Lightning/AddInvoice");
+    move |invoice| match is_issuer || invoice.value_msat > 0 || invoice.settled {
+        true => invoice,
+        false => Invoice { payment_addr: Vec::new(), payment_request: String::new(), ..invoice },
     }
 }
 

@@ -121,14 +121,15 @@ impl Lightning for Lnd {
     }
 
     async fn lookup_invoice(&self, request: Request<PaymentHash>) -> Answer<Invoice> {
-        Ok(invoices::look_up(&*self.payments()?, request.get_ref()).await?.into())
+        let invoice = invoices::look_up(&*self.payments()?, request.get_ref()).await?;
+        Ok(invoices::shown_to(&request)(invoice).into())
     }
 
     async fn list_invoices(
         &self,
         request: Request<ListInvoiceRequest>,
     ) -> Answer<ListInvoiceResponse> {
-        Ok(invoices::list(self.0.active()?, request.get_ref()).await?.into())
+        Ok(invoices::list(self.0.active()?, &request).await?.into())
     }
 
     type SubscribeInvoicesStream = Events<Invoice>;
@@ -137,7 +138,7 @@ impl Lightning for Lnd {
         &self,
         request: Request<InvoiceSubscription>,
     ) -> Answer<Events<Invoice>> {
-        Ok(subscriptions::invoices::all(self.payments()?, request.into_inner()).await?.into())
+        Ok(subscriptions::invoices::all(self.payments()?, request).await?.into())
     }
 
     type SubscribeChannelEventsStream = Events<ChannelEventUpdate>;

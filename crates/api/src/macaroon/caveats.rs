@@ -73,7 +73,7 @@ impl Caveats {
         })
     }
 
-    /// Those that bind a stream of answers to its end. That is all but a timeout that `lncli` may
+    /// Those that bind a wait of `lncli`'s to its end. That is all but a timeout that `lncli` may
     /// have added for one call, which is short, and is followed by at most a lock to one address.
     pub fn lasting(&self) -> Self {
         let mut caveats = self.0.clone();

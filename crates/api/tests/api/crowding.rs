@@ -212,3 +212,13 @@ fn requests_with_lists_count_for_what_they_take_once_decoded() {
         Code::ResourceExhausted
     );
 }
+
+#[test]
+fn a_change_far_larger_than_any_invoice_is_refused_before_it_is_decoded() {
+    let cluster = Cluster::start(&[]);
+    let request =
+        Invoice { route_hints: vec![RouteHint::default(); 200_000], ..Default::default() };
+    let refusal = cluster.wait(cluster.lnd(0).add_invoice(request)).unwrap_err();
+    assert_eq!(refusal.code(), Code::ResourceExhausted);
+    assert!(cluster.world.lock().accounts.entries.is_empty());
+}

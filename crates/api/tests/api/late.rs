@@ -14,7 +14,7 @@ use tokio::task::JoinHandle;
 use tonic::{Code, Status};
 
 use crate::fixture::*;
-use crate::macaroons::named;
+use crate::macaroons::{named, timeout, with};
 use crate::relay::Relay;
 
 type Call = BoxFuture<'static, Result<(), Status>>;
@@ -236,4 +236,71 @@ fn an_opening_waits_for_a_slow_peer_only_while_its_caller_answers() {
         cluster.runtime.block_on(call).unwrap().is_ok()
     };
     assert_eq!((present.map(opened), silent.map(opened)), ([true; 2], [false; 2]));
+}
+
+#[test]
+fn a_silent_callers_changes_hold_up_no_other() {
+    let cluster = Cluster::start(&[Stage::Active]);
+    let (mut relay, url) = Relay::before(&cluster, 0);
+    let connection = cluster.connect_at(url, 0, cluster.admin_token());
+    cluster.wait(LightningClient::new(connection.clone()).get_info(GetInfoRequest {})).unwrap();
+    let before = relay.received();
+    relay.pass_only(before);
+    for _ in 0..30 {
+        let bump = calls(&connection).into_iter().find(|(path, _)| path.ends_with("/Bump"));
+        cluster.runtime.spawn(bump.unwrap().1);
+    }
+    cluster.runtime.block_on(relay.until_received(before + 30 * 80));
+    let passed = relay.received();
+    relay.pass_only(passed);
+    // Its answer to the host's `PING` is kept back.
+    cluster.runtime.block_on(relay.until_received(passed + 1));
+    let change = PolicyUpdateRequest { global: true, time_lock_delta: 80, ..Default::default() };
+    let mut lnd = cluster.lnd(0);
+    let soon = async {
+        tokio::time::timeout(Duration::from_secs(15), lnd.update_channel_policy(change)).await
+    };
+    cluster.runtime.block_on(soon).expect("it has waited behind them").unwrap();
+}
+
+#[test]
+fn a_commands_stamp_is_no_sign_that_it_still_waits() {
+    let cluster = Cluster::start(&[]);
+    let (mut relay, mut lnd) = Relay::to(&cluster, 0);
+    let answer = cluster.runtime.block_on(lnd.get_info(GetInfoRequest {})).unwrap();
+    let mut stamped = tonic::Request::new(withdrawal());
+    let stamp = answer.metadata().get("picket-stamp").unwrap();
+    stamped.metadata_mut().insert("picket-stamp", stamp.clone());
+    let before = relay.received();
+    relay.pass_only(before);
+    let call = cluster.runtime.spawn(async move { lnd.send_coins(stamped).await });
+    cluster.runtime.block_on(relay.until_received(before + 120));
+    std::thread::sleep(Duration::from_millis(300));
+    relay.pass_only(relay.received());
+    cluster.runtime.block_on(call).unwrap().unwrap_err();
+    assert_eq!(cluster.world.lock().effects, 0);
+}
+
+/// A proxy answers each `PING` itself, so only this tells the node when its client gives up.
+#[test]
+fn a_withdrawal_does_not_start_after_the_timeout_of_its_macaroon() {
+    let cluster = Cluster::start(&[]);
+    let file = with(&named(&cluster, "tool admin").unwrap(), &timeout(2));
+    let delay = || std::thread::sleep(Duration::from_millis(2_100));
+    cluster.world.lock().before_effect = Some(Box::new(delay));
+    let mut lnd = LightningClient::new(cluster.connect(0, file));
+    let refusal = cluster.wait(lnd.send_coins(withdrawal())).unwrap_err();
+    assert_eq!((refusal.code(), cluster.world.lock().effects), (Code::Unauthenticated, 0));
+}
+
+/// The client here is the proxy. What it passes on has waited longer than its own client's timeout.
+#[test]
+#[should_panic(expected = "known bug edge 24")]
+fn a_withdrawal_that_was_held_up_before_a_proxy_is_not_made() {
+    let cluster = Cluster::start(&[]);
+    let mut late = tonic::Request::new(withdrawal());
+    late.set_timeout(Duration::from_secs(5));
+    std::thread::sleep(Duration::from_secs(5));
+    cluster.wait(cluster.lnd(0).send_coins(late)).ok();
+    assert_eq!(cluster.world.lock().effects, 0, "known bug edge 24");
 }

@@ -46,7 +46,7 @@ pub fn with(file: &[u8], caveat: &str) -> Vec<u8> {
     base64::engine::general_purpose::URL_SAFE.decode(text).unwrap()
 }
 
-fn timeout(seconds: u64) -> String {
+pub fn timeout(seconds: u64) -> String {
     let end = SystemTime::now() + Duration::from_secs(seconds);
     format!("time-before {}", humantime::format_rfc3339_nanos(end))
 }
@@ -190,15 +190,18 @@ fn a_macaroon_ends_with_its_root_key_its_baker_or_its_token_also_after_a_takeove
 }
 
 #[test]
-fn an_expiry_ends_a_stream_and_what_was_baked_and_a_calls_timeout_only_a_tools_seat() {
+fn an_expiry_ends_a_stream_and_what_was_baked_and_a_calls_timeout_a_seat_and_a_subscription() {
     let cluster = Cluster::start(&[]);
     let brief = named(&cluster, "brief admin --expires 4s").unwrap();
     let baked = bake(&cluster, &brief, 0, "info:read").unwrap();
     let mut lnd = LightningClient::new(cluster.connect(1, with(&brief, &timeout(2))));
-    let mut events = cluster.wait(lnd.subscribe_peer_events(PeerEventSubscription {})).unwrap();
+    let [mut timed, mut events] = [lnd.clone(), LightningClient::new(cluster.connect(1, brief))]
+        .map(|mut it| cluster.wait(it.subscribe_peer_events(PeerEventSubscription {})).unwrap());
     let mut offers = cluster.wait(lnd.channel_acceptor(futures_util::stream::pending())).unwrap();
     let unseated = cluster.runtime.block_on(offers.message()).unwrap_err();
     assert!(unseated.message().contains("time-before"), "{unseated}");
+    let ended = cluster.runtime.block_on(timed.message()).unwrap_err();
+    assert!(ended.message().contains("time-before"), "{ended}");
     let end = async { tokio::time::timeout(Duration::from_secs(20), events.message()).await };
     let end = cluster.runtime.block_on(end).unwrap().unwrap_err();
     assert_eq!(end.message(), "the macaroon has expired or been revoked");

@@ -265,3 +265,33 @@ fn the_event_of_a_close_counts_a_balance_that_is_not_swept_yet() {
     let event = next(&cluster, &mut stream).unwrap().channel;
     assert!(matches!(&event, Some(ClosedChannel(it)) if it.settled_balance == 100), "{event:?}");
 }
+
+#[test]
+fn a_reader_does_not_learn_the_secret_of_an_unpaid_invoice_without_an_amount() {
+    use picket_api::proto::invoicesrpc::{SubscribeSingleInvoiceRequest, invoices_client};
+    let cluster = Cluster::start(&[]);
+    let [reader, shop] =
+        ["a readonly", "b invoice"].map(|it| crate::macaroons::named(&cluster, it).unwrap());
+    let fixed = Some(picket_channel::Msat(1));
+    for (file, amount, is_shown) in
+        [(&reader, None, false), (&reader, fixed, true), (&shop, None, true)]
+    {
+        let invoice = |index| own::Invoice { index, amount, ..any_invoice() };
+        cluster.world.lock().till.invoices = (1..=2).map(invoice).collect();
+        let connection = cluster.connect(1, file.clone());
+        let mut lnd = lightning_client::LightningClient::new(connection.clone());
+        let mut all =
+            cluster.wait(lnd.list_invoices(ListInvoiceRequest::default())).unwrap().invoices;
+        let r_hash = all[0].r_hash.clone();
+        let named = PaymentHash { r_hash: r_hash.clone(), ..Default::default() };
+        all.push(cluster.wait(lnd.lookup_invoice(named)).unwrap());
+        let from = InvoiceSubscription { add_index: 1, settle_index: 0 };
+        let mut invoices = invoices_client::InvoicesClient::new(connection);
+        let single = invoices.subscribe_single_invoice(SubscribeSingleInvoiceRequest { r_hash });
+        let streams = [cluster.wait(lnd.subscribe_invoices(from)), cluster.wait(single)];
+        all.extend(streams.map(|it| next(&cluster, &mut it.unwrap()).unwrap()));
+        for it in all {
+            assert_eq!([it.payment_addr.is_empty(), it.payment_request.is_empty()], [!is_shown; 2]);
+        }
+    }
+}

@@ -9,10 +9,10 @@ use futures_util::stream::{self, StreamExt, TryStreamExt};
 use picket_channel::PaymentHash;
 use picket_router::own::{self, InvoiceState};
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tonic::Status;
+use tonic::{Request, Status};
 
 use super::{Events, advance};
-use crate::lnd::invoices::invoice;
+use crate::lnd::invoices::{invoice, shown_to};
 use crate::proto::lnrpc::{Invoice, InvoiceSubscription};
 use crate::{Changes, Failure, Only, Page, Payments};
 
@@ -36,8 +36,9 @@ struct Cursor {
 /// One that was cancelled, or paid before the stream's first `settle_index`, comes once, as it is.
 pub async fn all(
     payments: Arc<dyn Payments>,
-    from: InvoiceSubscription,
+    request: Request<InvoiceSubscription>,
 ) -> Result<Events<Invoice>, Status> {
+    let (shown, from) = (shown_to(&request), request.into_inner());
     let changes = payments.changes();
     let counters = payments.counters().await?;
     let start = |name: &str, given: u64, last: u64| match given {
@@ -56,7 +57,7 @@ pub async fn all(
             Ok::<_, Status>(Some((stream::iter(batch), cursor)))
         },
     );
-    Ok(batches.try_flatten().boxed())
+    Ok(batches.try_flatten().map_ok(shown).boxed())
 }
 
 impl Cursor {
