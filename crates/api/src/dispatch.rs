@@ -229,7 +229,11 @@ impl Dispatcher {
             let turn = match call == Call::Set
                 && self.instance.is_serving(&self.instance.member.status())
             {
-                true => Some(self.setting.clone().lock_owned().await),
+                true => tokio::select! {
+                    biased;
+                    turn = self.setting.clone().lock_owned() => Some(turn),
+                    Some(never) = keep_asking(caller, &mut wanted_until) => match never {},
+                },
                 false => None,
             };
             let status = self.instance.member.status();
@@ -519,6 +523,18 @@ impl Dispatcher {
             answer = exchange => answer,
             () = superseded => anyhow::bail!("it was superseded before it answered"),
         }
+    }
+}
+
+/// Keeps `wanted_until` fresh while a call waits in line, so that it can start when its turn comes.
+async fn keep_asking(
+    caller: Option<&Caller>,
+    wanted_until: &mut Option<Instant>,
+) -> Option<Infallible> {
+    loop {
+        let seen = caller?.seen_within(CALLER_WITHIN).await;
+        *wanted_until = seen.map(|seen| Instant::from(seen) + CALLER_WITHIN);
+        sleep(ASK_CALLER_EVERY).await;
     }
 }
 

@@ -238,6 +238,15 @@ fn an_opening_waits_for_a_slow_peer_only_while_its_caller_answers() {
     assert_eq!((present.map(opened), silent.map(opened)), ([true; 2], [false; 2]));
 }
 
+fn bump(to: &Connection) -> Call {
+    calls(to).into_iter().find(|(path, _)| path.ends_with("/Bump")).unwrap().1
+}
+
+async fn set_fees(mut lnd: Lnd) -> Result<(), Status> {
+    let change = PolicyUpdateRequest { global: true, time_lock_delta: 80, ..Default::default() };
+    lnd.update_channel_policy(change).await.map(drop)
+}
+
 #[test]
 fn a_silent_callers_changes_hold_up_no_other() {
     let cluster = Cluster::start(&[Stage::Active]);
@@ -247,19 +256,15 @@ fn a_silent_callers_changes_hold_up_no_other() {
     let before = relay.received();
     relay.pass_only(before);
     for _ in 0..30 {
-        let bump = calls(&connection).into_iter().find(|(path, _)| path.ends_with("/Bump"));
-        cluster.runtime.spawn(bump.unwrap().1);
+        cluster.runtime.spawn(bump(&connection));
     }
     cluster.runtime.block_on(relay.until_received(before + 30 * 80));
     let passed = relay.received();
     relay.pass_only(passed);
     // Its answer to the host's `PING` is kept back.
     cluster.runtime.block_on(relay.until_received(passed + 1));
-    let change = PolicyUpdateRequest { global: true, time_lock_delta: 80, ..Default::default() };
-    let mut lnd = cluster.lnd(0);
-    let soon = async {
-        tokio::time::timeout(Duration::from_secs(15), lnd.update_channel_policy(change)).await
-    };
+    let change = set_fees(cluster.lnd(0));
+    let soon = async { tokio::time::timeout(Duration::from_secs(15), change).await };
     cluster.runtime.block_on(soon).expect("it has waited behind them").unwrap();
 }
 
@@ -303,4 +308,23 @@ fn a_withdrawal_that_was_held_up_before_a_proxy_is_not_made() {
     std::thread::sleep(Duration::from_secs(5));
     cluster.wait(cluster.lnd(0).send_coins(late)).ok();
     assert_eq!(cluster.world.lock().effects, 0, "known bug edge 24");
+}
+
+#[test]
+fn a_bump_keeps_its_place_in_a_slow_line_while_its_caller_answers() {
+    let cluster = Cluster::start(&[Stage::Active]);
+    cluster.world.lock().stuck = Some(HostId::ALL[0]);
+    let first = cluster.runtime.spawn(set_fees(cluster.lnd(0)));
+    cluster.await_calls(1);
+    let bump = cluster.runtime.spawn(bump(&cluster.connect(0, cluster.admin_token())));
+    // Longer than one answer to a `PING` counts.
+    std::thread::sleep(Duration::from_secs(6));
+    let last = cluster.runtime.spawn(set_fees(cluster.lnd(0)));
+    std::thread::sleep(Duration::from_millis(500));
+    cluster.world.lock().stuck = None;
+    for call in [first, bump, last] {
+        cluster.runtime.block_on(call).unwrap().unwrap();
+    }
+    let calls = cluster.world.lock().calls.clone();
+    assert_eq!(calls.iter().rfind(|it| matches!(it.0, "bump" | "set_fees")).unwrap().0, "set_fees");
 }

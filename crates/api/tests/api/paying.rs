@@ -86,8 +86,8 @@ impl Payments for Cashier {
         Err(Refused::Unsure("the node trusts its chain tip").into())
     }
 
-    async fn invoice(&self, _: PaymentHash) -> Result<Option<Invoice>, Failure> {
-        Ok(None)
+    async fn invoice(&self, hash: PaymentHash) -> Result<Option<Invoice>, Failure> {
+        Ok(self.0.lock().till.invoices.iter().find(|it| it.hash == hash).cloned())
     }
 
     async fn invoices(&self, page: Page) -> Result<Vec<Invoice>, Failure> {

@@ -68,7 +68,8 @@ fn strangers_are_shut_out_together_since_each_may_come_only_once() {
 #[test]
 fn a_close_that_keeps_crashing_the_node_holds_up_no_other_claim() {
     with_panics(Setup::with_peers(4), |stage| {
-        let poison = Payment { amount_msat: 10_000_666, ..stage.payment(0, 3, 0) };
+        // It leaves us a balance that ends in 666 msat.
+        let poison = Payment { amount_msat: 10_000_334, ..stage.payment(0, 3, 0) };
         assert_eq!(stage.outcome(stage.send(poison)), Outcome::Settled);
         stage.wait_for_rest(3, 0);
         let [sound, _] = [2, 3].map(|peer| {
