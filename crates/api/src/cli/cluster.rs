@@ -110,14 +110,16 @@ pub async fn history(mut session: Session, printer: Printer<'_>) -> Result<()> {
 }
 
 pub async fn finish_upgrade(mut session: Session, printer: Printer<'_>) -> Result<()> {
-    match session.operator.finish_upgrade(Empty {}).await {
-        Err(status) if status.code() == Code::Unimplemented => {
-            bail!(
-                "the format level stays as it is: a host runs an older release; see `picket status`"
-            )
-        }
-        answer => printer.print(["format_level"], [row![answer?.into_inner().level]]),
-    }
+    let level = match session.operator.finish_upgrade(Empty {}).await {
+        Err(status) if status.code() == Code::Unimplemented => 1,
+        answer => answer?.into_inner().level,
+    };
+    // An older active goes only as far as its own release does.
+    ensure!(
+        level >= picket_format::Level::NEWEST.number().into(),
+        "the format level stays at {level}: a host runs an older release; see `picket status`"
+    );
+    printer.print(["format_level"], [row![level]])
 }
 
 impl Handover {

@@ -103,6 +103,9 @@ fn the_last_release_rolls_forward_back_and_forward_and_each_host_takes_over_at_e
         let folder = scratch.path().join("cluster");
         let scenario = &start_on(LAST, &folder);
         let payments = under_load(scenario, || {
+            scenario.eventually("the refusal", || {
+                ask(&folder, "upgrade finish").unwrap_err().contains("older release").then_some(())
+            });
             for program in [TODAY, LAST, TODAY] {
                 for host in Host::ALL {
                     restart_as(scenario, host, program);
