@@ -44,6 +44,13 @@ pub fn first_keys(seed: &[u8; 32], network: Network) -> Vec<SecretKey> {
     KEYCHAINS.into_iter().rev().flat_map(places).map(|place| wallet.derive(place).0).collect()
 }
 
+impl State {
+    /// The confirmed transactions that the wallet keeps, which include those of all its coins.
+    pub fn wallet_transactions(&self) -> impl Iterator<Item = &Transaction> {
+        self.wallet.iter().flat_map(|(_, block)| &block.txdata)
+    }
+}
+
 pub(crate) struct Wallet {
     master: Xpriv,
     bdk: bdk_wallet::Wallet,

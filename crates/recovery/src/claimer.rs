@@ -31,7 +31,7 @@ pub struct Claimer<'a> {
     old: &'a Arc<OldData>,
     keys: &'a Keys,
     to: &'a Script,
-    purse: Purse,
+    pub purse: Purse,
     /// What the last claims left out for want of a coin.
     unfunded: Amount,
     /// A stranger's channel may name another's output.

@@ -83,6 +83,11 @@ impl OldData {
         self.0.push(Copy { deposits, ..Copy::default() });
     }
 
+    /// They may be older than any block that a recovery reads.
+    pub fn wallet_transactions(&self) -> impl Iterator<Item = &bitcoin::Transaction> {
+        self.0.iter().flat_map(|copy| copy.state.chain.wallet_transactions())
+    }
+
     /// The channel as each copy has it.
     pub fn versions(&self, key: ChannelKey) -> Vec<&Channel> {
         self.0.iter().filter_map(|copy| Some(&copy.state.router.link(key)?.channel)).collect()

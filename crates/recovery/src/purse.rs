@@ -22,6 +22,8 @@ pub struct Purse {
     /// Where change and deposits go.
     pub script: ScriptBuf,
     coins: BTreeMap<OutPoint, Input>,
+    /// Those that it has before any block is read.
+    inherited: BTreeMap<OutPoint, Input>,
 }
 
 impl Purse {
@@ -32,11 +34,30 @@ impl Purse {
             (ScriptBuf::new_p2wpkh(&CompressedPublicKey(public).wpubkey_hash()), (*key, public))
         };
         let script = entry(&keys[0]).0;
-        Purse { keys: keys.iter().map(entry).collect(), script, coins: BTreeMap::new() }
+        Purse {
+            keys: keys.iter().map(entry).collect(),
+            script,
+            coins: BTreeMap::new(),
+            inherited: BTreeMap::new(),
+        }
+    }
+
+    /// Begins with the coins of these old transactions that are still `unspent`.
+    pub fn inherit<'a>(
+        &mut self,
+        txs: impl Iterator<Item = &'a Transaction>,
+        unspent: impl Fn(&[OutPoint]) -> Vec<Option<TxOut>>,
+    ) {
+        txs.for_each(|tx| _ = self.connect(tx));
+        for batch in Vec::from_iter(self.coins.keys().copied()).chunks(250) {
+            let left = batch.iter().zip(unspent(batch)).filter(|(_, output)| output.is_some());
+            self.inherited.extend(left.map(|(at, _)| (*at, self.coins[at].clone())));
+        }
+        self.forget_chain();
     }
 
     pub fn forget_chain(&mut self) {
-        self.coins.clear();
+        self.coins = self.inherited.clone();
     }
 
     /// Takes in a confirmed transaction. Returns whether it concerns the wallet.

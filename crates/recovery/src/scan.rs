@@ -68,7 +68,7 @@ impl<'a> Scan<'a> {
             (endpoints.iter().map(source).collect(), Sweeper::new(list, keys, to));
         let (claimer, (read, found, swept_at, stuck_at)) =
             (Claimer::new(list, old, keys, to, purse), Default::default());
-        let scan = Scan {
+        let mut scan = Scan {
             list,
             keys,
             to,
@@ -83,6 +83,10 @@ impl<'a> Scan<'a> {
             stuck_at,
         };
         let ranked = scan.ranked()?;
+        let unspent = |coins: &[_]| {
+            ranked.iter().find_map(|(rpc, _)| rpc.unspent(coins).ok()).unwrap_or_default()
+        };
+        scan.claimer.purse.inherit(old.wallet_transactions(), unspent);
         let Height(first) = scan.sweeper.first_height(ranked.first().map_or(Height(0), |it| it.1));
         let mut outcome = None.context("no `[[chain]]` is configured");
         for (rpc, _) in ranked {

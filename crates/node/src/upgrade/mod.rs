@@ -142,10 +142,12 @@ fn check_others(config: &MemberConfig) -> Result<()> {
          with an empty disk",
         config.data_dir.display()
     );
-    let is_ready = |host| {
+    let ask = |host| -> Result<Host, _> {
         let instance = config.address(host, Service::NodeMesh);
-        let answer = runtime.block_on(client.get_json(instance, HOST_PATH, INSTANCE_WITHIN));
-        answer.map(|Host { protects, .. }| protects != Some(false))
+        runtime.block_on(client.get_json(instance, HOST_PATH, INSTANCE_WITHIN))
+    };
+    let is_no_obstacle = |other: Host| {
+        other.protects != Some(false) || ask(config.id).is_ok_and(|own| is_no_fitter(&own, &other))
     };
     for (host, report) in reports.into_iter().filter(|(id, _)| *id != config.id) {
         let report =
@@ -160,10 +162,10 @@ fn check_others(config: &MemberConfig) -> Result<()> {
             continue;
         }
         let began = Instant::now();
-        // One that has just restarted needs a moment. If this host is not ready either, its restart may be the cure.
-        while !is_ready(host).with_context(|| format!("bring back picket-node on {host} first"))?
-            && is_ready(config.id).unwrap_or(true)
-        {
+        // One that has just restarted needs a moment.
+        while !is_no_obstacle(
+            ask(host).with_context(|| format!("bring back picket-node on {host} first"))?,
+        ) {
             ensure!(
                 began.elapsed() < READY_WITHIN,
                 "{host} is not ready; `picket status` says why"
@@ -172,6 +174,13 @@ fn check_others(config: &MemberConfig) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Then this host's restart takes nothing away, and may be the cure.
+fn is_no_fitter(own: &Host, other: &Host) -> bool {
+    own.protects == Some(false)
+        && own.eligible <= other.eligible
+        && own.reason.is_empty() <= other.reason.is_empty()
 }
 
 fn rolls_from(version: &str) -> bool {
@@ -200,6 +209,14 @@ fn read_log(config: &Config) -> Result<(Head, Leftovers)> {
 
 #[cfg(test)]
 mod tests {
+    #[test]
+    fn a_short_disk_is_not_the_fault_of_a_host_that_has_no_chain() {
+        let unready = super::Host { protects: Some(false), ..Default::default() };
+        let short = super::Host { eligible: true, ..unready.clone() };
+        let blind = super::Host { reason: "no source".into(), ..unready };
+        assert!(!super::is_no_fitter(&short, &blind) && super::is_no_fitter(&blind, &blind));
+    }
+
     #[test]
     fn a_seed_that_only_a_credential_opens_gets_the_manuals_command() {
         let (folder, hosts) =

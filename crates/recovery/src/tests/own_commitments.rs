@@ -92,3 +92,12 @@ fn the_commitment_of_a_peer_that_copied_our_payment_key_is_not_taken_for_ours() 
     let case = Case::new((&terms, keys().channel(KEY)), trail, Vec::new(), &keys()).unwrap();
     assert_eq!(case.left(&[], &[].into())[0].why, Why::InNoCopyWithBalance);
 }
+
+#[test]
+fn the_unspent_coins_of_a_copys_wallet_count_without_their_blocks() {
+    let coin = |sat| TxOut { value: Amount::from_sat(sat), script_pubkey: purse().script };
+    let (mut purse, old) = (purse(), spend(OutPoint::null(), vec![coin(30_000), coin(90_000)]));
+    purse.inherit([&old].into_iter(), |_| vec![Some(coin(30_000)), None]);
+    purse.forget_chain();
+    assert_eq!(Vec::from_iter(purse.coins().iter().map(|it| it.outpoint)), [first_output(&old)]);
+}
