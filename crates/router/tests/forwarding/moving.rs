@@ -14,6 +14,7 @@ use crate::doubt::restart_in_doubt;
 use crate::fixture::*;
 use crate::waiting::limits;
 
+const LEVELS: [Level; 2] = [Level::TWO, Level::NEWEST];
 const REESTABLISH: u16 = 136;
 const ATTEMPT: Attempt = Attempt { id: [1; 16], digest: [2; 32], keys: [3; 32] };
 const MARKED: Mark = Mark::Marked { attempt: ATTEMPT.id, digest: ATTEMPT.digest };
@@ -109,28 +110,28 @@ fn used() -> Fixture {
 }
 
 /// Returns what the adoption adds to the history.
-fn go_live(node: &mut Fixture, arrivals: &[Arrival]) -> Vec<Entry> {
+fn go_live(node: &mut Fixture, arrivals: &[Arrival], level: Level) -> Vec<Entry> {
     let mut logged = Logged::proved(arrivals);
-    logged.ask(|it| it.begin_trial(MARKED)).unwrap();
-    commit(node, logged)
+    logged.ask(|it| Ok(it.begin_trial(MARKED)?.at(level))).unwrap();
+    commit(node, logged, level)
 }
 
-fn commit(node: &mut Fixture, mut logged: Logged) -> Vec<Entry> {
+fn commit(node: &mut Fixture, mut logged: Logged, level: Level) -> Vec<Entry> {
     logged.ask(Move::commit).unwrap();
     assert!(logged.0.adopt(State::default().own(), 40, 0).is_none());
     logged.ask(|it| it.finish(FINAL)).unwrap();
     let (items, decision) = logged.0.adopt(State::default().own(), 40, 0).unwrap();
-    let mut record = Record::at(Level::NEWEST.into());
+    let mut record = Record::at(level.into());
     items.iter().for_each(|item| record.push(item));
     node.log = vec![record.bytes().to_vec()];
     node.take_over();
     decision.entries
 }
 
-fn moved_in() -> Fixture {
+fn moved_in(level: Level) -> Fixture {
     let mut node = used();
     let arrivals = export(&node);
-    go_live(&mut node, &arrivals);
+    go_live(&mut node, &arrivals, level);
     [PAYER, RECEIVER].into_iter().for_each(|peer| node.connect(peer));
     node.settle();
     node
@@ -282,42 +283,46 @@ fn the_trial_hears_each_peer_and_sends_nothing() {
 
 #[test]
 fn adopted_channels_keep_their_fees_and_balances_and_forward_once_their_peers_agree() {
-    let mut node = used();
-    let fees = Policy { base_msat: 7, rate_ppm: 8, expiry_delta: 18 };
-    let change = PolicyChange::new(node.key(RECEIVER), Some(fees), None);
-    node.turn(RECEIVER, |it| it.set_terms(PolicyChange { inbound: Some((-1, -2)), ..change }));
-    let arrivals = export(&node);
-    let opening = |entry| match entry {
-        Entry::Booking(Booking::Line(line)) => line.change_msat,
-        other => panic!("{other:?}"),
-    };
-    let booked: i64 = go_live(&mut node, &arrivals).into_iter().map(opening).sum();
-    assert_eq!(booked as u64, Msat::from(CAPACITY).0 + Payment::new(2).fee.0);
+    for level in LEVELS {
+        let mut node = used();
+        let fees = Policy { base_msat: 7, rate_ppm: 8, expiry_delta: 18 };
+        let change = PolicyChange::new(node.key(RECEIVER), Some(fees), None);
+        node.turn(RECEIVER, |it| it.set_terms(PolicyChange { inbound: Some((-1, -2)), ..change }));
+        let arrivals = export(&node);
+        let opening = |entry| match entry {
+            Entry::Booking(Booking::Line(line)) => line.change_msat,
+            other => panic!("{other:?}"),
+        };
+        let booked: i64 = go_live(&mut node, &arrivals, level).into_iter().map(opening).sum();
+        assert_eq!(booked as u64, Msat::from(CAPACITY).0 + Payment::new(2).fee.0);
 
-    let adopted = link(&node, RECEIVER);
-    assert_eq!(adopted.policy(), Some(Policy { expiry_delta: 40, ..fees }));
-    assert_eq!(adopted.inbound_fee(), (-1, -2));
-    assert!(adopted.is_in_doubt() && adopted.is_on_probation());
-    [PAYER, RECEIVER].into_iter().for_each(|peer| node.connect(peer));
-    node.wait(2);
-    forward(&mut node, 4);
-    let announced = link(&node, RECEIVER).update().unwrap();
-    assert!(announced.timestamp > arrivals[RECEIVER].update.unwrap().timestamp);
+        let adopted = link(&node, RECEIVER);
+        assert_eq!(adopted.policy(), Some(Policy { expiry_delta: 40, ..fees }));
+        assert_eq!(adopted.inbound_fee(), (-1, -2));
+        assert!(adopted.is_in_doubt() && adopted.is_on_probation());
+        [PAYER, RECEIVER].into_iter().for_each(|peer| node.connect(peer));
+        node.wait(2);
+        forward(&mut node, 4);
+        let announced = link(&node, RECEIVER).update().unwrap();
+        assert!(announced.timestamp > arrivals[RECEIVER].update.unwrap().timestamp);
+    }
 }
 
 #[test]
 fn an_adopted_channel_is_named_only_to_a_peer_that_has_agreed() {
-    let mut node = used();
-    let arrivals = export(&node);
-    go_live(&mut node, &arrivals);
-    node.connect(PAYER);
-    let Ok(Message::Reestablish(mut ahead)) = decode(&node.take_raw(PAYER)) else { panic!() };
-    ahead.next_local_commitment_number += 1;
-    node.peers[PAYER].heard.clear();
-    node.send_raw(PAYER, encode(&*ahead));
-    node.wait(100);
-    assert!(node.heard(PAYER, REESTABLISH).is_empty());
-    assert!(link(&node, PAYER).is_in_doubt());
+    for level in LEVELS {
+        let mut node = used();
+        let arrivals = export(&node);
+        go_live(&mut node, &arrivals, level);
+        node.connect(PAYER);
+        let Ok(Message::Reestablish(mut ahead)) = decode(&node.take_raw(PAYER)) else { panic!() };
+        ahead.next_local_commitment_number += 1;
+        node.peers[PAYER].heard.clear();
+        node.send_raw(PAYER, encode(&*ahead));
+        node.wait(100);
+        assert!(node.heard(PAYER, REESTABLISH).is_empty());
+        assert!(link(&node, PAYER).is_in_doubt());
+    }
 }
 
 /// The payer's channel is exported one payment too early.
@@ -341,7 +346,7 @@ fn halts(node: &mut Fixture) -> bool {
 #[test]
 fn a_channel_that_came_old_halts_nothing_and_is_its_peers_to_close() {
     let (mut node, arrivals) = with_an_old_export();
-    go_live(&mut node, &arrivals);
+    go_live(&mut node, &arrivals, Level::NEWEST);
     node.checkpoint();
     assert!(!halts(&mut node) && !halts(&mut node));
     let key = node.key(PAYER);
@@ -354,7 +359,7 @@ fn a_channel_that_came_old_halts_nothing_and_is_its_peers_to_close() {
 fn its_peer_gets_the_old_state_on_one_connection_and_a_bare_error_on_the_next() {
     const ERROR: u16 = 17;
     let (mut node, arrivals) = with_an_old_export();
-    go_live(&mut node, &arrivals);
+    go_live(&mut node, &arrivals, Level::NEWEST);
     let mut answers = Vec::new();
     for _ in 0..4 {
         node.connect(PAYER);
@@ -376,19 +381,21 @@ fn its_peer_gets_the_old_state_on_one_connection_and_a_bare_error_on_the_next() 
 
 #[test]
 fn a_store_that_lost_any_of_a_moved_channels_payments_halts_at_every_proof() {
-    for kept in 0..2 {
-        let mut node = used();
-        let arrivals = export(&node);
-        go_live(&mut node, &arrivals);
-        let mut records = vec![node.log.len()];
-        [PAYER, RECEIVER].into_iter().for_each(|peer| node.connect(peer));
-        node.settle();
-        forward(&mut node, 4);
-        records.push(node.log.len());
-        forward(&mut node, 6);
-        node.log.truncate(records[kept]);
-        restart_in_doubt(&mut node);
-        assert!(halts(&mut node) && halts(&mut node) && !node.channel(PAYER).is_closed());
+    for level in LEVELS {
+        for kept in 0..2 {
+            let mut node = used();
+            let arrivals = export(&node);
+            go_live(&mut node, &arrivals, level);
+            let mut records = vec![node.log.len()];
+            [PAYER, RECEIVER].into_iter().for_each(|peer| node.connect(peer));
+            node.settle();
+            forward(&mut node, 4);
+            records.push(node.log.len());
+            forward(&mut node, 6);
+            node.log.truncate(records[kept]);
+            restart_in_doubt(&mut node);
+            assert!(halts(&mut node) && halts(&mut node) && !node.channel(PAYER).is_closed());
+        }
     }
 }
 
@@ -403,7 +410,7 @@ fn so_does_one_that_may_have_been_live_before_this_adoption() {
         if is_doubted {
             logged.0.put_in_doubt();
         }
-        commit(&mut node, logged);
+        commit(&mut node, logged, level);
         assert!(halts(&mut node) && halts(&mut node));
     }
 }
@@ -412,7 +419,7 @@ fn so_does_one_that_may_have_been_live_before_this_adoption() {
 #[should_panic(expected = "known bug mover-4")]
 fn a_channel_that_came_old_halts_nothing_after_a_power_loss() {
     let (mut node, arrivals) = with_an_old_export();
-    go_live(&mut node, &arrivals);
+    go_live(&mut node, &arrivals, Level::NEWEST);
     restart_in_doubt(&mut node);
     assert!(!halts(&mut node), "known bug mover-4");
 }
@@ -429,7 +436,7 @@ fn a_peer_cannot_pay_away_what_a_commitment_from_before_the_move_would_burn() {
         }
         logged.prove(&arrivals).unwrap();
         logged.ask(|it| it.begin_trial(MARKED)).unwrap();
-        commit(&mut node, logged);
+        commit(&mut node, logged, level);
         [PAYER, RECEIVER].into_iter().for_each(|peer| node.connect(peer));
         node.settle();
         forward(&mut node, 4);
@@ -444,7 +451,7 @@ const FIRST: u64 = 16_000_000 << 40;
 
 /// The id of our update for the channel of `node` with the receiver, whose alias the old LND gave
 /// to another channel.
-fn id_beside_a_taken_alias(mut node: Fixture) -> Option<u64> {
+fn id_beside_a_taken_alias(mut node: Fixture, level: Level) -> Option<u64> {
     let [mut arrival, _] = export(&Fixture::new());
     let [own, lnds] =
         [arrival.channel.alias().0, FIRST].map(|it| postcard::to_stdvec(&it).unwrap());
@@ -454,7 +461,7 @@ fn id_beside_a_taken_alias(mut node: Fixture) -> Option<u64> {
     arrival.channel = postcard::from_bytes(&stored).unwrap();
 
     let [_, wallets] = export(&node);
-    go_live(&mut node, &[arrival, wallets]);
+    go_live(&mut node, &[arrival, wallets], level);
     node.connect(RECEIVER);
     node.settle();
     let ready = lightning::ln::msgs::ChannelReady {
@@ -470,22 +477,26 @@ fn id_beside_a_taken_alias(mut node: Fixture) -> Option<u64> {
 
 #[test]
 fn a_peer_whose_alias_names_a_moved_channel_is_told_our_fees_under_the_real_id() {
-    let mut node = Fixture::without_channels([usual_limits(), usual_limits()], |_| ());
-    node.open_as_usual(PAYER);
-    node.open_alias_only(RECEIVER);
-    assert_eq!(id_beside_a_taken_alias(node), Some(scid(RECEIVER).0));
+    for level in LEVELS {
+        let mut node = Fixture::without_channels([usual_limits(), usual_limits()], |_| ());
+        node.open_as_usual(PAYER);
+        node.open_alias_only(RECEIVER);
+        assert_eq!(id_beside_a_taken_alias(node, level), Some(scid(RECEIVER).0));
+    }
 }
 
 #[test]
 fn a_private_zero_conf_channel_gets_them_under_that_alias_since_lnd_takes_no_other() {
-    assert_eq!(id_beside_a_taken_alias(crate::zero_conf::unconfirmed()), Some(FIRST));
+    for level in LEVELS {
+        assert_eq!(id_beside_a_taken_alias(crate::zero_conf::unconfirmed(), level), Some(FIRST));
+    }
 }
 
 #[test]
 #[should_panic(expected = "known bug mover-2")]
 fn no_peer_at_all_gets_an_update_under_a_moved_channels_alias() {
     assert_ne!(
-        id_beside_a_taken_alias(crate::zero_conf::unconfirmed()),
+        id_beside_a_taken_alias(crate::zero_conf::unconfirmed(), Level::NEWEST),
         Some(FIRST),
         "known bug mover-2"
     );
@@ -502,26 +513,28 @@ fn skip_a_number(node: &mut Fixture) {
 
 #[test]
 fn a_broken_rule_closes_nothing_until_a_payment_has_gone_each_way() {
-    let mut node = moved_in();
-    skip_a_number(&mut node);
-    assert!(!node.channel(PAYER).is_closed() && !node.is_connected(PAYER));
-    node.connect(PAYER);
-    node.settle();
-    assert!(link(&node, PAYER).is_on_probation());
+    for level in LEVELS {
+        let mut node = moved_in(level);
+        skip_a_number(&mut node);
+        assert!(!node.channel(PAYER).is_closed() && !node.is_connected(PAYER));
+        node.connect(PAYER);
+        node.settle();
+        assert!(link(&node, PAYER).is_on_probation());
 
-    let mut back = crate::own::to_receiver(&node, Msat(1_000_000));
-    (back.hops[0].node, back.hops[0].scid) = (node.channel(PAYER).peer(), scid(PAYER));
-    node.send(Payment::new(8).preimage.hash(), &back).unwrap();
-    node.settle();
-    assert!(!link(&node, PAYER).is_on_probation());
-    skip_a_number(&mut node);
-    assert!(node.channel(PAYER).is_closed());
+        let mut back = crate::own::to_receiver(&node, Msat(1_000_000));
+        (back.hops[0].node, back.hops[0].scid) = (node.channel(PAYER).peer(), scid(PAYER));
+        node.send(Payment::new(8).preimage.hash(), &back).unwrap();
+        node.settle();
+        assert!(!link(&node, PAYER).is_on_probation());
+        skip_a_number(&mut node);
+        assert!(node.channel(PAYER).is_closed());
+    }
 }
 
 #[test]
 #[should_panic(expected = "known bug listed-33")]
 fn an_onion_from_before_the_move_is_not_forwarded_again() {
-    let mut node = moved_in();
+    let mut node = moved_in(Level::NEWEST);
     node.replay();
     node.settle();
     assert_eq!(node.peers[RECEIVER].received.len(), 1, "known bug listed-33");
@@ -529,10 +542,12 @@ fn an_onion_from_before_the_move_is_not_forwarded_again() {
 
 #[test]
 fn an_htlc_is_enforced_during_probation() {
-    let mut node = moved_in();
-    node.peers[RECEIVER].holds = true;
-    node.pay(Payment::new(4));
-    node.settle();
-    node.turn(RECEIVER, |shard| shard.set_chain(view(TIP.plus(110), true)));
-    assert!(node.channel(RECEIVER).is_closed());
+    for level in LEVELS {
+        let mut node = moved_in(level);
+        node.peers[RECEIVER].holds = true;
+        node.pay(Payment::new(4));
+        node.settle();
+        node.turn(RECEIVER, |shard| shard.set_chain(view(TIP.plus(110), true)));
+        assert!(node.channel(RECEIVER).is_closed());
+    }
 }
