@@ -17,7 +17,7 @@ is then forgotten. `picket vouch` no longer lifts a doubt that the chain has bor
 **Between two attempts.** A payment that the copy had with no HTLC pending was still failed, though a later attempt had paid it. Now a payment that any doubt finds so takes no
 new attempt and does not fail until no channel can hide an HTLC. A claim on chain or `picket end-payment` also ends it. So after a power loss, one absent peer can
 keep such a payment in flight. Below format level 3, a restart after the next checkpoint forgets this. The test is
-`a_payment_whose_attempt_the_store_has_lost_is_neither_failed_nor_made_again`, with the four after it. [Tier 1](tier-1.md) was a gap in this.
+`a_payment_whose_attempt_the_store_has_lost_is_neither_failed_nor_made_again`, with the five after it. [Tier 1](tier-1.md) and [usher 1](usher-1.md) were gaps in this.
 
 **What stays.** A payment that began after the copy was made is in no log, so its hash can be paid again. See [core 19](core-19.md).
 

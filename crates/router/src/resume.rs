@@ -19,8 +19,6 @@ pub struct Share {
     directory: Arc<Directory>,
     forwarded: Arc<HashSet<Source>>,
     ended_ahead: Arc<HashSet<Source>>,
-    /// Our own attempts that are offered, and whose peer has not signed an outcome.
-    unanswered: Arc<HashSet<Source>>,
     rng: ChaCha20Rng,
 }
 
@@ -38,9 +36,6 @@ impl Replica {
         self.directory.inherit_burdens(self.busy_links(), &forwarded);
         let (forwarded, ended_ahead) =
             (Arc::new(forwarded), Arc::new(crate::shard::ended_ahead(&self)));
-        let offered = self.busy_links().flat_map(|link| link.channel.outgoing());
-        let unanswered = offered.filter(|htlc| !htlc.is_removed()).map(|htlc| htlc.source);
-        let unanswered = Arc::new(unanswered.filter(Source::is_own).collect());
         let closed = self.busy_links().filter(|link| link.is_unswept() && link.has_htlcs());
         self.directory.unreviewed.write().extend(closed.map(|link| link.channel.key()));
         let directory = Arc::new(self.directory);
@@ -50,7 +45,6 @@ impl Replica {
             directory: directory.clone(),
             forwarded: Arc::clone(&forwarded),
             ended_ahead: Arc::clone(&ended_ahead),
-            unanswered: Arc::clone(&unanswered),
             rng: ChaCha20Rng::from_rng(entropy),
         };
         let shares = self.parts.into_iter().enumerate().map(share).collect();
@@ -91,7 +85,7 @@ impl Share {
         let mut shard = Shard::new(self.id, self.part, settings, self.directory, chain, self.rng);
         shard.resume_books(&busy, &self.ended_ahead);
         shard.resume_payments(&busy, &self.forwarded);
-        shard.resume_retried(&self.unanswered);
+        shard.resume_retried();
         shard.resume_attempts(&self.forwarded);
         shard.resume_receipts();
         shard.review_suspected();

@@ -1,25 +1,18 @@
-//! A payment that a doubt finds without its whole amount offered may have had more attempts, over any channel.
+//! A payment that a doubt finds in flight may have had more attempts, over any channel.
 //!
-//! So it sends nothing and does not fail, for as long as any channel may hide an HTLC.
+//! So it sends nothing and does not fail, for as long as any channel may hide an HTLC. That its known
+//! attempts fail proves nothing: a lost state may have seen the same, and gone on.
 
-use std::collections::HashSet;
-
-use picket_channel::{FailureCode, Msat, Outcome, PaymentHash, Preimage, Source};
+use picket_channel::{FailureCode, Outcome, PaymentHash, Preimage, Source};
 
 use super::Shard;
 use crate::mail::Settle;
-use crate::own::{self, Attempt, Payment, Status};
+use crate::own::{self, Attempt, Status};
 
 impl Shard {
-    /// After a takeover: finds such payments. One that `unanswered` HTLCs carry whole has not gone on,
-    /// unless one of their own channels turns out to be old.
-    pub(crate) fn resume_retried(&mut self, unanswered: &HashSet<Source>) {
-        let is_between = |payment: &&Payment| {
-            let offered = payment.standing().filter(|it| unanswered.contains(&own::source(it.id)));
-            offered.map(|it| it.path.amount()).sum::<Msat>() < payment.order.amount
-        };
-        self.retried =
-            self.state.own.doubted().filter(is_between).map(|it| it.order.hash).collect();
+    /// After a takeover: finds such payments.
+    pub(crate) fn resume_retried(&mut self) {
+        self.retried = self.state.own.doubted().map(|it| it.order.hash).collect();
     }
 
     /// Ends those that a close shows as paid, and lets all go on once no channel can hide one.

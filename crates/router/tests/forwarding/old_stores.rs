@@ -61,12 +61,15 @@ fn paying() -> Fixture {
 
 #[test]
 fn no_payment_is_both_paid_and_failed_wherever_the_store_is_put_back() {
-    for close_by in [Fixture::close_by_peer, Fixture::close_by_node] {
+    let closes = [Fixture::close_by_peer, Fixture::close_by_node];
+    for (close_by, is_away) in closes.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         at_each_step_and_record(paying, |mut node, records| {
             let mut close = close_by(&node, RECEIVER);
             let was_paid = !node.peers[RECEIVER].received.is_empty();
             node.put_back(records);
-            node.connect(PAYER);
+            if !is_away {
+                node.connect(PAYER);
+            }
             for tip in [TIP, FINAL, Height(EXPIRY.0 - 1)] {
                 node.mine(&close, tip);
             }
@@ -78,7 +81,12 @@ fn no_payment_is_both_paid_and_failed_wherever_the_store_is_put_back() {
             node.mine(&close, LONG_AFTER);
             let is_paid = was_paid || is_claimed;
             if statuses(&node).is_empty() {
-                assert!(!is_claimed && !sweep(&mut node));
+                assert!(!is_claimed);
+                if is_away {
+                    node.wait(91);
+                } else {
+                    assert!(!sweep(&mut node));
+                }
                 assert_eq!(alerts(&node), 1);
                 end(&mut node, is_paid.then_some(PREIMAGE)).unwrap();
             }
@@ -188,16 +196,55 @@ fn a_payment_whose_attempt_the_store_has_lost_is_neither_failed_nor_made_again()
     }
 }
 
+fn to_payer(node: &Fixture) -> Path {
+    let mut path = to_receiver(node, AMOUNT);
+    (path.hops[0].node, path.hops[0].scid) = (node.channel(PAYER).peer(), scid(PAYER));
+    path
+}
+
+#[test]
+fn a_close_that_fails_its_offered_attempt_fails_no_payment_that_a_lost_state_may_have_paid() {
+    for was_retried in [true, false] {
+        let (mut node, hash) = (Fixture::new(), PREIMAGE.hash());
+        node.peers[RECEIVER].holds = true;
+        begin(&mut node).unwrap();
+        node.send(hash, &to_receiver(&node, AMOUNT)).unwrap();
+        node.settle();
+        let (records, mut close) = (node.log.len(), node.close_by_peer(RECEIVER));
+        assert!(close.spend(AMOUNT, None, EXPIRY));
+        node.mine(&close, LONG_AFTER);
+        let mut second = to_payer(&node);
+        second.hops[0].expiry = LONG_AFTER.plus(EXPIRY.0 - TIP.0);
+        if was_retried {
+            node.send(hash, &second).unwrap();
+            node.settle();
+            assert_eq!(statuses(&node), [Status::Succeeded(PREIMAGE)]);
+        }
+        node.put_back(records);
+        node.mine(&close, LONG_AFTER);
+        node.wait(91);
+        assert_eq!((statuses(&node), alerts(&node)), (vec![], 1));
+        assert_eq!(begin(&mut node), Err(Refused::InFlight));
+        assert_eq!(node.send(hash, &second), Err(Refused::InFlight));
+        if was_retried {
+            end(&mut node, Some(PREIMAGE)).unwrap();
+        } else {
+            node.connect(PAYER);
+            node.wait(2);
+        }
+        let [status] = statuses(&node)[..] else { panic!("not one outcome") };
+        assert_eq!(status == Status::Succeeded(PREIMAGE), was_retried);
+    }
+}
+
 #[test]
 fn a_waiting_attempt_is_not_sent_while_a_lost_state_may_have_paid_over_another_channel() {
     for was_retried in [false, true] {
         let (mut node, hash) = (Fixture::new(), PREIMAGE.hash());
         let order = Order { hash, amount: AMOUNT, request: String::new() };
         node.at_home(|shard| shard.begin_payment(order, Duration::from_secs(600))).unwrap();
-        let mut first = to_receiver(&node, AMOUNT);
-        (first.hops[0].node, first.hops[0].scid) = (node.channel(PAYER).peer(), scid(PAYER));
         node.hang_up(PAYER);
-        node.send(hash, &first).unwrap();
+        node.send(hash, &to_payer(&node)).unwrap();
         let records = node.log.len();
         node.wait(30);
         if was_retried {
@@ -244,7 +291,7 @@ fn a_payment_between_attempts_fails_once_every_peer_has_agreed() {
 }
 
 #[test]
-fn an_absent_peer_holds_no_payment_that_was_pending_elsewhere_or_is_newer_than_the_doubt() {
+fn an_absent_peer_holds_a_payment_that_fails_elsewhere_unless_it_is_newer_than_the_doubt() {
     let mut node = paying();
     node.peers[RECEIVER].holds = true;
     node.settle();
@@ -253,7 +300,9 @@ fn an_absent_peer_holds_no_payment_that_was_pending_elsewhere_or_is_newer_than_t
     node.settle();
     let failed = Outcome::Failed(FailureCode::TemporaryNodeFailure.into());
     node.as_peer(RECEIVER, |channel, _, fx| assert!(channel.settle(HtlcId(0), failed, fx)));
-    node.settle();
+    node.wait(91);
+    assert_eq!((statuses(&node), alerts(&node)), (vec![], 1));
+    end(&mut node, None).unwrap();
     begin(&mut node).unwrap();
     node.take_over();
     assert!(matches!(statuses(&node)[..], [Status::Failed(_), Status::Failed(_)]));
