@@ -87,8 +87,8 @@ fn a_write_that_overlooks_a_notice_that_is_being_weighed_is_seen() {
     // It can also hide a doubt, which would end a run of all the seeds first.
     let verdict = |seed| first_violation("weighed_doubt_unheeded", "counters", seed..seed + 1);
     assert!((0..200).any(|seed| verdict(seed).is_some()), "the fault went unnoticed");
-    // About one seed in 200 ends in the false alarm.
-    assert!((0..2_000).filter_map(verdict).any(|verdict| verdict.contains("FalseAlarm")));
+    let alarms = (0..2_000).filter_map(verdict).filter(|it| it.contains("FalseAlarm"));
+    assert_eq!(alarms.take(10).count(), 10, "under one seed in 200 ends in the false alarm");
 }
 
 #[test]
