@@ -23,6 +23,7 @@ pub(super) struct Receipts {
 struct Sent {
     sequence: u32,
     at: Time,
+    is_call: bool,
 }
 
 impl Receipts {
@@ -33,7 +34,7 @@ impl Receipts {
 
     pub fn handle_sent(&mut self, packet: &[u8], now: Time) -> Option<()> {
         let (ends, tcp) = packets::ends(packet, self.way)?;
-        let sent = Sent { sequence: tcp.sequence_number(), at: now };
+        let sent = Sent { sequence: tcp.sequence_number(), at: now, is_call: tcp.syn() };
         if self.awaited.len() >= MOST_PACKETS {
             self.awaited.clear();
         }
@@ -58,6 +59,10 @@ impl Receipts {
         if is_receipt {
             (self.proven, self.awaited_since) = (sent.at, None);
             self.awaited.clear();
+        } else if tcp.rst() && !sent.is_call && matches!(self.way, Way::Inbound) {
+            // Our kernel has no other answer to data for a socket that was closed.
+            self.awaited.remove(&ends);
+            self.awaited_since.take_if(|_| self.awaited.is_empty());
         }
         is_receipt
     }
@@ -103,6 +108,20 @@ mod tests {
         let answers = [from(1, u32::MAX), from(2, 2), from(1, 2).rst(), from(1, 2), from(1, 2)];
         let are_receipts = answers.map(|it| receipts.handle_answer(&packet(it, b"new data")));
         assert_eq!(are_receipts, [false, false, false, true, false]);
+    }
+
+    #[test]
+    fn our_kernels_reset_ends_the_wait_for_that_connections_data_and_no_other() {
+        let is_awaited = |input: &[Vec<u8>]| {
+            let mut receipts = Receipts::new(Way::Inbound);
+            input.iter().for_each(|it| _ = receipts.handle_sent(it, Time { ns: 1 }));
+            assert!(!receipts.handle_answer(&packet(to(1, 0).rst(), b"")));
+            receipts.awaited_since().is_some()
+        };
+        let data = |peer| packet(from(peer, 0), b"late");
+        assert!(!is_awaited(&[data(1)]));
+        assert!(is_awaited(&[data(1), data(2)]));
+        assert!(is_awaited(&[packet(from(1, 0).syn(), b"")]));
     }
 
     #[test]
