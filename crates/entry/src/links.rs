@@ -191,11 +191,19 @@ impl Links {
     pub fn permit(&self, now: Time, path: usize) -> Option<(usize, Permit)> {
         let host = match self.options.layout {
             Layout::Fixed => path,
-            Layout::Routed { is_translated: true } => self.carrier(now, path)?,
+            Layout::Routed { is_translated: true } if !self.must_speak_first() => {
+                self.carrier(now, path)?
+            }
             // The network drops what leaves too soon, and an answer to the rest proves the move.
             Layout::Routed { .. } => self.carrier(now, path).or(self.routed()?.wanted)?,
         };
         Some((host, self.permit_at(host)?))
+    }
+
+    /// Stalled peers wait for our retransmissions. Without knocks, only their answers prove a move.
+    fn must_speak_first(&self) -> bool {
+        let unproven = self.routed().filter(|it| !it.passes_knocks() && it.moving_since.is_some());
+        unproven.and_then(|it| it.carrier).is_some_and(|host| self.links[host].has_stalled)
     }
 
     /// The permit of a packet that must leave through `host`, if the gate lets it go.

@@ -433,3 +433,19 @@ fn a_loan_ends_only_when_its_own_relay_has_confirmed_the_recall() {
     zones.is_cut[1][0] = false;
     assert!(zones.ms_until(|_| keeper.gate().lent_until().is_none()) <= 25);
 }
+
+/// Peers that have missed a segment say nothing until it comes again.
+#[test]
+fn without_knocks_a_stall_does_not_silence_a_translated_address() {
+    for (stalled, host) in [([true, false, false], 1), ([true; 3], 0)] {
+        let mut zones = Zones::cold(TRANSLATED);
+        (zones.passes_knocks, zones.peers_speak) = (false, true);
+        zones.run(5_000);
+        assert_eq!(zones.view().carrying, [true, false, false]);
+        zones.peers_speak = false;
+        zones.links().handle_stalls(stalled);
+        zones.run(5_000);
+        assert_eq!((zones.address_at, zones.exit()), (Some(host), Some(host)));
+        assert!(zones.state(0) == Dark && zones.links().may_draw_false_resets());
+    }
+}
