@@ -195,9 +195,10 @@ fn an_expiry_ends_a_stream_and_what_was_baked_and_a_calls_timeout_a_seat_and_a_s
     let brief = named(&cluster, "brief admin --expires 4s").unwrap();
     let baked = bake(&cluster, &brief, 0, "info:read").unwrap();
     let mut lnd = LightningClient::new(cluster.connect(1, with(&brief, &timeout(2))));
-    let [mut timed, mut events] = [lnd.clone(), LightningClient::new(cluster.connect(1, brief))]
-        .map(|mut it| cluster.wait(it.subscribe_peer_events(PeerEventSubscription {})).unwrap());
     let mut offers = cluster.wait(lnd.channel_acceptor(futures_util::stream::pending())).unwrap();
+    let mut timed = cluster.wait(lnd.subscribe_peer_events(PeerEventSubscription {})).unwrap();
+    let mut untimed = LightningClient::new(cluster.connect(1, brief));
+    let mut events = cluster.wait(untimed.subscribe_peer_events(PeerEventSubscription {})).unwrap();
     let unseated = cluster.runtime.block_on(offers.message()).unwrap_err();
     assert!(unseated.message().contains("time-before"), "{unseated}");
     let ended = cluster.runtime.block_on(timed.message()).unwrap_err();
