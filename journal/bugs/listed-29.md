@@ -10,4 +10,6 @@ Both `commit` and `undo` lead to the penalty, and a close during the move raises
 
 If it is built, it should take only confirmed breaches and use no shard, as recovery does.
 
-**Test.** None is expected to fail. `cheats_from_before_the_import_that_confirm_during_the_trial_are_punished_whole` has the penalty after a commit.
+**Test.** `cheats_from_before_the_import_that_confirm_during_the_trial_are_punished_whole` has the penalty after a commit.
+
+**Expected to fail.** `known_bug_a_close_during_the_trial_of_a_move_is_not_enforced`. It has only the shard, so a fix that uses none must replace it.

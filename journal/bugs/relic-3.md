@@ -1,6 +1,6 @@
 # relic-3: a channel that only a lost state had is never swept
 
-Rank 2. Open, with no attempt and no test.
+Rank 2. Open, with no attempt.
 
 **Found** by an independent tester, a model.
 
@@ -9,3 +9,5 @@ Rank 2. Open, with no attempt and no test.
 **Cause.** A `channel_reestablish` for an unknown channel is answered to the peer alone. Nothing compares `channels.json` with the state.
 
 **To try.** Name each listed channel that neither the state nor the closes have. The list also keeps channels that were never funded, so that needs the chain's word on each funding.
+
+**Expected to fail.** `known_bug_a_channel_that_only_a_lost_state_had_is_not_taken_up`: the peer names the channel, and the shard logs and watches nothing. It has no `channels.json`.

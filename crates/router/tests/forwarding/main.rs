@@ -18,6 +18,7 @@ mod implementations;
 mod inbound_fees;
 mod interceptor;
 mod keysend;
+mod known_bugs;
 mod levels;
 mod lost_rulings;
 mod moving;

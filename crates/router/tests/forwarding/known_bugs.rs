@@ -1,0 +1,89 @@
+//! Open bugs. Each test fails at its last line, and journal/bugs has the cause.
+
+use lightning::ln::msgs::ChannelUpdate;
+use picket_channel::*;
+use picket_format::{ClusterLevel, Level};
+use picket_onchain::{Finding, Standing, ToChain};
+use picket_router::moving::Arrival;
+
+use crate::fixture::*;
+use crate::inbound_fees::set;
+use crate::take_over_and_reconnect;
+
+#[test]
+#[should_panic(expected = "known bug relic 3")]
+fn known_bug_a_channel_that_only_a_lost_state_had_is_not_taken_up() {
+    let mut node = Fixture::without_channels([usual_limits(), usual_limits()], |_| ());
+    node.open_as_usual(PAYER);
+    let records = node.log.len();
+    node.open_as_usual(RECEIVER);
+    assert!(node.channel(RECEIVER).balances().local > Msat::ZERO);
+    let peer = node.channel(RECEIVER).peer();
+    node.put_back(records);
+    node.connect(RECEIVER);
+    let claim = node.take_raw(RECEIVER);
+    assert!(matches!(decode(&claim), Ok(Message::Reestablish(_))));
+    let records = node.log.len();
+    node.shards[RECEIVER].handle_message(peer, &claim);
+    let output = node.finish_turn(RECEIVER);
+    let is_noted = node.log.len() > records || !output.chain.is_empty() || output.halt.is_some();
+    assert!(is_noted, "known bug relic 3");
+}
+
+#[test]
+#[should_panic(expected = "known bug listed 29")]
+fn known_bug_a_close_during_the_trial_of_a_move_is_not_enforced() {
+    let is_enforced = |is_on_trial| {
+        let mut node = Fixture::new();
+        let (key, channel) = (node.key(PAYER), node.channel(PAYER).clone());
+        if is_on_trial {
+            let (update, inbound_fee, peer_update, addresses) = Default::default();
+            let arrival = Arrival { channel, update, inbound_fee, peer_update, addresses };
+            node.log.clear();
+            node.take_over();
+            node.turn(PAYER, |shard| shard.listen_only(&[arrival]));
+        }
+        node.shards[PAYER].handle_finding(key, Finding::Spent);
+        node.finish_turn(PAYER).chain.iter().any(|it| matches!(it, ToChain::Enforce(_)))
+    };
+    assert!(is_enforced(false));
+    assert!(is_enforced(true), "known bug listed 29");
+}
+
+/// Release 0.7.0 logged the same update, but sent it without the fee of zero.
+#[test]
+#[should_panic(expected = "known bug tier 2")]
+fn known_bug_an_upgrade_does_not_renew_the_update_that_ended_a_discount() {
+    let timestamp = |node: &Fixture| {
+        read::<ChannelUpdate>(node.heard(PAYER, 258).last().unwrap()).unwrap().contents.timestamp
+    };
+    let level = ClusterLevel::from(Level::TWO);
+    let mut node = Fixture::configured(|it| it.level = level.clone());
+    set(&mut node, (-9_000, 0));
+    set(&mut node, (0, 0));
+    let ended = timestamp(&node);
+    take_over_and_reconnect(&mut node);
+    level.raise_to(Level::THREE);
+    node.wait(700);
+    assert!(timestamp(&node) > ended, "known bug tier 2");
+}
+
+#[test]
+#[should_panic(expected = "known bug verify 3")]
+fn known_bug_a_peer_still_sends_over_a_channel_without_its_funding_beside_a_sound_one() {
+    let fails = |standing| {
+        let (mut node, total) = (Fixture::new(), Msat(5_000_000));
+        node.open_twin();
+        let (key, invoice) = (node.key(RECEIVER), node.invoice(Some(total)));
+        node.turn(RECEIVER, |shard| shard.handle_finding(key, Finding::Funding(standing)));
+        node.wait(2);
+        let (scid, expiry) = (scid(RECEIVER), TIP.plus(80));
+        let hops = vec![Hop { node: node.node_id(), scid, amount: total, expiry }];
+        let path = Path { hops, secret: Some(invoice.secret), total, ..Path::default() };
+        node.offer(RECEIVER, invoice.hash, &path, |_| ());
+        node.wait(2);
+        node.peers[RECEIVER].outcomes != [Outcome::Fulfilled(invoice.preimage)]
+    };
+    assert!(!fails(Standing::Sound));
+    assert!(!fails(Standing::Missing), "known bug verify 3");
+}
