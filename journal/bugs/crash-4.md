@@ -14,3 +14,5 @@ The market goes by the blocks that the node has been given. A bound by the clock
 **Test.** `a_source_that_claims_an_impossible_height_is_named_and_left_aside`.
 
 **Cost.** None.
+
+**Expected to fail.** `known_bug_false_headers_at_one_of_three_sources_stop_forwards`.

@@ -153,3 +153,43 @@ impl Drop for Source {
         self.shared.is_dropped.store(true, Relaxed);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::follower::Follower;
+
+    /// It is at block 9, is never called, and its reading does not age.
+    fn claiming(headers: u32) -> Source {
+        let info = serde_json::json!({
+            "chain": "main", "blocks": 9, "headers": headers, "bestblockhash": "00".repeat(32),
+            "initialblockdownload": false, "time": 0, "mediantime": 0,
+        });
+        let info = serde_json::from_value(info).unwrap();
+        let at = Instant::now() + Duration::from_secs(3600);
+        let (is_synced, feerates) = (is_synced(&info, Network::Bitcoin, true), Feerates::default());
+        let shared = Shared {
+            last_good: at.into(),
+            reading: Some(Reading { at, info, feerates, has_estimates: true, is_synced }).into(),
+            queue: Mutex::default(),
+            bell: mpsc::sync_channel(1).0,
+            refused_at: Mutex::default(),
+            mempool: Lookout::default(),
+            is_dropped: false.into(),
+        };
+        let url = "http://127.0.0.1:1".parse().unwrap();
+        let rpc = Rpc::ungated(ChainEndpoint { url, credentials_file: None });
+        Source { rpc, shared: shared.into() }
+    }
+
+    #[test]
+    #[should_panic(expected = "known bug crash 4")]
+    fn known_bug_false_headers_at_one_of_three_sources_stop_forwards() {
+        let is_fresh =
+            |first| Follower::new([first, 9, 9].map(claiming).into()).is_fresh(Height(9));
+        assert!(is_fresh(9));
+        assert!(is_fresh(100), "known bug crash 4");
+    }
+}
