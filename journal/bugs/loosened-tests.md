@@ -18,3 +18,5 @@ Bugs of the tests. The [stale `channel_reestablish`](loose-reestablish-check.md)
 | `0ec0307b` | A wait for connections to rest | Kept, beside the form with no wait. That a takeover resets busy connections is [core 15](core-15.md), which has its own failing test |
 
 **Left.** Two failures of the move's set-up had led to its shrinking: an ldk-node found no route through LND, and the load drained small channels. Neither came in two runs, and neither was mended.
+
+In c92b08de the tests of `resuming` lost their peers' pings, which is looser. A form with pings passed ten runs of ten, but could fail whenever a reset peer returns late, so it was not kept. This is open.
