@@ -16,5 +16,3 @@ Rank 2. Fixed.
 
 **Left.** The token in a host's files can read its status until it has the log, which an operator needs when there is none. A start is not in the
 record of actions.
-
-**Expected to fail.** `known_bug_a_revoked_token_counts_again_from_a_restart_until_the_log_is_loaded`.
