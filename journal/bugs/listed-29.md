@@ -1,15 +1,18 @@
 # listed 29: between stopping LND and `commit`, neither program claims on chain
 
-Rank 1, and only if the operator leaves a move unfinished for a channel's whole delay. Left open on purpose.
+Rank 1, if the operator left a move unfinished for a channel's whole delay. Fixed.
 
 **Found** by reading, by a model.
 
-**Why it stays.** A move has no pending HTLC, so only a penalty can be due. The penalty itself would be safe from any state, but the way to it is not. The trial is safe because no
-shard owns the channels. An undo would drop a claim that is under way, and leave its proceeds in a cluster that the operator then abandons.
-Both `commit` and `undo` lead to the penalty, and a close during the move raises an alert that says so.
+**Cause.** Only a shard had a close enforced, and no shard owns a channel until the move is live. A move has no pending HTLC, so only a penalty can be due.
 
-If it is built, it should take only confirmed breaches and use no shard, as recovery does.
+**Fix.** From `prove` on the chain service guards the channels itself. It takes one up only once a block has a revoked commitment of it, and never broadcasts ours, so an old
+state can do no harm. The books get that channel's opening balance with the penalty. Nothing new is stored. Before `prove` the channels are LND's alone, and it can be started.
 
-**Test.** `cheats_from_before_the_import_that_confirm_during_the_trial_are_punished_whole` has the penalty after a commit.
+**Wrong guess.** We first left it, because an undo drops a claim that is under way and leaves its proceeds in an abandoned cluster. But that cluster has LND's coins anyway, and
+LND must already cope with a watchtower that spends the same outputs. That was not tried with a real LND.
 
-**Expected to fail.** `known_bug_a_close_during_the_trial_of_a_move_is_not_enforced`. It has only the shard, so a fix that uses none must replace it.
+**Test.** `cheats_from_before_the_import_that_confirm_during_the_trial_are_punished_whole` and `a_move_that_is_undone_in_the_middle_of_a_penalty_leaves_the_books_right`.
+Both failed before. The first used to demand that nothing was broadcast until `commit`.
+
+**Cost.** A second copy of each channel in memory, until the move ends.

@@ -14,7 +14,12 @@ Rank 1. Fixed.
 
 **Cost.** Where a tool is required, a successor with a stale tip keeps inherited forwards for the whole outage.
 
-**Rejected.** Collecting up to the expiry lets the payer have both the preimage and its timeout. So an outage of every chain source that begins between question and answer, and lasts 22 blocks or more, can still cost the payment, as it can any HTLC.
+**Rejected.** Collecting up to the expiry lets the payer have both the preimage and its timeout.
 
-Collecting an answer that comes within 90 s of a question on a fresh tip was weighed too. That would rest the money on a clock: the node cannot tell whether
-no block or every block has come meanwhile. The test that says `known bug route-2` is expected to fail.
+**Sources that fall silent after the question** still cost the settlement, if they stayed away for 22 blocks. We first left that, as a fix would rest money on a clock. But a fresh tip is
+itself a source's word of up to 10 s ago, and a settlement is collected on it with 19 blocks left. A question needs 41. So the tip at the question now counts for 120 s, parked time included,
+unless a source has named a block more than 12 ahead, or a reorganisation is under way. A payer that can silence every source gains nothing: it could do so a second after the settlement.
+The test is `a_timely_settlement_is_collected_although_every_source_has_fallen_silent_since_the_question`. It replaces one that was expected to fail.
+
+**What stays** takes a takeover between question and answer, and a successor that reaches no source until 18 blocks before the expiry. It has never had a fresh tip, and its log is the
+same whether no block or every block has come since. In the second case, settling gives away the preimage for nothing. The test that says `known bug route-2` is expected to fail.

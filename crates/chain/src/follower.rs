@@ -204,6 +204,11 @@ impl Follower {
         self.fresh_until.is_some_and(|until| Instant::now() < until)
     }
 
+    /// Whether the tip has never been [fresh](Self::is_fresh), or has since been seen far behind.
+    pub fn may_lag_far(&self) -> bool {
+        self.fresh_until.is_none()
+    }
+
     /// How a turn has ended that reached `tip`, perhaps with an `error`.
     pub fn pulse(&self, tip: Option<Height>, error: Option<String>) -> Pulse {
         let faults: Option<Vec<_>> = self.sources.iter().map(Source::fault).collect();

@@ -235,6 +235,7 @@ impl State {
             close_script,
             wallet,
             is_fresh,
+            may_lag_far: !is_fresh,
         }
     }
 

@@ -214,13 +214,13 @@ impl<'a> Importer<'a> {
         })
     }
 
-    /// Between the proof and the end of a move, neither program claims anything.
+    /// Between the proof and the end of a move, nothing but a penalty is claimed.
     pub fn alert(&self) -> Option<String> {
         let (phase, spent) = (self.instance.moving.unfinished()?, self.spent().len());
         (spent > 0).then(|| {
             let advice = phase.advice();
             format!(
-                "{spent} channels have closed during the move, and nobody defends them; {advice}"
+                "{spent} channels have closed during the move, and only a cheat is answered until it ends; {advice}"
             )
         })
     }

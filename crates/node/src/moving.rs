@@ -151,7 +151,9 @@ impl Keeper {
     /// Tells the shards and the chain service of an unfinished move, before either starts.
     pub fn brief(&self, active: &Active) {
         for arrival in self.proved() {
-            ToChain::introduce(&arrival.channel).for_each(|it| active.chain.send(it));
+            ToChain::introduce_arrival(&arrival.channel)
+                .into_iter()
+                .for_each(|it| active.chain.send(it));
         }
         self.instruct_shards(active);
     }

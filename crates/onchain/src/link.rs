@@ -20,6 +20,9 @@ pub enum ToChain {
     /// The channel is closed: get its closing transaction confirmed and claim what is ours. Send it
     /// again whenever one of its incoming HTLCs is given a preimage.
     Enforce(Box<Channel>),
+    /// No shard owns this watched channel, which is moving in. Punish a revoked commitment that
+    /// confirms, as a watchtower would, and do nothing else.
+    Guard(Box<Channel>),
     /// The channel's state may be old: do not broadcast our commitment, unless it is public already.
     /// It must be sent before [`ToChain::Enforce`].
     Withhold(ChannelKey),
@@ -90,6 +93,11 @@ impl ToChain {
     pub fn introduce(channel: &Channel) -> impl Iterator<Item = ToChain> + use<> {
         let enforce = channel.is_closed().then(|| ToChain::Enforce(Box::new(channel.clone())));
         [ToChain::Watch(Box::new(Watch::of(channel)))].into_iter().chain(enforce)
+    }
+
+    /// The same about a channel that is moving in.
+    pub fn introduce_arrival(channel: &Channel) -> [ToChain; 2] {
+        [ToChain::Watch(Box::new(Watch::of(channel))), ToChain::Guard(Box::new(channel.clone()))]
     }
 }
 
@@ -168,6 +176,9 @@ pub struct View {
     /// Whether `height` is known to be near the real tip. If not, an HTLC that looks safe may have
     /// expired, and one on chain may be unclaimed: start no new forward.
     pub is_fresh: bool,
+    /// Whether more than silence speaks against `height`: this instance has never found it fresh, a
+    /// source has since named a much later block, or a reorganisation is under way.
+    pub may_lag_far: bool,
 }
 
 impl View {

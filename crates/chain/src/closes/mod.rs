@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bitcoin::{Amount, OutPoint, Transaction, Txid};
-use picket_channel::{Channel, ChannelKey, Height, Keys, Preimage};
-use picket_onchain::{Enforcer, Feerates, Finding};
+use picket_channel::{Channel, ChannelKey, Effects, Height, Keys, Preimage};
+use picket_onchain::{CloseKind, Enforcer, Feerates, Finding};
 use picket_sabotage::sabotaged;
 use picket_suspects::{Suspect, blame, is_set_aside};
 use tracing::error;
@@ -31,6 +31,10 @@ pub(crate) struct Closes {
     cases: BTreeMap<ChannelKey, Case>,
     /// Those that have crashed this host. They wait, as if their shards had yet to answer.
     set_aside: BTreeMap<ChannelKey, Channel>,
+    /// Channels that no shard owns, until a block shows a cheat on them.
+    guarded: HashMap<ChannelKey, Channel>,
+    /// Those on which one has.
+    unowned: HashSet<ChannelKey>,
     /// Channels whose shard has been told of a spend and has not answered yet.
     awaited: HashSet<ChannelKey>,
     /// Those whose commitment must not be the first to show their state.
@@ -76,6 +80,8 @@ impl Closes {
             keys,
             cases: BTreeMap::new(),
             set_aside: BTreeMap::new(),
+            guarded: HashMap::new(),
+            unowned: HashSet::new(),
             awaited: HashSet::new(),
             withheld: HashSet::new(),
             asking_since: None,
@@ -103,6 +109,35 @@ impl Closes {
         }
     }
 
+    pub fn guard(&mut self, mut channel: Channel) {
+        // Nothing ever broadcasts our commitment for such a closure, so the state may be old.
+        channel.closed_on_chain(&mut Effects::default());
+        self.guarded.insert(channel.key(), channel);
+    }
+
+    /// Whether the channel is being enforced although no shard owns it.
+    pub fn is_unowned(&self, key: ChannelKey) -> bool {
+        self.unowned.contains(&key)
+    }
+
+    fn take_up_cheats(&mut self, height: Height) {
+        let state = self.journal.state();
+        let is_cheat = |(key, trail): (&ChannelKey, _)| {
+            let channel =
+                self.guarded.get(key).filter(|_| !is_set_aside(&Suspect::Close(key.0)))?;
+            let _blamed = blame(Suspect::Close(key.0));
+            let plan =
+                Enforcer::new(channel.clone(), self.keys.clone()).plan(trail, height, |_| None);
+            (plan.progress.kind == Some(CloseKind::Breach)).then_some(*key)
+        };
+        let cheats = Vec::from_iter(state.trails.iter().filter_map(is_cheat));
+        drop(state);
+        for key in cheats {
+            self.unowned.insert(key);
+            self.guarded.remove(&key).into_iter().for_each(|channel| self.enforce(channel));
+        }
+    }
+
     /// Takes up the channels that are no longer set aside. Returns whether there are any.
     pub fn end_rests(&mut self) -> bool {
         let rested = self.set_aside.extract_if(.., |key, _| !is_set_aside(&Suspect::Close(key.0)));
@@ -127,6 +162,8 @@ impl Closes {
     pub fn forget(&mut self, key: ChannelKey) {
         self.cases.remove(&key);
         self.set_aside.remove(&key);
+        self.guarded.remove(&key);
+        self.unowned.remove(&key);
         self.release(key);
     }
 
@@ -138,6 +175,7 @@ impl Closes {
         height: Height,
         review: &mut Review,
     ) {
+        self.take_up_cheats(height);
         for &key in self.journal.state().trails.keys() {
             if !self.cases.contains_key(&key) && self.awaited.insert(key) {
                 self.journal.node.report(key, Finding::Spent);

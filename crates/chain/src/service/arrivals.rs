@@ -3,11 +3,12 @@
 use std::collections::{BTreeSet, HashMap};
 
 use anyhow::{Context, Result, ensure};
-use bitcoin::{BlockHash, TxOut, Txid};
-use picket_channel::{Channel, Height};
+use bitcoin::{Amount, BlockHash, TxOut, Txid};
+use picket_channel::{Channel, ChannelKey, Height};
 use picket_onchain::ToChain;
 use picket_onchain::deadlines::{FINAL, is_buried};
 
+use super::Running;
 use crate::state::Record;
 use crate::{Handle, Rpc};
 
@@ -23,7 +24,7 @@ pub struct Found {
 
 impl Handle {
     /// Follows these channels from the tip on, and then looks up their fundings as of that tip or later.
-    /// So no spend falls between the two. Nothing is broadcast for a channel that no shard owns.
+    /// So no spend falls between the two. Until a shard owns a channel, only a cheat on it is answered.
     pub fn import(&self, channels: &[&Channel]) -> Result<Vec<Found>> {
         let tip = || self.with_state(|state| state.tip().filter(|_| state.books.is_open));
         let (height, _) = tip().context("the node has not reached the chain; check `[[chain]]`")?;
@@ -41,7 +42,7 @@ impl Handle {
         // The service begins by forgetting the fundings that nobody has told it of.
         self.wait_for_review();
         self.journal.record(Record::Imported(places));
-        channels.iter().copied().flat_map(ToChain::introduce).for_each(|it| self.send(it));
+        channels.iter().copied().flat_map(ToChain::introduce_arrival).for_each(|it| self.send(it));
         self.wait_for_review();
         let tip = tip().expect("it had one");
         let mut answer = Err(anyhow::anyhow!("no chain source is at the tip; check `[[chain]]`"));
@@ -49,6 +50,19 @@ impl Handle {
             answer = answer.or_else(|_| look_up(&source, channels, tip));
         }
         answer
+    }
+}
+
+impl Running {
+    /// Ends the close of a channel whose move is undone. What is unclaimed is LND's to claim.
+    pub(super) fn give_back(&mut self, key: ChannelKey) {
+        let state = self.journal.state();
+        let close = self.unswept_of_arrival(&state, key).and(state.closes.get(&key)).cloned();
+        drop(state);
+        if let Some(mut close) = close {
+            (close.progress.limbo, close.is_resolved) = (Amount::ZERO, true);
+            self.journal.record(Record::Progressed(key, close));
+        }
     }
 }
 

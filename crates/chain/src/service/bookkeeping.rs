@@ -16,7 +16,7 @@ use crate::books::pruning::{self, Pruning};
 use crate::books::{Classifier, Step, msat, outputs, swept, total, written};
 use crate::node::Audit;
 use crate::state::{Digest, Record};
-use crate::{Coin, Purse, Worth};
+use crate::{Coin, Purse, State, Worth};
 
 /// A node whose workers are too busy to be counted is not asked again sooner.
 const OPEN_AGAIN_AFTER: Duration = Duration::from_secs(5);
@@ -110,8 +110,9 @@ impl Running {
         let _blamed = blame(Suspect::Close(key.0));
         let state = self.journal.state();
         let is_lost = state.is_overdue(key) || is_last && !state.is_funded(key);
+        let is_unowned = self.closes.is_unowned(key);
         let enforcer = self.closes.enforcer(key).filter(|_| state.books.is_open)?;
-        let (items, unswept) = match state.trails.get(&key) {
+        let (mut items, unswept) = match state.trails.get(&key) {
             Some(trail) => {
                 let settlement = enforcer.settlement(trail, |output| self.wallet.owns(output))?;
                 (settlement.items, Some(settlement.unswept))
@@ -126,6 +127,8 @@ impl Running {
             }
         };
         let worth_msat = msat(enforcer.channel().worth());
+        // Going live books every channel's opening balance, and this one is then taken back.
+        items.extend(is_unowned.then_some((Kind::OpeningBalance, worth_msat)));
         let before = state.books.settled.get(&key).cloned().unwrap_or_default();
         drop(state);
         if items != before {
@@ -159,7 +162,15 @@ impl Running {
     /// The last lines of a channel that is about to be forgotten: what was given up.
     pub(super) fn write_off(&mut self, key: ChannelKey) -> Vec<Booking> {
         let unswept = self.book_close(key, true).map_or(0, |(unswept, _)| msat(unswept));
+        let unswept = self.unswept_of_arrival(&self.journal.state(), key).unwrap_or(unswept);
         self.close_lines(key, [(Kind::Dust, -unswept)].into_iter())
+    }
+
+    /// What the books have of a channel that was enforced while it was moving in.
+    pub(super) fn unswept_of_arrival(&self, state: &State, key: ChannelKey) -> Option<i64> {
+        let items = state.books.settled.get(&key)?;
+        let swept = state.trails.get(&key).map_or(0, |trail| msat(swept(trail, &self.wallet)));
+        items.contains_key(&Kind::OpeningBalance).then(|| items.values().sum::<i64>() - swept)
     }
 
     /// Counts the wallet's coins, the channels' balances and the outputs of closed channels.
@@ -182,6 +193,10 @@ impl Running {
                 total.channels_msat += worth_msat + booked - msat(first_worth);
             }
         }
+        let is_owned = |key| holdings.channels.iter().any(|(owned, ..)| *owned == key);
+        let of_arrival = |key| self.unswept_of_arrival(&state, key).filter(|_| !is_owned(key));
+        total.unswept_msat +=
+            state.books.settled.keys().copied().filter_map(of_arrival).sum::<i64>();
         total
     }
 

@@ -118,7 +118,8 @@ impl Running {
         let view = self.journal.state().view(self.follower.is_fresh(height) && is_whole);
         let (is_corroborated, has_estimates) =
             (self.market.is_corroborated, self.follower.has_estimates());
-        let view = View { wallet: self.funds, is_corroborated, has_estimates, ..view };
+        let may_lag_far = self.follower.may_lag_far() || !is_whole;
+        let view = View { wallet: self.funds, is_corroborated, has_estimates, may_lag_far, ..view };
         if self.shown.as_ref() != Some(&view) {
             if !view.is_fresh && self.shown.as_ref().is_some_and(|shown| shown.is_fresh) {
                 warn!(%height, "the chain source is unreachable or behind, so new forwards stop");

@@ -258,6 +258,7 @@ impl Running {
 
     fn forget(&mut self, key: ChannelKey) {
         let last_lines = self.write_off(key);
+        self.give_back(key);
         self.leave_batch(key);
         self.fundings.forget(key);
         self.closes.forget(key);
@@ -340,6 +341,7 @@ impl Running {
                 self.fundings.watch(*watch);
             }
             ToChain::Enforce(channel) => self.closes.enforce(*channel),
+            ToChain::Guard(channel) => self.closes.guard(*channel),
             ToChain::Withhold(key) => self.closes.withhold(key),
             ToChain::Release(key) => self.closes.release(key),
             ToChain::Forget(key) => self.forget(key),

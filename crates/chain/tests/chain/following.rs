@@ -162,6 +162,8 @@ fn the_view_goes_stale_when_every_source_lags_or_is_down() {
         (0..2).for_each(|endpoint| world.chain.set_service(endpoint, service).unwrap());
         world.chain.mine(13).unwrap();
         world.until("a stale view", |world| !is_fresh(world));
+        let is_named = matches!(service, Service::StuckAt(_));
+        world.until("its cause", |world| world.hosts[US].view().unwrap().may_lag_far == is_named);
         world.chain.set_service(1, Service::Normal).unwrap();
         world.until("a fresh view", is_fresh);
     }

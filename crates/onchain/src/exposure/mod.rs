@@ -328,6 +328,7 @@ mod tests {
             close_script: Default::default(),
             wallet,
             is_corroborated: true,
+            may_lag_far: false,
             has_estimates: true,
             is_fresh: true,
         };

@@ -24,6 +24,9 @@ const TOOL_GONE_AFTER: Duration = Duration::from_secs(3);
 /// A forward with no ruling is failed this long before it expires. None with so little left could be
 /// offered.
 const FAIL_AHEAD_BLOCKS: u32 = 40;
+/// A tip that left a forward more than that still counts for so long after the question, if the
+/// sources have only fallen silent. A fresh tip has a twelfth of this grace for a margin of 18 blocks.
+const TIP_HOLDS_FOR: Duration = Duration::from_secs(120);
 
 /// Takes the questions for the tool. They may rest on records that have not committed.
 pub type Interceptor = Arc<dyn Fn(Intercepted) + Send + Sync>;
@@ -97,6 +100,7 @@ impl Interception {
     ) -> Option<Decision> {
         let (now, chain, channel) = (context.now.online, context.chain, context.channel()?);
         let resumed = Some(Decision::Route(now - it.since));
+        let elapsed = now + context.now.parked;
         match &it.hearing {
             // The payer could get both the preimage and its money back.
             Hearing::Ruled(Ruling::Settle(_))
@@ -106,7 +110,8 @@ impl Interception {
             }
             // A stale tip makes every expiry look further off than it is.
             Hearing::Ruled(Ruling::Settle(preimage)) => {
-                return chain.is_fresh.then_some(Decision::Settle(*preimage));
+                let holds = !chain.may_lag_far && elapsed < it.tip_holds_until;
+                return (chain.is_fresh || holds).then_some(Decision::Settle(*preimage));
             }
             Hearing::Ruled(Ruling::Fail(failure)) => {
                 return Some(Decision::Fail(failure.clone(), Limit::Interceptor.into()));
@@ -143,6 +148,9 @@ impl Interception {
         }
         if let Some(tool) = self.tool.as_ref().filter(|_| lacks_question && can_collect) {
             (it.hearing, it.since) = (Hearing::Asked(self.number), now);
+            if chain.height < fails_at(htlc) {
+                it.tip_holds_until = elapsed + TIP_HOLDS_FOR;
+            }
             question.scids[0] = directory.name_for_tool(channel);
             tool(question);
         }

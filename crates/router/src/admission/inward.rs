@@ -31,6 +31,8 @@ pub(super) struct Unrouted {
     /// It has its room, and waits only for the interceptor.
     pub is_admitted: bool,
     pub hearing: Hearing,
+    /// Until when the tip at the question is enough to collect it on. Parked time counts.
+    pub tip_holds_until: Duration,
 }
 
 /// How an HTLC comes into the line.
@@ -78,6 +80,7 @@ impl Admission {
             is_in_doubt: false,
             is_admitted: origin == Origin::Asked,
             hearing: Hearing::default(),
+            tip_holds_until: Duration::ZERO,
         };
         self.inward.entry(source.channel).or_default().0.push(htlc);
         self.note_changed(source.channel);

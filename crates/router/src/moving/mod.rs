@@ -1,7 +1,7 @@
 //! Moving in from LND, of which `lab/sim/tests/moving_model.rs` is the model.
 //!
 //! Until a move is live its channels are only [`Arrival`]s, which no shard owns. So nothing can be
-//! signed, announced or broadcast for them.
+//! signed, announced or broadcast for them, but the penalty for a cheat that has confirmed.
 
 mod adoption;
 mod past;

@@ -9,6 +9,7 @@ mod own;
 mod peer;
 mod replies;
 mod resuming;
+mod wire;
 
 pub use chain::Close;
 pub(crate) use limits::{also_with_lifted_limits, lift_limits, usual_limits};
@@ -65,6 +66,7 @@ pub fn view(height: Height, is_fresh: bool) -> View {
         close_script,
         wallet: Amount::ONE_BTC,
         is_fresh,
+        may_lag_far: !is_fresh,
     }
 }
 
@@ -482,7 +484,7 @@ impl Fixture {
         self.settle();
     }
 
-    fn let_pass(&mut self, ms: u64) {
+    pub fn let_pass(&mut self, ms: u64) {
         self.now.online += Duration::from_millis(ms);
         self.now.unix_ms += ms;
         (0..2).for_each(|shard| self.turn(shard, |_| ()));

@@ -3,8 +3,7 @@
 use lightning::ln::msgs::ChannelUpdate;
 use picket_channel::*;
 use picket_format::{ClusterLevel, Level};
-use picket_onchain::{Finding, Standing, ToChain};
-use picket_router::moving::Arrival;
+use picket_onchain::{Finding, Standing};
 
 use crate::fixture::*;
 use crate::inbound_fees::set;
@@ -28,26 +27,6 @@ fn known_bug_a_channel_that_only_a_lost_state_had_is_not_taken_up() {
     let output = node.finish_turn(RECEIVER);
     let is_noted = node.log.len() > records || !output.chain.is_empty() || output.halt.is_some();
     assert!(is_noted, "known bug relic 3");
-}
-
-#[test]
-#[should_panic(expected = "known bug listed 29")]
-fn known_bug_a_close_during_the_trial_of_a_move_is_not_enforced() {
-    let is_enforced = |is_on_trial| {
-        let mut node = Fixture::new();
-        let (key, channel) = (node.key(PAYER), node.channel(PAYER).clone());
-        if is_on_trial {
-            let (update, inbound_fee, peer_update, addresses) = Default::default();
-            let arrival = Arrival { channel, update, inbound_fee, peer_update, addresses };
-            node.log.clear();
-            node.take_over();
-            node.turn(PAYER, |shard| shard.listen_only(&[arrival]));
-        }
-        node.shards[PAYER].handle_finding(key, Finding::Spent);
-        node.finish_turn(PAYER).chain.iter().any(|it| matches!(it, ToChain::Enforce(_)))
-    };
-    assert!(is_enforced(false));
-    assert!(is_enforced(true), "known bug listed 29");
 }
 
 /// Release 0.7.0 logged the same update, but sent it without the fee of zero.

@@ -12,6 +12,7 @@ mod endings;
 mod exposure;
 mod features;
 mod fixture;
+mod fuzz;
 mod holding;
 mod hostile;
 mod implementations;

@@ -4,6 +4,7 @@ use std::sync::mpsc::Receiver;
 
 use picket_channel::*;
 use picket_format::Level;
+use picket_onchain::View;
 use picket_router::{Intercepted, Limit, PeerLimits, Ruling};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -70,11 +71,42 @@ fn a_settlement_that_a_stale_tip_held_back_is_collected_while_it_could_be_claime
     }
 }
 
+fn silence_sources(node: &mut Fixture, tip: Height) {
+    node.turn(PAYER, |shard| shard.set_chain(View { may_lag_far: false, ..view(tip, false) }));
+}
+
+#[test]
+fn a_timely_settlement_is_collected_although_every_source_has_fallen_silent_since_the_question() {
+    for (parked_s, paid) in [(0, 1), (35, 0)] {
+        let mut node = Fixture::new();
+        let question = intercept(&mut node, swap());
+        silence_sources(&mut node, TIP);
+        node.wait(85);
+        node.park(parked_s);
+        rule(&mut node, &question, Ruling::Settle(swap().preimage));
+        assert_eq!(collected(&node), paid);
+    }
+}
+
+#[test]
+fn a_question_that_is_repeated_near_the_expiry_needs_a_fresh_tip_for_its_settlement() {
+    for (blocks_left, paid) in [(41, 1), (40, 0)] {
+        let mut node = needing_tool();
+        let tip = Height(intercept(&mut node, swap()).legs.incoming.1.0 - blocks_left);
+        take_over_and_reconnect(&mut node);
+        show(&mut node, tip, true);
+        let questions = seat_tool(&mut node);
+        silence_sources(&mut node, tip);
+        assert_eq!((settle_all(&mut node, &questions), collected(&node)), (1, paid));
+    }
+}
+
 #[test]
 #[should_panic(expected = "known bug route-2")]
-fn a_settlement_is_collected_although_the_chain_is_away_from_the_question_to_the_expiry() {
-    let mut node = Fixture::new();
+fn a_settlement_is_collected_by_a_successor_that_has_no_chain_until_the_expiry() {
+    let mut node = needing_tool();
     let question = intercept(&mut node, swap());
+    take_over_and_reconnect(&mut node);
     show(&mut node, TIP, false);
     rule(&mut node, &question, Ruling::Settle(swap().preimage));
     show(&mut node, question.legs.incoming.1, true);

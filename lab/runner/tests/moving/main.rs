@@ -166,6 +166,35 @@ fn an_old_export_and_an_old_receipt_are_refused() {
     });
 }
 
+/// Confirms the recorded revoked commitments, and waits until all but their anchors are spent.
+fn cheat_and_be_punished(hub: &Site, chain: &Client) {
+    let read = |it: Value| deserialize_hex::<Transaction>(text(&it["transaction"])).unwrap();
+    let cheats = Vec::from_iter(recorded("revoked").into_iter().map(read));
+    assert_eq!(chain.broadcasts().unwrap().len(), 0);
+    chain.mine_with(cheats.clone()).unwrap();
+    let outputs = cheats
+        .iter()
+        .flat_map(|tx| (0..).map(|vout| OutPoint::new(tx.compute_txid(), vout)).zip(&tx.output));
+    let outputs = Vec::from_iter(outputs.filter(|(_, output)| output.value != ANCHOR));
+    assert!(outputs.len() > 2 * cheats.len(), "some are HTLCs");
+    eventually("the penalties", || {
+        let left = outputs.iter().find(|(at, _)| chain.spender(*at).unwrap().is_none());
+        left.map_or(Ok(()), |left| Err(format!("{left:?}")))
+    });
+    eventually("the alert", || {
+        let (_, out, _) = hub.run("status", &[]);
+        out.contains("2 channels have closed during the move").then_some(()).ok_or(out)
+    });
+}
+
+/// `balance` fails unless the books add up.
+fn await_penalties_in_the_books(hub: &Site) {
+    eventually("the penalties in the books", || {
+        let now = hub.attempt("balance", &[])?.remove(0);
+        (now["unswept_msat"] == 0 && now["wallet_msat"] != 0).then_some(()).ok_or(now.to_string())
+    });
+}
+
 #[test]
 fn cheats_from_before_the_import_that_confirm_during_the_trial_are_punished_whole() {
     isolated(|| {
@@ -181,34 +210,28 @@ fn cheats_from_before_the_import_that_confirm_during_the_trial_are_punished_whol
             }
         }
         hub.kill_active();
-        let read = |it: Value| deserialize_hex::<Transaction>(text(&it["transaction"])).unwrap();
-        let cheats = Vec::from_iter(recorded("revoked").into_iter().map(read));
-        chain.mine_with(cheats.clone()).unwrap();
-        chain.mine(3).unwrap();
+        hub.reaches("on trial", "4 unheard");
+        cheat_and_be_punished(&hub, &chain);
         hub.reaches("on trial", "2 closed, 2 unheard");
-        eventually("the alert", || {
-            let (_, out, _) = hub.run("status", &[]);
-            out.contains("2 channels have closed during the move").then_some(()).ok_or(out)
-        });
-        assert_eq!(chain.broadcasts().unwrap().len(), 0);
-
+        assert_ne!(hub.ask("balance", &[])[0]["unswept_msat"], 0);
         hub.ask("import commit", lnd);
-        let outputs = cheats.iter().flat_map(|tx| {
-            (0..).map(|vout| OutPoint::new(tx.compute_txid(), vout)).zip(&tx.output)
-        });
-        let outputs = Vec::from_iter(outputs.filter(|(_, output)| output.value != ANCHOR));
-        assert!(outputs.len() > 2 * cheats.len(), "some are HTLCs");
-        eventually("the penalties", || {
-            let left = outputs.iter().find(|(at, _)| chain.spender(*at).unwrap().is_none());
-            left.map_or(Ok(()), |left| Err(format!("{left:?}")))
-        });
         chain.mine(1).unwrap();
-        eventually("the penalties in the books", || {
-            let now = hub.attempt("balance", &[])?.remove(0);
-            (now["unswept_msat"] == 0 && now["wallet_msat"] != 0)
-                .then_some(())
-                .ok_or(now.to_string())
-        });
+        await_penalties_in_the_books(&hub);
+    });
+}
+
+#[test]
+fn a_move_that_is_undone_in_the_middle_of_a_penalty_leaves_the_books_right() {
+    isolated(|| {
+        let (server, hub) = (start_chain(), Site::new(1));
+        let (chain, lnd) = (server.client(), &real(&hub));
+        hub.import_keys(lnd);
+        hub.prove("hub", lnd);
+        cheat_and_be_punished(&hub, &chain);
+        hub.ask("import undo", lnd);
+        assert_eq!(hub.ask("balance", &[])[0]["unswept_msat"], 0);
+        chain.mine(1).unwrap();
+        await_penalties_in_the_books(&hub);
     });
 }
 

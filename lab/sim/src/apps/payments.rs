@@ -277,6 +277,7 @@ impl App for Payments {
             close_script: ScriptBuf::new_p2wpkh(&Hash::all_zeros()),
             wallet: Default::default(),
             is_corroborated: true,
+            may_lag_far: false,
             has_estimates: true,
             is_fresh: true,
         };
