@@ -1,6 +1,6 @@
 # relic-4: a recovery saw no wallet coin older than its channels
 
-Rank 2. Fixed, but for the last line.
+Rank 2. Fixed.
 
 **Found** by an independent tester, a model.
 
@@ -8,6 +8,6 @@ Rank 2. Fixed, but for the last line.
 
 **Fix.** It begins with the coins of the copies' wallets that a source shows as unspent.
 
-**Left.** If an incoming HTLC is lost for want of a coin, the last line blames a preimage that did not show.
+An incoming HTLC that was lost for want of a coin was then blamed on a preimage that did not show. The last line now says that the peer took it back first.
 
-**Test.** `the_unspent_coins_of_a_copys_wallet_count_without_their_blocks`.
+**Tests.** `the_unspent_coins_of_a_copys_wallet_count_without_their_blocks` and `an_htlc_that_is_lost_for_want_of_a_coin_is_not_blamed_on_its_preimage`.

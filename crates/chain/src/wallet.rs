@@ -37,14 +37,20 @@ pub fn descriptors(seed: &[u8; 32], network: Network) -> [String; 2] {
     })
 }
 
-/// The keys of all the wallet's addresses for change, and then of as many for deposits.
-pub fn first_keys(seed: &[u8; 32], network: Network) -> Vec<SecretKey> {
+/// The keys of all the wallet's addresses for change, and then of its first so many for `deposits`.
+pub fn first_keys(seed: &[u8; 32], network: Network, deposits: u32) -> Vec<SecretKey> {
     let wallet = Wallet::load(seed, network, &State::default());
-    let places = |keychain| (0..CHANGE_ADDRESSES).map(move |index| (keychain, index));
-    KEYCHAINS.into_iter().rev().flat_map(places).map(|place| wallet.derive(place).0).collect()
+    let change = (0..CHANGE_ADDRESSES).map(|index| (KeychainKind::Internal, index));
+    let places = change.chain((0..deposits).map(|index| (KeychainKind::External, index)));
+    places.map(|place| wallet.derive(place).0).collect()
 }
 
 impl State {
+    /// How many addresses for deposits the wallet has given out, or seen paid.
+    pub fn deposit_addresses(&self) -> u32 {
+        self.revealed.max(self.books.used[0]).map_or(0, |last| last + 1)
+    }
+
     /// The confirmed transactions that the wallet keeps, which include those of all its coins.
     pub fn wallet_transactions(&self) -> impl Iterator<Item = &Transaction> {
         self.wallet.iter().flat_map(|(_, block)| &block.txdata)

@@ -27,6 +27,8 @@ pub struct Case {
     kind: Kind,
     /// The outputs that went to the address, or into an HTLC transaction of ours.
     won: HashSet<OutPoint>,
+    /// The payments whose preimages are known, among those of its HTLCs.
+    paid: HashSet<PaymentHash>,
     /// What the peer took after its delay.
     outwaited: Amount,
     has_history: bool,
@@ -49,6 +51,8 @@ pub enum Why {
     /// The same, and the peer's balance cannot be told from them.
     InNoCopyWithBalance,
     NoPreimage,
+    /// The preimage is known, and the peer's timeout confirmed first.
+    TakenBack,
     TooSmall,
     /// A cheat's delay has passed.
     TooLate,
@@ -95,9 +99,19 @@ impl Case {
             }))),
             None => Kind::Unknown { is_ours },
         };
-        let (terms, (won, outwaited, has_history)) = (terms.clone(), Default::default());
-        let mut case =
-            Case { terms, secrets, number, trail, versions, kind, won, outwaited, has_history };
+        let (terms, (won, paid, outwaited, has_history)) = (terms.clone(), Default::default());
+        let mut case = Case {
+            terms,
+            secrets,
+            number,
+            trail,
+            versions,
+            kind,
+            won,
+            paid,
+            outwaited,
+            has_history,
+        };
         case.explain(Vec::new());
         Some(case)
     }
@@ -184,6 +198,9 @@ impl Case {
             Some(Event::Settled { id: htlc.id, outcome: Outcome::Fulfilled(*preimage) })
         };
         for enforcer in &mut self.versions {
+            let is_known =
+                |it: &&IncomingHtlc| preimages.contains_key(&it.hash) || settle(it).is_some();
+            self.paid.extend(enforcer.channel().incoming().filter(is_known).map(|htlc| htlc.hash));
             let events = Vec::from_iter(enforcer.channel().incoming().filter_map(settle));
             if !events.is_empty() {
                 // `Channel::settle` would refuse one that was locked in only after the copy.
@@ -224,10 +241,11 @@ impl Case {
                 _ if claimed.contains(&at) || self.won.contains(&at) => return None,
                 Kind::Known(htlcs) => match htlcs.get(&at)? {
                     (Direction::Incoming, _, hash) if undone.contains(hash) => return None,
-                    (Direction::Incoming, expiry, _) => {
-                        let is_paid = is_spent && self.trail.spends[&at].preimage.is_some();
-                        (!is_paid).then_some((Why::NoPreimage, Some(*expiry)))?
-                    }
+                    (Direction::Incoming, expiry, hash) => match self.trail.spends.get(&at) {
+                        Some(spend) if spend.preimage.is_some() => return None,
+                        Some(_) if self.paid.contains(hash) => (Why::TakenBack, None),
+                        _ => (Why::NoPreimage, Some(*expiry)),
+                    },
                     (Direction::Outgoing, ..) => return None,
                 },
                 Kind::Revoked if is_spent => return None,

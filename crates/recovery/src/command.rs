@@ -15,7 +15,7 @@ use picket_log::Gate;
 use crate::case::Why;
 use crate::claimer::Claims;
 use crate::old_data::OldData;
-use crate::purse::Purse;
+use crate::purse::{self, Purse};
 use crate::scan::{Scan, Standing};
 use crate::sweeper::Sweeper;
 use crate::{ChannelList, Damaged, asker, guard};
@@ -102,7 +102,7 @@ fn close_all(config: &Config, network: Network, args: CloseAll) -> Result<()> {
 
     // No state is left that could be stale, so there is no lease to hold.
     let (gate, _keeper) = Gate::detached();
-    let purse = Purse::new(&picket_chain::first_keys(config.seed()?.expose(), network));
+    let purse = Purse::of(config.seed()?.expose(), network, old.deposit_addresses());
     let wallet = Address::from_script(&purse.script, network)?;
     let mut scan =
         Scan::new((&list, &old, &keys, &to), purse, &config.chain, network, gate.clone())?;
@@ -120,6 +120,8 @@ fn close_all(config: &Config, network: Network, args: CloseAll) -> Result<()> {
             if standing.is_done {
                 let mismatched = scan.sweeper.mismatched_channels().count();
                 let is_whole = damaged.is_empty() && mismatched == 0 && standing.behind.is_none();
+                let range = purse::range(old.deposit_addresses());
+                println!("Give the wallet's import a `range` of at least {range}.");
                 print!("{}", last_words(&list, &scan.sweeper, &standing.claims, is_whole));
                 ensure!(
                     damaged.is_empty(),
@@ -224,6 +226,10 @@ pub(crate) fn last_words(
                 "outputs that the old data cannot claim, of which one may be the peer's balance"
             }
             Why::NoPreimage => "HTLCs offered to us whose preimages did not show in time",
+            Why::TakenBack => {
+                "HTLCs offered to us whose preimages are known, but which the peer took back before \
+                 a claim confirmed"
+            }
             Why::TooSmall => "outputs too small to pay for their claim",
             Why::TooLate => "a revoked commitment, whose delay passed before the penalty",
         };

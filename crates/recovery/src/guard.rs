@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
-use std::net::{IpAddr, SocketAddr, TcpStream, ToSocketAddrs};
+use std::net::{
+    IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, TcpStream, ToSocketAddrs, UdpSocket,
+};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,7 +21,7 @@ const HUNG_UP: [ErrorKind; 3] =
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Answer {
     Accepted,
-    /// Accepted, with a certificate that this cluster's authority did not issue.
+    /// Accepted, but by no instance of this cluster's.
     Foreign,
     Refused,
     Silent,
@@ -57,6 +59,25 @@ fn handshake_error(
     connection.complete_io(stream).err()
 }
 
+/// A failed handshake on the peers' port says nothing, and a firewall may hide the other ports. But on
+/// this very machine the kernel knows: an instance holds its mesh port for as long as it runs.
+fn knock_for_peers(address: SocketAddr, mesh_port: u16) -> Answer {
+    let is_here = || {
+        let route = UdpSocket::bind((any_address(address), 0))?;
+        route.connect(address)?;
+        io::Result::Ok(address.ip().is_loopback() || route.local_addr()?.ip() == address.ip())
+    };
+    let is_free = || TcpListener::bind((any_address(address), mesh_port)).is_ok();
+    match knock(address, None) {
+        Answer::Accepted if is_here().unwrap_or(false) && is_free() => Answer::Foreign,
+        answer => answer,
+    }
+}
+
+fn any_address(like: SocketAddr) -> IpAddr {
+    if like.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() }
+}
+
 /// The port that shows a running node, unless the TLS ports show that it is another cluster's.
 fn running(answers: [Answer; 4]) -> Option<usize> {
     let is_another_node = answers[..2].contains(&Answer::Foreign);
@@ -81,6 +102,9 @@ pub fn ensure_stopped(config: &Config, silent_hosts_are_off: bool) -> Result<()>
     let floating = config.cluster.floating_address.map(|floating| at(floating.ip));
     let (tls, mesh_and_api) = (config.tls().ok(), &hosts[0].1[..2]);
     judge(&hosts, floating, silent_hosts_are_off, |at| {
+        if at.port() == config.ports.of(Service::Peers) {
+            return knock_for_peers(at, config.ports.of(Service::NodeMesh));
+        }
         let has_tls = mesh_and_api.iter().any(|it| it.port() == at.port());
         knock(at, tls.as_ref().filter(|_| has_tls).map(|tls| &tls.mutual_client))
     })
@@ -118,8 +142,6 @@ fn judge(
 
 #[cfg(test)]
 mod tests {
-    use std::net::Ipv4Addr;
-
     use super::*;
 
     /// The TLS identity of a new cluster's first host.
@@ -161,8 +183,19 @@ mod tests {
     }
 
     #[test]
+    fn another_program_on_this_machines_peers_port_is_not_this_node_unless_the_mesh_port_is_held() {
+        let [peers, mesh] =
+            [1, 2].map(|n| TcpListener::bind((Ipv4Addr::new(127, 0, 0, n), 0)).unwrap());
+        let [peers_at, mesh_at] = [&peers, &mesh].map(|it| it.local_addr().unwrap());
+        assert_eq!(knock_for_peers(peers_at, mesh_at.port()), Answer::Accepted);
+        // Port 0 can always be had.
+        let answer = knock_for_peers(peers_at, 0);
+        assert_eq!(running([Answer::Refused, Answer::Refused, Answer::Refused, answer]), None);
+    }
+
+    #[test]
     #[should_panic(expected = "known bug drill 5")]
-    fn another_program_on_the_peers_port_is_not_this_node() {
+    fn nor_is_one_on_another_machines() {
         let answers = [Answer::Refused, Answer::Refused, Answer::Refused, Answer::Accepted];
         assert_eq!(running(answers), None, "known bug drill 5");
     }

@@ -88,6 +88,11 @@ impl OldData {
         self.0.iter().flat_map(|copy| copy.state.chain.wallet_transactions())
     }
 
+    /// The most addresses for deposits that any copy's wallet had given out.
+    pub fn deposit_addresses(&self) -> u32 {
+        self.0.iter().map(|copy| copy.state.chain.deposit_addresses()).max().unwrap_or(0)
+    }
+
     /// The channel as each copy has it.
     pub fn versions(&self, key: ChannelKey) -> Vec<&Channel> {
         self.0.iter().filter_map(|copy| Some(&copy.state.router.link(key)?.channel)).collect()

@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, HashMap};
 
 use bitcoin::secp256k1::{PublicKey, SecretKey};
 use bitcoin::transaction::predict_weight;
-use bitcoin::{Amount, CompressedPublicKey, OutPoint, ScriptBuf, Transaction, TxOut, Weight};
+use bitcoin::{
+    Amount, CompressedPublicKey, Network, OutPoint, ScriptBuf, Transaction, TxOut, Weight,
+};
 use picket_channel::curve;
 use picket_onchain::{Bid, Claim, Input};
 
@@ -16,6 +18,13 @@ const LEAST_PART: Amount = Amount::from_sat(25_000);
 const MOST_PARTS: usize = 8;
 /// Anybody can send the wallet coins that are not worth their weight.
 const MOST_COINS: usize = 20;
+/// The node may have given out this many more addresses since its newest copy was made.
+const LATER_ADDRESSES: u32 = 10_000;
+
+/// How many addresses for deposits are searched, if the copies know of so many that were `given_out`.
+pub fn range(given_out: u32) -> u32 {
+    given_out.saturating_add(LATER_ADDRESSES)
+}
 
 pub struct Purse {
     keys: HashMap<ScriptBuf, (SecretKey, PublicKey)>,
@@ -27,6 +36,11 @@ pub struct Purse {
 }
 
 impl Purse {
+    /// The wallet of this seed.
+    pub fn of(seed: &[u8; 32], network: Network, given_out: u32) -> Purse {
+        Purse::new(&picket_chain::first_keys(seed, network, range(given_out)))
+    }
+
     /// Watches the addresses of these keys. The first takes the change.
     pub fn new(keys: &[SecretKey]) -> Purse {
         let entry = |key: &SecretKey| {

@@ -37,7 +37,7 @@ fn recover(
     closes.iter().for_each(|tx| _ = claimer.connect(NOW, tx));
     let coin = TxOut { value: Amount::ONE_BTC, script_pubkey: purse().script };
     claimer.connect(NOW, &spend(OutPoint::null(), vec![coin; 8]));
-    let market = Market::logged(Feerates::default());
+    let (market, mut spent) = (Market::logged(Feerates::default()), BTreeSet::new());
     for tip in
         [NOW, EXPIRY, NOW.plus(2016)].into_iter().flat_map(|it| [0, 10, 20, 30].map(|n| it.plus(n)))
     {
@@ -57,8 +57,9 @@ fn recover(
             return (taken, progress);
         }
         for tx in claims {
-            let mut claimed = tx.input.iter().filter(|it| it.witness.len() > 2);
-            assert!(claimed.all(|it| taken.insert(it.previous_output)), "claims conflict");
+            assert!(tx.input.iter().all(|it| spent.insert(it.previous_output)), "claims conflict");
+            let claimed = tx.input.iter().filter(|it| it.witness.len() > 2);
+            taken.extend(claimed.map(|it| it.previous_output));
             claimer.connect(tip.plus(1), &tx);
         }
     }

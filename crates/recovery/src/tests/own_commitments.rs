@@ -5,8 +5,9 @@ use std::sync::Arc;
 use picket_onchain::{Feerates, Market};
 
 use super::copies::{list_of, output};
-use super::histories::{EXPIRY, NOW, Pair, US, back_up};
+use super::histories::{EXPIRY, NOW, PEER, Pair, US, back_up};
 use super::*;
+use crate::case::{Case, Why};
 use crate::claimer::Claimer;
 
 /// Our commitment has confirmed, with outgoing HTLCs of these amounts.
@@ -82,7 +83,6 @@ fn a_claim_takes_no_coin_from_an_unconfirmed_withdrawal_and_asks_for_more_if_it_
 
 #[test]
 fn the_commitment_of_a_peer_that_copied_our_payment_key_is_not_taken_for_ours() {
-    use crate::case::{Case, Why};
     let (list, _) = one_channel();
     let (mut terms, mut close) =
         (list.channels[&KEY].terms.clone(), peers_commitment(&list, 500_000));
@@ -100,4 +100,34 @@ fn the_unspent_coins_of_a_copys_wallet_count_without_their_blocks() {
     purse.inherit([&old].into_iter(), |_| vec![Some(coin(30_000)), None]);
     purse.forget_chain();
     assert_eq!(Vec::from_iter(purse.coins().iter().map(|it| it.outpoint)), [first_output(&old)]);
+}
+
+#[test]
+fn coins_count_at_each_address_that_a_copy_knows_of_and_at_later_ones() {
+    let (seed, network, given_out) = ([7; 32], bitcoin::Network::Regtest, 600);
+    let mut purse = Purse::of(&seed, network, given_out);
+    let keys = picket_chain::first_keys(&seed, network, given_out + 10_000);
+    for key in keys.iter().rev().step_by(10_000) {
+        let coin = TxOut { value: Amount::ONE_BTC, script_pubkey: Purse::new(&[*key]).script };
+        assert!(purse.connect(&spend(OutPoint::null(), vec![coin])));
+    }
+    assert_eq!(purse.coins().len(), 2);
+}
+
+#[test]
+fn an_htlc_that_is_lost_for_want_of_a_coin_is_not_blamed_on_its_preimage() {
+    let mut pairs = [Pair::open(1)];
+    pairs[0].offer(PEER, 1, 70_000);
+    pairs[0].rest();
+    let close = pairs[0].commitment(US);
+    pairs[0].settle(US, 1);
+    let old = Arc::new(crate::old_data::OldData::of(vec![back_up(&pairs)]));
+    let (list, keys, to) = (list_of(&pairs), keys(), to());
+    let mut claimer = Claimer::new(&list, &old, &keys, &to, purse());
+    claimer.connect(NOW, &close);
+    assert!(claims(&mut claimer, 0, &[]).is_empty());
+    assert_eq!(claimer.progress(EXPIRY).unfunded.to_sat(), 70_000);
+    claimer.connect(EXPIRY.plus(1), &spend(output(&close, 70_000).unwrap(), Vec::new()));
+    let lost = ((ChannelKey(1), Why::TakenBack), Amount::from_sat(70_000));
+    assert_eq!(claimer.progress(EXPIRY.plus(10)).given_up, [lost].into());
 }
