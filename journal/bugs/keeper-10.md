@@ -13,4 +13,5 @@ in two runs of two, probably for want of that room. That is worse than a report 
 
 **Cost.** On such a disk a report can take twice as long. One that outlasts every fold runs until its caller hangs up.
 
-**Test.** `a_query_whose_files_are_deleted_under_it_is_answered_from_their_successors`. It replaces a test that asked for the failed attempt.
+**Test.** `a_query_whose_files_are_deleted_under_it_is_answered_from_their_successors`. It replaces a test that asked for the failed attempt, and now has a merge delete runs that the query needs.
+`the_api_reads_the_history_only_through_queries_that_outlast_a_fold` holds every report to that path.

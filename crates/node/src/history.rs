@@ -49,10 +49,22 @@ impl Historian {
 
     /// Repeats a query that fails while the history is folded further, since a disk with little room
     /// deletes replaced files at once. Each `attempt` takes its own snapshot.
-    pub fn despite_folding<T, E>(&self, mut attempt: impl FnMut() -> Result<T, E>) -> Result<T, E> {
+    pub fn despite_folding<T, E>(
+        &self,
+        attempt: impl FnMut(&Archive) -> Result<T, E>,
+    ) -> Result<T, E> {
+        self.repeat(attempt, Result::is_ok)
+    }
+
+    /// Repeats even one that succeeds. A write-off would take the files that were replaced under it for lost.
+    pub fn between_folds<T>(&self, attempt: impl FnMut(&Archive) -> T) -> T {
+        self.repeat(attempt, |_| false)
+    }
+
+    fn repeat<T>(&self, mut attempt: impl FnMut(&Archive) -> T, holds: impl Fn(&T) -> bool) -> T {
         loop {
-            let (before, outcome) = (self.look(History::manifest_root), attempt());
-            if outcome.is_ok() || self.look(History::manifest_root) == before {
+            let (before, outcome) = (self.look(History::manifest_root), attempt(&self.archive));
+            if holds(&outcome) || self.look(History::manifest_root) == before {
                 return outcome;
             }
         }
@@ -68,7 +80,7 @@ impl Historian {
 mod tests {
     use std::io;
 
-    use picket_history::{Change, Entry, Grace, OtherHosts};
+    use picket_history::{Change, Entry, Forward, Grace, OtherHosts};
 
     use super::*;
 
@@ -80,9 +92,13 @@ mod tests {
         }
     }
 
+    /// Eight of these are merged.
     fn fold_and_sweep(historian: &Historian) {
         let apply = |change| History::apply(&mut historian.state.lock(), change);
         let filler = Entry::RetiredHtlc { channel: 0, htlc: vec![0xff; 1 << 20] };
+        let forward =
+            Forward { unix_ms: 1, incoming_scid: 2, outgoing_scid: 3, amount_msat: 4, fee_msat: 5 };
+        apply(Change::Add(Entry::Forward(forward)));
         std::iter::repeat_n(Change::Add(filler), 8).for_each(apply);
         historian.archive.save(&historian.snapshot()).unwrap();
         let saved = Change::Saved(historian.look(History::tip).number);
@@ -91,8 +107,8 @@ mod tests {
         historian.archive.sweep(&historian.snapshot(), Grace::NONE).unwrap();
     }
 
-    #[test]
-    fn a_query_whose_files_are_deleted_under_it_is_answered_from_their_successors() {
+    /// Gives a query, the first time, a history whose files a fold has just replaced.
+    fn overtaken() -> (tempfile::TempDir, Historian, impl FnMut(&Historian) -> History) {
         let folder = tempfile::tempdir().unwrap();
         let historian = Historian {
             state: Some(History::default()).into(),
@@ -100,15 +116,32 @@ mod tests {
             archived: 0.into(),
             last_step: Ok(None).into(),
         };
-        fold_and_sweep(&historian);
-        let mut failures = 0;
-        let earned = historian.despite_folding(|| {
+        (0..7).for_each(|_| fold_and_sweep(&historian));
+        let mut is_first = true;
+        let snapshot = move |historian: &Historian| {
             let history = historian.snapshot();
-            if failures == 0 {
-                fold_and_sweep(&historian);
+            if std::mem::take(&mut is_first) {
+                fold_and_sweep(historian);
             }
-            historian.archive.earned_msat(&history, 0).inspect_err(|_| failures += 1)
+            history
+        };
+        (folder, historian, snapshot)
+    }
+
+    #[test]
+    fn a_query_whose_files_are_deleted_under_it_is_answered_from_their_successors() {
+        let ((_folder, historian, mut snapshot), mut failures) = (overtaken(), 0);
+        let earned = historian.despite_folding(|archive| {
+            archive.earned_msat(&snapshot(&historian), 0).inspect_err(|_| failures += 1)
         });
-        assert_eq!((earned.unwrap(), failures), (0, 1));
+        assert_eq!((earned.unwrap(), failures), (40, 1));
+    }
+
+    #[test]
+    fn a_write_off_that_a_fold_overtakes_gives_up_nothing() {
+        let (_folder, historian, mut snapshot) = overtaken();
+        let write_off =
+            historian.between_folds(|archive| archive.write_off(&snapshot(&historian), 0, |_| 0));
+        assert_eq!(write_off.unwrap().losses, []);
     }
 }

@@ -41,3 +41,15 @@ fn modules_form_layers() {
     }
     assert!(modules.is_empty(), "these are in a circle, or import one: {modules:#?}");
 }
+
+/// `Historian` lends the archive to a query, and repeats one whose files a fold has deleted.
+#[test]
+fn the_api_reads_the_history_only_through_queries_that_outlast_a_fold() {
+    let api = source(concat!(env!("CARGO_MANIFEST_DIR"), "/src/api").as_ref());
+    assert!(api.contains(".despite_folding("));
+    let mut after_name = api.split(".archive").skip(1);
+    assert!(
+        after_name
+            .all(|rest| rest.starts_with(|letter: char| letter.is_alphanumeric() || letter == '_'))
+    );
+}

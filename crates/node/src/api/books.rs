@@ -38,10 +38,9 @@ fn in_transit_msat(holdings: &Holdings, books: &Books) -> i64 {
 
 impl Accounts for Ties {
     fn statement(&self, unix_ms: Range<u64>) -> Result<Statement, Failure> {
-        self.0.history.despite_folding(|| {
+        self.0.history.despite_folding(|archive| {
             let (worth, holdings, history) = self.count()?;
-            let books =
-                background::report(|| self.0.history.archive.books(&history, unix_ms.clone()));
+            let books = background::report(|| archive.books(&history, unix_ms.clone()));
             let books = books.map_err(refused)?;
             Ok(Statement { worth, in_transit_msat: in_transit_msat(&holdings, &books), books })
         })
@@ -50,10 +49,11 @@ impl Accounts for Ties {
     fn write_off(&self) -> Result<WriteOff, Failure> {
         let _turn = TURN.lock();
         self.0.hosts.ensure_up().map_err(refused)?;
-        let (worth, holdings, history) = self.count()?;
-        let owned_msat = |books: &Books| worth.total_msat() + in_transit_msat(&holdings, books);
-        let write_off = self.0.history.archive.write_off(&history, clock::unix_ms(), owned_msat);
-        let write_off = write_off.map_err(refused)?;
+        let write_off = self.0.history.between_folds(|archive| {
+            let (worth, holdings, history) = self.count()?;
+            let owned_msat = |books: &Books| worth.total_msat() + in_transit_msat(&holdings, books);
+            archive.write_off(&history, clock::unix_ms(), owned_msat).map_err(refused)
+        })?;
         if write_off.losses.is_empty() {
             return Err(refused("no segment of the history is lost on all three hosts"));
         }

@@ -115,9 +115,9 @@ impl Ties {
         &self,
         query: impl Fn(&Archive, &History) -> Result<T, picket_history::Error> + Sync,
     ) -> Result<T, Failure> {
-        self.0.history.despite_folding(|| {
+        self.0.history.despite_folding(|archive| {
             let history = self.committed(async { self.0.history.snapshot() })?;
-            background::report(|| query(&self.0.history.archive, &history)).map_err(refused)
+            background::report(|| query(archive, &history)).map_err(refused)
         })
     }
 }

@@ -98,14 +98,18 @@ impl Cashier {
         query: impl Fn(&Archive, &History) -> Result<T, picket_history::Error> + Send + 'static,
     ) -> Result<T, Failure> {
         let history = self.history.clone();
-        let pass = move || history.archive.summarize(&history.snapshot()).map_err(refused);
+        let pass = move || {
+            history
+                .despite_folding(|archive| archive.summarize(&history.snapshot()))
+                .map_err(refused)
+        };
         // A lookup that a gap bears on reports it.
         self.first_pass.get_or_init(async || _ = self.lookups.run(pass).await).await;
         let history = self.history.clone();
         self.lookups
             .run(move || {
                 history
-                    .despite_folding(|| query(&history.archive, &history.snapshot()))
+                    .despite_folding(|archive| query(archive, &history.snapshot()))
                     .map_err(refused)
             })
             .await
@@ -136,7 +140,7 @@ impl Cashier {
         let page = OwnPage { kind, indices, created_unix_s, only_paid, limit, from_end };
         let history = self.history.clone();
         let entries = self.lists.run(move || {
-            let list = || history.archive.own_page(&history.snapshot(), &page);
+            let list = |archive: &Archive| archive.own_page(&history.snapshot(), &page);
             background::report(|| history.despite_folding(list)).map_err(refused)
         });
         Ok(entries.await?.into_iter().map(T::from).collect())
