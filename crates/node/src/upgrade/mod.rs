@@ -137,9 +137,9 @@ fn check_others(config: &MemberConfig) -> Result<()> {
     picket_store::ensure_linked(&reports)?;
     let own = reports.iter().find(|(id, _)| *id == config.id).and_then(|(_, it)| it.as_ref().ok());
     ensure!(
-        !own.is_some_and(Report::is_healthy) || picket_store::is_founded(config.clone()),
-        "`data_dir`: {} does not hold the store that runs on this machine, so a restart would begin \
-         with an empty disk",
+        picket_store::is_founded(config.clone()) || own.is_some_and(Report::has_empty_disk),
+        "`data_dir`: {} does not hold this machine's store, so a restart would begin with an empty \
+         disk. If the disk is lost, start `picket-store`, and check again",
         config.data_dir.display()
     );
     let ask = |host| -> Result<Host, _> {

@@ -3,7 +3,7 @@
 use std::fs;
 
 use picket_lab::{Scenario, Setup};
-use picket_testbed::{Service, isolated};
+use picket_testbed::{Action, Fault, Service, Target, isolated};
 use serde_json::Value;
 
 use crate::{wait_for_rows, wait_for_standbys};
@@ -40,6 +40,13 @@ fn the_check_refuses_a_wrong_data_dir_a_dead_source_and_standbys_that_are_not_re
             await_verdict(words);
             fs::write(path(host), &sound).unwrap();
         }
+
+        let store =
+            scenario.testbed.inject(&[Fault::new(Target::Member(host), Action::Kill, 600.0)]);
+        set(host, ("data_dir", "/mistyped"));
+        await_verdict("`data_dir`");
+        fs::write(path(host), &sound).unwrap();
+        scenario.testbed.undo(store[0].id);
 
         // Once this host has the same fault, its restart is the cure.
         for (faulty, words) in [(other, "is not ready"), (host, "can restart")] {
