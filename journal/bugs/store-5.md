@@ -9,7 +9,7 @@ Rank 2. Fixed for a volume that is mounted late. Open for data that returns in a
 **Cause.** The parent remembers that its disk was empty. A volume that comes back cannot be told from a backup, which must not
 vote beside a host that lags.
 
-**Fix.** Each service notes in `learned/` which volume holds its folder. It does not start while that is not mounted and the folder is empty, so it has no empty start to remember.
+**Fix.** Each service notes in `learned/` which volume holds its folder. It does not start while that is not mounted, so it has no empty start to remember.
 `two_hosts_that_start_before_their_volumes_are_mounted_need_nobody` shows that.
 
 After an empty start the wait stays. `store status` and the runbook now say to restart `picket-store` where the original volume is back, and

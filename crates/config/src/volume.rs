@@ -1,8 +1,9 @@
-//! A service that had its data on a volume does not start on the empty folder beneath it.
+//! A service that had its data on a volume does not start on the folder beneath it, which is empty or old.
 //!
 //! A member that has started empty must treat whatever appears there as a backup, so two of them would wait for
 //! an operator. A start that waits for the volume is only a slow boot.
 
+use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
@@ -16,11 +17,10 @@ use crate::learned::{folder_of_copy, replace_file};
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 impl MemberConfig {
-    /// Returns once a service's data `folder` is on the volume that it last had, if any, or holds data anyway.
+    /// Returns once a service's data `folder`, and each folder in it, is on the volume that it last had, if any.
     pub fn await_volume(&self, folder: &Path) {
-        let name = folder.file_name().expect("a service's folder has a name");
-        let note = folder_of_copy(&self.path).join(name).with_extension("volume");
-        if let Some(volume) = missing_volume(folder, &note) {
+        let note = self.note_of(folder);
+        if let Some(volume) = self.missing_volume(folder) {
             tracing::error!(
                 "waiting for the volume at {} to be mounted. If this machine is to do without one, \
                  delete {}",
@@ -28,31 +28,73 @@ impl MemberConfig {
                 note.display()
             );
         }
-        while missing_volume(folder, &note).is_some() {
+        while self.missing_volume(folder).is_some() {
             thread::sleep(LOOK_EVERY);
         }
-        let saved = match folder.ancestors().find(|it| is_mount(it)) {
-            volume if volume == read(&note).as_deref() => Ok(()),
-            Some(volume) => replace_file(&note, &[volume.as_os_str().as_bytes(), b"\n"].concat()),
-            None => fs::remove_file(&note),
+        let inner = fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path());
+        let outer = folder.ancestors().find(|it| is_mount(it)).map(PathBuf::from);
+        let volumes = BTreeSet::from_iter(inner.filter(|it| is_mount(it)).chain(outer));
+        let lines = volumes.iter().flat_map(|it| [it.as_os_str().as_bytes(), b"\n"].concat());
+        let saved = match volumes.is_empty() {
+            _ if volumes == read(&note) => Ok(()),
+            false => replace_file(&note, &Vec::from_iter(lines)),
+            true => fs::remove_file(&note),
         };
         if let Err(error) = saved {
             tracing::warn!(%error, "cannot write {}", note.display());
         }
     }
+
+    /// The volume that a service with this `folder` waits for. A damaged note names no folder that is above
+    /// or in this one, and so is ignored.
+    pub fn missing_volume(&self, folder: &Path) -> Option<PathBuf> {
+        let is_near =
+            |it: &Path| it.parent() == Some(folder) || it.has_root() && folder.starts_with(it);
+        read(&self.note_of(folder)).into_iter().find(|it| is_near(it) && !is_mount(it))
+    }
+
+    fn note_of(&self, folder: &Path) -> PathBuf {
+        let name = folder.file_name().expect("a service's folder has a name");
+        folder_of_copy(&self.path).join(name).with_extension("volume")
+    }
 }
 
-fn read(note: &Path) -> Option<PathBuf> {
-    Some(OsStr::from_bytes(fs::read(note).ok()?.strip_suffix(b"\n")?).into())
-}
-
-/// A damaged note names no folder above this one, and so is ignored.
-fn missing_volume(folder: &Path, note: &Path) -> Option<PathBuf> {
-    let has_data = || fs::read_dir(folder).is_ok_and(|mut it| it.next().is_some());
-    read(note).filter(|it| it.has_root() && folder.starts_with(it) && !is_mount(it) && !has_data())
+fn read(note: &Path) -> BTreeSet<PathBuf> {
+    let text = fs::read(note).unwrap_or_default();
+    let lines = text.split_inclusive(|it| *it == b'\n').filter_map(|it| it.strip_suffix(b"\n"));
+    lines.map(|line| OsStr::from_bytes(line).into()).collect()
 }
 
 fn is_mount(path: &Path) -> bool {
     let device = |path: &Path| Some(fs::metadata(path).ok()?.dev());
     device(path).zip(path.parent().and_then(device)).is_some_and(|(own, above)| own != above)
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::init;
+
+    use super::*;
+
+    /// A link to another file system stands for the volume.
+    #[test]
+    fn a_volume_of_the_historys_own_is_awaited_whatever_lies_beneath_it() {
+        let (folder, volume) =
+            (tempfile::tempdir().unwrap(), tempfile::tempdir_in("/dev/shm").unwrap());
+        let hosts = [1, 2, 3].map(|n| [127, 0, 0, n].into());
+        let [config, ..] =
+            init::write(&init::Args::regtest(folder.path(), hosts, "http://127.0.0.1:1")).unwrap();
+        let (member, node, history) =
+            (config.member(), config.node_dir(), config.node_dir().join("history"));
+        fs::create_dir_all(&node).unwrap();
+        std::os::unix::fs::symlink(&volume, &history).unwrap();
+        member.await_volume(&node);
+        assert_eq!(member.missing_volume(&node), None);
+        fs::remove_file(&history).and_then(|()| fs::create_dir(&history)).unwrap();
+        assert_eq!(member.missing_volume(&node), Some(history.clone()));
+        fs::write(history.join("hashes"), "").unwrap();
+        assert_eq!(member.missing_volume(&node), Some(history));
+        fs::remove_file(member.note_of(&node)).unwrap();
+        assert_eq!(member.missing_volume(&node), None);
+    }
 }

@@ -12,6 +12,9 @@ pub fn keep(config: &MemberConfig, parcel: &[u8]) -> io::Result<()> {
     if !config.node_dir().join("mark").try_exists()? {
         return Err(io::Error::other("no instance has run on this folder"));
     }
+    if config.missing_volume(&config.node_dir()).is_some() {
+        return Err(io::Error::other("the history's volume is not mounted"));
+    }
     let folder = config.node_dir().join("history");
     let DiskSpace { free_bytes, total_bytes } = DiskSpace::under(&folder)?;
     if free_bytes < kept_free_bytes(total_bytes, config.store.quota_mb << 20) {
