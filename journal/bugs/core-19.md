@@ -6,7 +6,7 @@ No fix is possible.
 
 **Two disks that go back unnoticed, or memory that does.** A write is on two hosts. If both return to their state before it, all three are as in a run without that write, which must go on. The members
 report doubt whenever they cannot rule that out ([quota 2](quota-2.md)): the model's `any_two_restarts_on_any_disks_hide_no_loss`. Memory that goes back defeats that too, and then only marks and peers can tell, or
-[the hypervisor](restored-machine-keeps-its-memory.md).
+[a member that has heard it since, or the hypervisor](restored-machine-keeps-its-memory.md).
 
 **A false `confirm` or `override`.** A host that is off and one that is cut off from both others look alike. Both are refused if either host can reach the third ([store 7](store-7.md)), and neither makes a member sure
 (`doubt::an_operators_word_is_reported`).

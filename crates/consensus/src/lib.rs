@@ -10,6 +10,7 @@
 //! |---|---|
 //! | Nothing from an earlier process of a member counts again | `sessions.rs`, `crash_vector.rs`, `member/peers.rs` |
 //! | A member votes as if its disk had forgotten nothing | `recovery.rs` |
+//! | A process whose memory has gone back learns so from the others | `tally.rs` |
 //! | Witnesses may answer for the missing members | `pact.rs`, `member/promising.rs` |
 //! | If the store may have lost a write, it says so before it takes another | `doubt.rs` |
 //! | Quorums meet while the members change | `change.rs`, `member/changing.rs` |
@@ -37,6 +38,7 @@ pub mod pact;
 pub mod recovery;
 mod sessions;
 mod settings;
+pub mod tally;
 mod transfer;
 
 pub use clients::{Call, ClientId};

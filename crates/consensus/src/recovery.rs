@@ -82,6 +82,11 @@ impl Memory {
         self.is_sure
     }
 
+    /// Whether the process took its disk to have lost something.
+    pub fn has_forgotten(&self) -> bool {
+        self.has_forgotten
+    }
+
     /// The pact that bound the process.
     pub fn pact(&self) -> Option<Pact> {
         self.pact.filter(|_| !sabotaged("parent_forgets_pact"))

@@ -81,6 +81,26 @@ impl Quorum {
         self.hosts[id.index()].known_roster = 0;
     }
 
+    /// Whether this machine alone knows that a former roster is over, of whose disks a quorum has forgotten.
+    /// No store withstands the loss of that knowledge: see `they_also_wait_until_then`.
+    pub(crate) fn is_last_to_know(&self, id: MemberId) -> bool {
+        self.former.iter().any(|voters| {
+            let machine = |seat: MemberId| {
+                let both = [Some(&self.hosts[seat.index()]), self.aside[seat.index()].as_ref()];
+                both.into_iter()
+                    .flatten()
+                    .find(|it| it.generation == voters.generations[seat.index()])
+            };
+            let such = |test: &dyn Fn(&Host) -> bool| {
+                voters.members().filter(|seat| machine(seat).is_some_and(test))
+            };
+            self.hosts[id.index()].generation == voters.generations[id.index()]
+                && voters.members().contains(id)
+                && such(&|it| it.known_roster <= voters.version) == voters.members().without(id)
+                && voters.is_quorum(such(&|it| it.has_forgotten))
+        })
+    }
+
     fn swap(&mut self, id: MemberId) -> bool {
         let Some(other) = &mut self.aside[id.index()] else { return false };
         tracing::info!(now = ?self.now, %id, ?other.generation, "takes the seat");
@@ -118,7 +138,7 @@ impl Quorum {
             self.mark("changes of members");
         }
         self.wanted.take_if(|_| roster.goal != self.roster.goal);
-        self.roster = roster;
+        self.former.push(std::mem::replace(&mut self.roster, roster).voters);
     }
 
     /// The seats whose disks have forgotten. One that is to change hands counts from the first request.

@@ -59,7 +59,7 @@ impl Quorum {
             return self.order(id, Order::Leave).expect("a member can always leave");
         }
         self.stop_regardless(id, how, if may_forget { disk } else { Disk::Sound }, down);
-        if disk != Disk::Sound {
+        if disk != Disk::Sound && !self.is_last_to_know(id) {
             self.forget_roster(id);
         }
     }
@@ -110,6 +110,24 @@ impl Quorum {
         self.at(self.now + down, Event::Start(id));
     }
 
+    /// Puts a running member's whole machine back, with its memory. The `snapshot` is an earlier moment of the same run.
+    pub fn revert(&mut self, id: MemberId, mut snapshot: Self) {
+        let old = snapshot.hosts[id.index()].process_id().expect("it ran");
+        self.members().without(id).iter().for_each(|peer| snapshot.hang_up(old, peer));
+        let is_own = |event: &Event| event.process().is_some_and(|it| it.member == id);
+        self.events.retain(|_, event| !is_own(event));
+        let local = snapshot
+            .events
+            .into_values()
+            .filter(|it| is_own(it) && !matches!(it, Event::Packet(..)));
+        local.for_each(|event| self.at(self.now, event));
+        self.hosts[id.index()] = std::mem::take(&mut snapshot.hosts[id.index()]);
+        self.process(old).is_reverted = true;
+        for peer in self.members().without(id).iter() {
+            self.hosts[peer.index()].process_id().inspect(|it| _ = self.forget_link(*it, id));
+        }
+    }
+
     /// Changes `from` to `to` in a stopped member's log, where no checksum will notice.
     pub fn forge(&mut self, id: MemberId, from: &[u8], to: &[u8]) {
         self.hosts[id.index()].disk.forge(from, to);
@@ -157,9 +175,15 @@ impl Quorum {
             |it: &Status| it.hears.len() + 1 == count && (it.waiting.is_none() || waits(it));
         // A power loss can undo an override before those two have been written to.
         let is_repeat = self.marks.contains_key(OVERRIDDEN);
-        let is_unwritten = |it: &Status| it.term <= 1 || (is_repeat && it.revision.0 <= 1);
+        let is_unwritten = |it: &Status| {
+            it.term <= 1
+                || (is_repeat && it.revision.0 <= 1)
+                || self.hosts[it.id.index()].is_doubted_as_new
+        };
         let seems_lost = |it: &Status| is_unwritten(it) || self.hosts[it.id.index()].has_forgotten;
-        if (1..quorum).contains(&self.hosts.iter().filter(|host| host.has_forgotten).count())
+        // A machine that was replaced is no part of a new store, and may hide the best disk.
+        if self.members().iter().all(|id| !self.is_retired(id))
+            && (1..quorum).contains(&self.hosts.iter().filter(|host| host.has_forgotten).count())
             && all().filter(hears_all).count() == count
             && all().filter(seems_lost).count() >= quorum
             && all().filter(waits).count() >= if is_repeat { 1 } else { 2 }

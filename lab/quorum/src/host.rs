@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use picket_consensus::tally::Tally;
 use picket_consensus::{Call, Damage, Effect, Member, Memory, Settings, TICK};
 use picket_kv::{Freshness, Generation, MemberId, PerMember, Phase, Request, Response};
 use rand::Rng;
@@ -21,6 +22,9 @@ pub(crate) struct ProcessId {
 pub(crate) struct Process {
     pub id: ProcessId,
     pub member: Member,
+    pub tally: Tally,
+    /// Whether its memory has gone back.
+    pub is_reverted: bool,
     pub links: PerMember<Link>,
     pub frozen_until: Duration,
     pub backlog: VecDeque<Event>,
@@ -40,6 +44,8 @@ pub(crate) struct Host {
     pub known_roster: u32,
     /// Whether its disk has forgotten something, and the member has not been whole since.
     pub has_forgotten: bool,
+    /// Whether the member took its disk for lost before that had seen an election, and still does.
+    pub is_doubted_as_new: bool,
     pub down_until: Duration,
     /// How long the next start takes to read all but the end of the log, and how many committed
     /// entries that end has.
@@ -106,6 +112,8 @@ impl Quorum {
         host.process = Some(Process {
             id: process,
             member,
+            tally: Tally::new(start),
+            is_reverted: false,
             links: Default::default(),
             frozen_until: Duration::ZERO,
             backlog: VecDeque::new(),
@@ -166,7 +174,17 @@ impl Quorum {
         for effect in effects {
             let host = &mut self.hosts[id.index()];
             match effect {
-                Effect::Remember(memory) => host.memory = memory,
+                Effect::Remember(memory) => {
+                    if memory.floor().map(|it| it.term) != host.memory.floor().map(|it| it.term) {
+                        tracing::info!(now = ?self.now, %id, floor = ?memory.floor(), "has a floor");
+                    }
+                    host.is_doubted_as_new =
+                        match [host.memory, memory].map(|it| it.has_forgotten()) {
+                            [false, true] => host.disk.load().hard.term <= 1,
+                            [_, still] => still && host.is_doubted_as_new,
+                        };
+                    host.memory = memory;
+                }
                 Effect::Send(to, frame) => self.send_frame(from, to, frame),
                 Effect::Write(write) => {
                     self.history.check_entries(&write.entries);
@@ -198,7 +216,10 @@ impl Quorum {
         self.begin_sync(from);
         self.follow_roster(id);
         let (mut floors, voters) = (PerMember::default(), self.roster.voters);
-        voters.members().iter().for_each(|id| floors[id.index()] = self.newest(id).memory.floor());
+        // A reverted machine's floor is too low until it has found out. Only a loss shows that it has not.
+        let is_sound = |id| !self.newest(id).process.as_ref().is_some_and(|it| it.is_reverted);
+        let sound = voters.members().filter(is_sound);
+        sound.iter().for_each(|id| floors[id.index()] = self.newest(id).memory.floor());
         self.history.check_floors(applied, floors, voters);
         let host = &mut self.hosts[id.index()];
         let process = host.process.as_mut().expect("it runs");

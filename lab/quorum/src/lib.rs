@@ -55,6 +55,21 @@ enum Event {
     Reseat(MemberId),
 }
 
+impl Event {
+    /// The process that it is for.
+    fn process(&self) -> Option<ProcessId> {
+        match self {
+            Self::Start(_) | Self::Isolate(..) | Self::Forget(_) | Self::Reseat(_) => None,
+            Self::Tick(id)
+            | Self::Synced(id)
+            | Self::Saved(id, _)
+            | Self::Loaded(id, ..)
+            | Self::Packet(id, _)
+            | Self::Request(id, ..) => Some(*id),
+        }
+    }
+}
+
 /// The members, and the time that they live in.
 pub struct Quorum {
     /// What has happened since this was last emptied.
@@ -71,6 +86,8 @@ pub struct Quorum {
     hosts: PerMember<Host>,
     /// The last that any member has applied.
     roster: Roster,
+    /// Those before it.
+    former: Vec<picket_kv::Voters>,
     /// A seat's other machine, old or new. It stands still until it [swaps](Self::swap) places.
     aside: PerMember<Option<Host>>,
     /// The change that a storm keeps asking for.
@@ -101,6 +118,7 @@ impl Quorum {
             events: BTreeMap::new(),
             serial: 0,
             roster: changes::founding(settings.members),
+            former: Vec::new(),
             settings,
             aside: Default::default(),
             wanted: None,
@@ -247,12 +265,7 @@ impl Quorum {
             Event::Reseat(id) => return self.reseat(*id),
             Event::Isolate(id, longest) => return self.isolate(*id, *longest),
             Event::Forget(id) => return self.stop(*id, Stop::PowerLoss, Disk::Old, ms(20)),
-            Event::Tick(id)
-            | Event::Synced(id)
-            | Event::Saved(id, _)
-            | Event::Loaded(id, ..)
-            | Event::Packet(id, _)
-            | Event::Request(id, ..) => *id,
+            _ => event.process().expect("the rest are for one"),
         };
         let aside = self.aside[id.member.index()].as_mut().and_then(|host| host.process.as_mut());
         if let Some(process) = aside.filter(|process| process.id == id) {

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use picket_consensus::tally::{Count, Counts};
 use picket_consensus::{Frame, SessionId, TICK};
 use picket_kv::{MemberId, PerMember};
 use rand::Rng;
 
-use crate::host::ProcessId;
-use crate::{Event, Quorum, ms};
+use crate::host::{Host, Process, ProcessId};
+use crate::{Disk, Event, Quorum, Stop, ms};
 
 const DIAL_EVERY: Duration = ms(30);
 const PROGRESS_EVERY: Duration = ms(20);
@@ -20,7 +21,8 @@ pub(crate) struct Packet {
 }
 
 enum Content {
-    Open,
+    /// With the sender's counts, and the version of the roster that it knows.
+    Open(Counts, u32),
     Frame(Box<Frame>),
     /// Some more of a frame that is slow to pass.
     Progress,
@@ -31,6 +33,8 @@ struct Connection {
     ends: [ProcessId; 2],
     /// For each end: its number for the connection, once it has seen it open.
     sessions: [Option<SessionId>; 2],
+    /// For each end: how many frames it has received.
+    counts: [Option<Count>; 2],
     /// For each end: when the last packet sent to it arrives.
     arrivals: [Duration; 2],
 }
@@ -59,21 +63,34 @@ pub(crate) struct Network {
 impl Quorum {
     pub(crate) fn send_frame(&mut self, from: ProcessId, to: MemberId, frame: Frame) {
         if let Some(connection) = self.link(from, to).connection {
+            self.process(from).tally.note_sent(to);
             self.send(from, connection, Content::Frame(Box::new(frame)));
         }
     }
 
     pub(crate) fn receive(&mut self, at: ProcessId, Packet { connection, content }: Packet) {
         let (now, session) = (self.now, SessionId(self.next_serial()));
-        let Connection { ends, sessions, .. } = &mut self.network.connections[connection];
+        let is_retired = self.is_retired(at.member);
+        let Connection { ends, sessions, counts, .. } = &mut self.network.connections[connection];
         let end = usize::from(ends[1] == at);
         let peer = ends[1 - end].member;
-        let process = self.hosts[at.member.index()].process.as_mut().expect("it runs");
+        let Host { process, known_roster, .. } = &mut self.hosts[at.member.index()];
+        let process = process.as_mut().expect("it runs");
         let (member, link) = (&mut process.member, &mut process.links[peer.index()]);
         let session = *sessions[end].get_or_insert(session);
         let is_current = link.connection == Some(connection);
         match content {
-            Content::Open => {
+            Content::Open(theirs, roster) => {
+                let Ok(count) = process.tally.compare(peer, &theirs) else {
+                    self.history
+                        .require(process.is_reverted, "a sound process takes itself for reverted");
+                    return self.stop_regardless(at.member, Stop::PowerLoss, Disk::Sound, ms(10));
+                };
+                counts[end] = Some(count);
+                if !is_retired {
+                    *known_roster = roster.max(*known_roster);
+                    member.handle_roster(*known_roster);
+                }
                 assert!(member.handle_connected(peer, session), "each session is the latest");
                 link.heard = now;
                 if let Some(old) = link.connection.replace(connection) {
@@ -82,6 +99,7 @@ impl Quorum {
             }
             Content::Frame(frame) => {
                 link.heard = if is_current { now } else { link.heard };
+                counts[end].iter_mut().for_each(|count| process.tally.note_received(peer, count));
                 member.handle_frame(peer, session, *frame);
             }
             Content::Progress => {
@@ -108,7 +126,7 @@ impl Quorum {
         }
     }
 
-    /// Word of a roster travels beside the sessions, and slowly, so that the members' other rules are tried too.
+    /// Between greetings, word of a roster travels slowly, so that the members' other rules are tried too.
     /// No retired machine is told, since it would stop.
     pub(crate) fn exchange_rosters(&mut self, id: ProcessId) {
         let is_due = self.now.as_millis() % TELL_EVERY.as_millis() < TICK.as_millis();
@@ -129,25 +147,44 @@ impl Quorum {
         let ends = [from, other];
         let connection = self.network.connections.len();
         let arrivals = [self.now; 2];
-        self.network.connections.push(Connection { ends, sessions: [None; 2], arrivals });
+        self.network.connections.push(Connection {
+            ends,
+            sessions: [None; 2],
+            counts: [None; 2],
+            arrivals,
+        });
         // An end that has been held up may see its connections open in any order.
         if self.network.jitter > ms(1) && self.rng.random_ratio(1, 10) {
             self.network.connections[connection].arrivals[1] = self.now + self.draw(ms(300));
         }
-        ends.into_iter().for_each(|end| self.send(end, connection, Content::Open));
+        for (end, peer) in [(from, to), (other, from.member)] {
+            let counts = self.process(end).tally.counts(peer);
+            let open = Content::Open(counts, self.hosts[end.member.index()].known_roster);
+            self.send(end, connection, open);
+        }
     }
 
     pub(crate) fn hang_up(&mut self, id: ProcessId, peer: MemberId) {
-        let Some(connection) = self.link(id, peer).connection.take() else { return };
+        if let Some(connection) = self.forget_link(id, peer) {
+            self.send(id, connection, Content::Close);
+        }
+    }
+
+    /// Ends a connection at one end, and returns it.
+    pub(crate) fn forget_link(&mut self, id: ProcessId, peer: MemberId) -> Option<usize> {
+        let connection = self.link(id, peer).connection.take()?;
         let Connection { ends, sessions, .. } = &self.network.connections[connection];
         let session = sessions[usize::from(ends[1] == id)].expect("it was open");
-        let process = self.hosts[id.member.index()].process.as_mut().expect("it runs");
-        process.member.handle_disconnected(peer, session);
-        self.send(id, connection, Content::Close);
+        self.process(id).member.handle_disconnected(peer, session);
+        Some(connection)
     }
 
     fn link(&mut self, id: ProcessId, peer: MemberId) -> &mut Link {
-        &mut self.hosts[id.member.index()].process.as_mut().expect("it runs").links[peer.index()]
+        &mut self.process(id).links[peer.index()]
+    }
+
+    pub(crate) fn process(&mut self, id: ProcessId) -> &mut Process {
+        self.hosts[id.member.index()].process.as_mut().expect("it runs")
     }
 
     fn send(&mut self, from: ProcessId, connection: usize, content: Content) {

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use picket_config::Machines;
+use picket_consensus::tally::Tally;
 use picket_consensus::{ClientId, Effect, Frame, Member, Order, SessionId, TICK};
 use picket_format::{ClusterLevel, Level};
 use picket_kv::{MemberId, PerMember, Reply};
@@ -25,6 +26,7 @@ const LASTING: Duration = Duration::from_secs(1);
 
 pub enum Ending {
     Left,
+    Reverted(MemberId),
     Trouble(Trouble),
 }
 
@@ -35,6 +37,7 @@ pub struct Driver<'a> {
     disk: Threads,
     sessions: PerMember<Option<(SessionId, Level, Outbox<Frame>)>>,
     level: ClusterLevel,
+    tally: Arc<Mutex<Tally>>,
     clients: HashMap<ClientId, Outbox<Reply>>,
     /// What each host is set to, as last heard.
     quotas: [u64; 3],
@@ -50,6 +53,7 @@ impl<'a> Driver<'a> {
         memory: &'a MemoryFile,
         disk: Threads,
         level: ClusterLevel,
+        tally: Arc<Mutex<Tally>>,
         report: Arc<Mutex<Report>>,
     ) -> Self {
         let ((sessions, clients, state), state_since) = (Default::default(), Instant::now());
@@ -62,6 +66,7 @@ impl<'a> Driver<'a> {
             disk,
             sessions,
             level,
+            tally,
             clients,
             quotas,
             report,
@@ -105,6 +110,7 @@ impl<'a> Driver<'a> {
                     self.sessions[peer.index()] = Some((session, reads, outbox));
                 }
             }
+            Event::Reverted(peer) => return Break(Ending::Reverted(peer)),
             Event::Quota(peer, bytes) => {
                 // Each member holds what any other lets in, so a lower quota would only stop the node.
                 self.quotas[peer.index()] = bytes;
@@ -151,6 +157,7 @@ impl<'a> Driver<'a> {
                 }
             }
             Effect::Send(peer, frame) => {
+                self.tally.lock().note_sent(peer);
                 if let Some((session, reads, outbox)) = &self.sessions[peer.index()]
                     && !(*reads >= self.level.get() && outbox.push(frame))
                 {

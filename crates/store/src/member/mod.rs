@@ -14,6 +14,7 @@ use std::time::Duration;
 use anyhow::Result;
 use parking_lot::Mutex;
 use picket_config::{MemberConfig, Service};
+use picket_consensus::tally::{Reverted, Tally};
 use picket_consensus::{
     Call, ClientId, Entry, Frame, Image, Member, Memory, Order, SessionId, Settings, WriteNumber,
 };
@@ -47,6 +48,8 @@ pub type Events = mpsc::Sender<Event>;
 pub enum Event {
     /// With the highest format level that both read.
     Connected(MemberId, SessionId, Level, Outbox<Frame>),
+    /// That member has heard more from this process than it remembers.
+    Reverted(MemberId),
     Quota(MemberId, u64),
     Frame(MemberId, SessionId, Box<Frame>),
     Progress(MemberId, SessionId),
@@ -104,16 +107,29 @@ pub async fn run(config: &MemberConfig) -> Result<()> {
     let stop = Stop::listen()?;
     let level = disk.level.clone();
     let threads = Threads::start(disk, &events)?;
-    peers::start(config, &tls, level.clone(), &events).await?;
+    let tally = Arc::new(Mutex::new(Tally::new(settings.incarnation)));
+    peers::start(config, &tls, level.clone(), tally.clone(), &events).await?;
     clients::start(config, &tls, &events).await?;
     let fail = |trouble: &Trouble| {
         *report.lock() = Report { problem: Some(trouble.to_string()), ..Report::own(config) };
     };
-    match Driver::new(member, config.machines.clone(), &memory_file, threads, level, report.clone())
-        .run(inbox, stop)
-        .await
+    match Driver::new(
+        member,
+        config.machines.clone(),
+        &memory_file,
+        threads,
+        level,
+        tally,
+        report.clone(),
+    )
+    .run(inbox, stop)
+    .await
     {
         Ending::Left => sleep(LINGER).await,
+        Ending::Reverted(peer) => {
+            memory_file.write(Memory::default())?;
+            tracing::error!("{peer} shows that {Reverted}; starting again as after a power loss");
+        }
         Ending::Trouble(Trouble::Damaged(reason)) => {
             spawn_blocking(move || folder.set_aside(&reason)).await??;
         }

@@ -6,13 +6,15 @@ use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
 use picket_config::{HostId, Machines, MemberConfig, Service, Tls};
 use picket_consensus::SessionId;
+use picket_consensus::tally::{Count, Counts, Tally};
 use picket_format::ClusterLevel;
 use picket_kv::link::{self, Protocol, Reader, Writer};
-use picket_kv::{LARGEST_TXN_BYTES, MemberId, Members};
+use picket_kv::{LARGEST_TXN_BYTES, MemberId, Members, Roster};
 use rustls::ClientConfig;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use tokio::select;
 use tokio::time::{sleep, timeout};
 
@@ -37,6 +39,20 @@ struct Greeting {
     cluster: String,
     host: MemberId,
     quota_mb: u64,
+    /// 0.7.0 ends its greeting before this, and reads no further.
+    #[serde(deserialize_with = "if_present")]
+    past: Option<Past>,
+}
+
+/// What the other side may have forgotten, and must learn before it asks or answers.
+#[derive(Serialize, Deserialize)]
+struct Past {
+    counts: Counts,
+    roster: Option<Roster>,
+}
+
+fn if_present<'de, D: Deserializer<'de>>(rest: D) -> Result<Option<Past>, D::Error> {
+    Ok(Option::deserialize(rest).unwrap_or_default())
 }
 
 /// Only once, since the other side is tried many times a second.
@@ -52,6 +68,7 @@ fn warn_if_too_old(error: &io::Error) {
 struct Peers {
     config: MemberConfig,
     level: ClusterLevel,
+    tally: Arc<Mutex<Tally>>,
     events: Events,
 }
 
@@ -59,10 +76,11 @@ pub async fn start(
     config: &MemberConfig,
     tls: &Tls,
     level: ClusterLevel,
+    tally: Arc<Mutex<Tally>>,
     events: &Events,
 ) -> Result<()> {
     let tls = &handshake::offering_levels(tls);
-    let peers = Arc::new(Peers { config: config.clone(), level, events: events.clone() });
+    let peers = Arc::new(Peers { config: config.clone(), level, tally, events: events.clone() });
     for host in Members::FIVE.iter().filter(|host| *host > config.id) {
         tokio::spawn(peers.clone().keep_dialling(host, tls.mutual_client.clone()));
     }
@@ -125,14 +143,28 @@ impl Peers {
         let certificate = reader.certificate().context("it has no certificate")?.clone();
         let holder = config.machines.holder_of(&certificate).context("its machine is no member")?;
         let (cluster, quota_mb) = (config.cluster_id.clone(), config.store.quota_mb);
-        writer.send(&Greeting { cluster, host: config.id, quota_mb }).await?;
+        let counts = self.tally.lock().counts(holder);
+        let past = Some(Past { counts, roster: config.machines.checked_roster() });
+        writer.send(&Greeting { cluster, host: config.id, quota_mb, past }).await?;
         let greeting = timeout(SILENCE, reader.receive()).await?;
-        let Greeting { cluster, host, quota_mb } = greeting.inspect_err(warn_if_too_old)?;
+        let Greeting { cluster, host, quota_mb, past } = greeting.inspect_err(warn_if_too_old)?;
         ensure!(cluster == config.cluster_id, "it belongs to cluster {cluster:?}");
         ensure!(
             is_expected(host) && host == holder,
             "it calls itself {host}; `cluster.hosts` and `cluster.arbiters` must be the same everywhere"
         );
+
+        let compared = past.as_ref().map(|past| self.tally.lock().compare(host, &past.counts));
+        let count = match compared.transpose() {
+            Ok(count) => count,
+            Err(reverted) => {
+                _ = self.events.send(Event::Reverted(host)).await;
+                return Err(reverted.into());
+            }
+        };
+        if let Some(roster) = past.and_then(|past| past.roster) {
+            config.machines.hear(roster, &certificate);
+        }
 
         let (peer, session) = (host, SessionId(number));
         let (outbox, sending) = outbox::open(writer, MOST_QUEUED_BYTES);
@@ -142,7 +174,7 @@ impl Peers {
         _ = self.events.send(Event::Connected(peer, session, reads, outbox)).await;
         let error = select! {
             sent = sending => sent.err(),
-            Err(error) = self.receive(peer, session, reader) => Some(error),
+            Err(error) = self.receive(peer, session, reader, count) => Some(error),
             () = config.machines.until(|it| it.holder_of(&certificate).is_none()) => None,
         };
         tracing::info!(%host, error = error.map(tracing::field::display), "a session ended");
@@ -155,16 +187,38 @@ impl Peers {
         peer: MemberId,
         session: SessionId,
         mut reader: Reader,
+        mut count: Option<Count>,
     ) -> io::Result<Infallible> {
         let mut told = Instant::now();
         loop {
             let event = match timeout(SILENCE, reader.receive_some()).await?? {
-                Some(frame) => Event::Frame(peer, session, frame),
+                Some(frame) => {
+                    count.iter_mut().for_each(|count| self.tally.lock().note_received(peer, count));
+                    Event::Frame(peer, session, frame)
+                }
                 None if told.elapsed() >= PROGRESS_EVERY => Event::Progress(peer, session),
                 None => continue,
             };
             _ = self.events.send(event).await;
             told = Instant::now();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_member_of_0_7_0_and_this_one_read_each_others_greetings() {
+        let (old, host) = (("name".to_owned(), MemberId::ALL[1], 16_u64), MemberId::ALL[1]);
+        let read: Greeting = postcard::from_bytes(&postcard::to_stdvec(&old).unwrap()).unwrap();
+        assert!(read.past.is_none() && (read.cluster, read.host, read.quota_mb) == old);
+        let past = Some(Past { counts: Tally::new(7).counts(host), roster: None });
+        let new =
+            postcard::to_stdvec(&Greeting { cluster: "name".into(), host, quota_mb: 16, past })
+                .unwrap();
+        assert_eq!(postcard::from_bytes(&new), Ok(old));
+        assert!(postcard::from_bytes::<Greeting>(&new).unwrap().past.is_some());
     }
 }

@@ -10,6 +10,7 @@ mod members;
 mod names;
 mod orders;
 mod restarts;
+mod reverts;
 mod rolling;
 mod space;
 mod start_up;

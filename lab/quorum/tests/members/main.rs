@@ -11,6 +11,7 @@ mod loading;
 mod model;
 mod requests;
 mod restarts;
+mod reverts;
 #[cfg(feature = "sabotage")]
 mod sabotage;
 mod sessions;

@@ -68,6 +68,7 @@ caught! {
     no_reign_is_kept:
         "forks::a_disk_of_0_5_0_is_kept_unless_its_keys_show_that_the_image_has_all_of_it", "it is overwritten";
     no_spending_vote: "model::an_election", LED_TWICE;
+    no_tally: "reverts::a_reverted_machine_learns_so_from_one_that_has_heard_it_since", "a committed write";
     no_voiding_acks: STORM, "panicked";
     no_waiting_for_sync: STORM, "a quorum could";
     old_ack_counts: "model::five::a_follower_is_put_back_while_a_message_is_late", LOST;
