@@ -18,8 +18,11 @@ so a commitment may be paid for whose HTLCs then cost too much to claim. A secon
 
 **Test.** `nor_while_the_sound_source_gives_no_estimate` and `nor_on_a_node_that_has_no_other_source` in `crates/chain`, both seen to fail. `a_spike_is_met_near_a_deadline_while_the_other_source_is_down` bounds the cost.
 
-**Since 0.7.0.** On a lone figure that raises the alert, a claim first offers what the last blocks paid, or twice the mempool's minimum. After one miss it jumps to
-the estimate. That claim now costs under 2,000 sat, in `that_claim_costs_only_what_blocks_need`.
+**Since 0.7.0.** If the only estimate is over 10 sat/vB and over four times what any of the last blocks paid, a claim first offers what they paid, or twice the
+mempool's minimum. After one miss it jumps to the estimate. That claim now costs under 2,000 sat, at 10,000 sat/vB and at 150, where it was seen to cost 128,343:
+`that_claim_costs_only_what_blocks_need`, `so_does_one_on_a_wrong_estimate_that_could_be_true`. A true spike that no block has shown yet costs one block, in
+`a_true_lone_estimate_that_no_block_has_shown_costs_one_block`.
 
-**Open.** A wrong lone estimate of up to 400 sat/vB is still paid, up to 200. It looks like a true spike, in which each trial would cost one of eight blocks.
-`so_does_one_on_a_wrong_estimate_that_could_be_true` is expected to fail.
+**Open.** Near its deadline a claim still pays one source's estimate of up to 200 sat/vB that another source denies. The node sees exactly what it sees in
+`a_spike_that_one_source_has_seen_is_met_near_a_deadline`, which allows no block for a trial. So no rule passes both that and
+`known_bug_a_claim_near_its_deadline_pays_a_likely_estimate_that_the_other_source_denies`. The alert names the source beforehand.

@@ -1,6 +1,6 @@
 # relic-3: a channel that only a lost state had is never swept
 
-Rank 2. Open, with no attempt.
+Rank 2. Fixed, given a `channels.json` that lists the channel.
 
 **Found** by an independent tester, a model.
 
@@ -8,6 +8,17 @@ Rank 2. Open, with no attempt.
 
 **Cause.** A `channel_reestablish` for an unknown channel is answered to the peer alone. Nothing compares `channels.json` with the state.
 
-**To try.** Name each listed channel that neither the state nor the closes have. The list also keeps channels that were never funded, so that needs the chain's word on each funding.
+**Fix.** The active compares its list with the state, at its start and when the file changes. It looks up the fundings of the channels that only the list has,
+since most were never funded. One that is funded raises an alert. When a close of it is in a block, the node sweeps its balance with the code of `picket recover`.
+That needs no state, and no commitment of ours is ever sent.
 
-**Expected to fail.** `known_bug_a_channel_that_only_a_lost_state_had_is_not_taken_up`: the peer names the channel, and the shard logs and watches nothing. It has no `channels.json`.
+Doing this in the chain service's own scan was rejected. The list may come long after those blocks, and a sweep that is logged must belong to a channel.
+
+**Test.** `a_channel_that_only_the_list_has_raises_an_alert_and_its_close_is_swept`.
+
+**Cost.** While the list has such a channel, funded or not, the active fetches each block twice. For one that opened in the last 2,016 blocks, each new active reads
+the blocks since then, in the background. The books show the sweep as a deposit.
+
+**Left.** HTLCs and penalties are not claimed. A close that was never swept is missed if the channel is over 2,016 blocks older than the store's tip when the instance
+starts; `picket recover` finds it. If every list is as old as the store, only the peer's word is left, which anybody could make up, and the channel's random key is gone:
+`known_bug_a_channel_that_only_a_lost_state_had_is_not_taken_up` is expected to fail.

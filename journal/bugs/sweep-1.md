@@ -1,6 +1,6 @@
 # sweep 1: a zero-conf funding confirms late, and our balance in it is never swept
 
-Rank 1. Fixed, but for a push on a channel that was never in use.
+Rank 1. Fixed.
 
 **Found** by a tester, a model, with LND and bitcoind.
 
@@ -12,10 +12,13 @@ Rank 1. Fixed, but for a push on a channel that was never in use.
 reversed if the funding confirms. The same holds for a confirmed funding that was reorganised out. Its outgoing HTLCs are not failed, since the peer could
 still claim them. Each forward's source is failed as it expires. Nothing new is stored.
 
-**Not done.** An ordinary channel that never confirmed is dropped with its push, for which the node gave nothing. Keeping it would let strangers fill
-the places for openings for good, by pushing one satoshi each.
+**A push.** The first fix still dropped an ordinary channel with its push, since strangers could otherwise fill the places for openings for good by pushing one
+satoshi each. Such a channel is now watched too. It gives up its place, and only the latest 256 are kept. One that strangers have crowded out is still in
+`channels.json`, so the next active [sweeps its close](relic-3.md).
 
 **Tests.** `a_funding_that_was_given_up_is_booked_as_a_loss_until_it_confirms`, and the seeded `whenever_a_funding_confirms_the_balance_reaches_the_wallet`.
+For a push, `a_push_reaches_the_wallet_although_its_funding_was_given_up` and `only_the_latest_pushes_whose_fundings_were_given_up_are_kept`, both seen to fail.
+`a_channel_that_is_never_funded_is_dropped_without_a_broadcast` had required that a push be dropped, and now has none.
 
-**Cost.** A funding that was really double-spent leaves a pending channel for good, which counts towards `channels.max_zero_conf_sat`. An own payment that
-was in flight over it stays so. An active of 0.7.0 forgets the channel as before.
+**Cost.** A funding that [no mempool showed](listed-11.md) and that never confirms leaves a pending channel for good, which counts towards
+`channels.max_zero_conf_sat`. An own payment that was in flight over it stays so. An active of 0.7.0 forgets the channel as before.

@@ -132,6 +132,15 @@ impl Fundings {
         self.all.get(&key).is_some_and(Funding::is_abandoned)
     }
 
+    /// The fundings of peers' zero-conf channels that are in no block, and whose coins are unknown.
+    pub fn unseen_on_trust(&self, state: &State) -> Vec<(ChannelKey, Txid)> {
+        let awaited = self.unsettled.iter().map(|key| &self.all[key].watch);
+        let unseen = awaited.filter(|it| {
+            it.is_trusted && !state.is_funded(it.key) && !state.knows_coins_of(it.key)
+        });
+        unseen.map(|it| (it.key, it.outpoint.txid)).collect()
+    }
+
     /// The blocks that held the confirmed outputs that are not in their places.
     pub fn moved(&self, state: &State) -> Vec<Height> {
         let known = self.unsettled.iter().filter_map(|key| Some((key, self.all[key].watch.scid?)));
@@ -198,7 +207,8 @@ impl Funding {
                 let ours = ours.map(|it| state.waiting_since(it.tx()));
                 let since = ours.into_iter().chain(state.awaited.get(&key).copied()).min();
                 let is_late = since.is_some_and(|since| since.plus(LATE) <= height);
-                if is_late || is_beaten { Standing::Missing } else { Standing::Sound }
+                let is_missing = is_late || is_beaten || state.is_beaten(key, 1);
+                if is_missing { Standing::Missing } else { Standing::Sound }
             }
             (Some(_), None) => Standing::Missing,
             (known, found) if known == found && self.standing == Standing::Sound => Standing::Sound,

@@ -23,6 +23,7 @@ mod service;
 mod source;
 mod state;
 mod stored;
+mod trusted;
 mod wallet;
 
 pub use books::{Coin, Purse, Worth, missed_deposit};

@@ -6,12 +6,12 @@ use std::sync::mpsc::{self, Sender};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use bitcoin::{Address, Amount, FeeRate, TxOut, Txid};
+use bitcoin::{Address, Amount, FeeRate, Transaction, TxOut, Txid};
 use parking_lot::{Mutex, MutexGuard};
 use picket_channel::{ChannelKey, CommitmentNumber, RetiredHtlc};
 use picket_format::{ClusterLevel, Level};
 use picket_history::{Booking, Entry};
-use picket_log::Position;
+use picket_log::{Held, Position};
 use picket_onchain::{Feerates, Finding, Holdings, ToChain, View};
 
 use crate::follower::GRACE;
@@ -282,6 +282,14 @@ impl Handle {
         let (reply, child) = mpsc::channel();
         self.command(Command::Bump { txid, feerate, reply });
         child.recv().context("the node is stopping")?
+    }
+
+    /// Sends every source a transaction that rests on no state, once. It still passes the gate.
+    pub fn broadcast(&self, tx: Transaction) {
+        let (txid, position) = (tx.compute_txid(), self.journal.node.flush());
+        self.sources
+            .iter()
+            .for_each(|it| it.broadcast(txid, Held::new(position, vec![tx.clone()])));
     }
 
     /// Has the service's thread do `job`.

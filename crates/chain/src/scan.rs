@@ -121,7 +121,7 @@ fn stripped(tx: &Transaction) -> Transaction {
     stripped
 }
 
-/// The attempts that a block with these spends confirms or makes invalid.
+/// The attempts and fundings that a block with these spends confirms or makes invalid.
 fn ended(state: &State, spenders: &HashMap<OutPoint, Txid>) -> Vec<Txid> {
     let attempts = state.live_attempts().filter(|(_, attempt)| {
         let lost_parent = matches!(&attempt.package[..], [parent, _] if (parent.input.iter())
@@ -131,7 +131,10 @@ fn ended(state: &State, spenders: &HashMap<OutPoint, Txid>) -> Vec<Txid> {
     });
     let handed = (state.outside.live())
         .filter(|(_, it)| it.tx.input.iter().any(|it| spenders.contains_key(&it.previous_output)));
-    attempts.map(|(txid, _)| *txid).chain(handed.map(|(txid, _)| *txid)).collect()
+    let trusted = (state.trusted.values())
+        .filter(|it| it.ended.is_none() && it.coins.iter().any(|it| spenders.contains_key(it)));
+    let ours = attempts.map(|(txid, _)| *txid).chain(handed.map(|(txid, _)| *txid));
+    ours.chain(trusted.map(|it| it.txid)).collect()
 }
 
 /// The claims that were kept from a displaced close, where another has now taken its place.

@@ -6,10 +6,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bitcoin::constants::COINBASE_MATURITY;
 use bitcoin::hashes::Hash;
-use bitcoin::{Amount, Block, BlockHash, OutPoint, ScriptBuf, Transaction, Txid};
+use bitcoin::{Amount, Block, BlockHash, OutPoint, Script, ScriptBuf, Transaction, Txid};
 use picket_channel::{ChannelKey, Height, NodeId, ShortChannelId, Side};
 use picket_history::Line;
-use picket_onchain::deadlines::{FUNDING, REORG, is_buried};
+use picket_onchain::deadlines::{FINAL, FUNDING, REORG, is_buried};
 use picket_onchain::{Bid, CloseKind, Feerates, Progress, Spend, Trail, View};
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,7 @@ use crate::books::pruning::Pruning;
 use crate::books::{Books, Step};
 use crate::fundings::Fundings;
 use crate::outside::{self, Outside};
+use crate::trusted::Trusted;
 
 /// The durable state of the chain service.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -58,6 +59,7 @@ pub struct State {
     /// The [lines](Digest::lines) of the newest blocks, so that undoing one needs no history.
     pub(crate) booked: BTreeMap<Height, Vec<Line>>,
     pub(crate) outside: Outside,
+    pub(crate) trusted: BTreeMap<ChannelKey, Trusted>,
 }
 
 /// The wallet's money.
@@ -201,6 +203,8 @@ pub(crate) enum Record {
     Imported(Vec<(ChannelKey, ShortChannelId)>),
     /// It takes level 2.
     Outside(outside::Change),
+    /// It takes level 3.
+    Trusted(ChannelKey, Trusted),
 }
 
 impl State {
@@ -242,6 +246,11 @@ impl State {
     /// The time in the tip's header, in Unix seconds.
     pub fn tip_time(&self) -> u32 {
         self.time
+    }
+
+    /// Where closes and sweeps pay the wallet.
+    pub fn payout(&self) -> &Script {
+        &self.payout
     }
 
     /// The wallet's money.
@@ -292,10 +301,11 @@ impl State {
             && self.outside.handed(&funding).is_none_or(|handed| handed.ended.is_some())
     }
 
-    /// Whether the channel's funding output has been missing for so long that it is given up.
+    /// Whether the channel's funding output is given up, as it has long been missing or has lost to a rival.
     pub(crate) fn is_overdue(&self, key: ChannelKey) -> bool {
         let wait = self.awaited.get(&key).zip(self.tip());
         wait.is_some_and(|(since, (tip, _))| since.plus(FUNDING) <= tip)
+            || self.is_beaten(key, FINAL)
     }
 
     /// The tip since which the payment `tx` has waited: when it was made, or last lost its block.
@@ -323,6 +333,7 @@ impl State {
             Record::Forgot(key) => {
                 self.fundings.remove(&key);
                 self.awaited.remove(&key);
+                self.trusted.remove(&key);
                 // Anybody can open a channel and never fund it, so that leaves no trace unless it was used.
                 let is_void = |close: &Close| {
                     close.progress.kind == Some(CloseKind::NeverFunded)
@@ -338,6 +349,7 @@ impl State {
             }
             Record::Filed(keys) => keys.iter().for_each(|key| _ = self.closes.remove(key)),
             Record::Imported(places) => self.fundings.extend(places),
+            Record::Trusted(key, trusted) => drop(self.trusted.insert(key, trusted)),
             Record::Books(step) => self.books.change(step),
             Record::Pruned(pruning) => pruning.apply(self),
             Record::Revealed(index) => self.revealed = Some(index),
@@ -399,6 +411,7 @@ impl State {
         }
         self.wallet.extend(wallet.map(|block| (height, block)));
         self.outside.connect(height, &ended);
+        self.end_trusted(height, &ended);
         for txid in ended {
             self.attempts.entry(txid).and_modify(|attempt| attempt.ended = Some(height));
         }
@@ -412,6 +425,7 @@ impl State {
         self.fundings.retain(|_, scid| scid.block() < height);
         self.rewards.remove(&height);
         self.outside.disconnect(height);
+        self.trusted.values_mut().for_each(|it| _ = it.ended.take_if(|at| *at == height));
         self.booked.remove(&height);
         let block = self.wallet.pop_if(|(mined, _)| *mined == height);
         for tx in block.into_iter().flat_map(|(_, block)| block.txdata) {

@@ -18,6 +18,7 @@ use crate::books::pruning::Pruning;
 use crate::books::{Books, Step};
 use crate::outside::{self, Outside};
 use crate::state::{self as live, Attempt, Balance, Close, Record as Live, Sighting};
+use crate::trusted::Trusted;
 
 type Undone = BTreeMap<Txid, (Height, Vec<OutPoint>)>;
 
@@ -51,6 +52,8 @@ enum Record<'a> {
     Filed(Cow<'a, [ChannelKey]>),
     Imported(Cow<'a, [(ChannelKey, ShortChannelId)]>),
     Outside(Cow<'a, outside::Change>),
+    // Level 3 begins here.
+    Trusted(ChannelKey, Cow<'a, Trusted>),
 }
 
 frozen! {
@@ -67,7 +70,9 @@ frozen! {
         balance: Balance,
         market: Feerates,
         payout: ScriptBuf,
-    } without { awaited, books, highest_undone, revived, undone, rewards, booked, outside }
+    } without {
+        awaited, books, highest_undone, revived, undone, rewards, booked, outside, trusted
+    }
 }
 
 /// A new field is a new last variant. One that is absent has its default.
@@ -81,6 +86,8 @@ enum StateField {
     Rewards(BTreeMap<Height, Transaction>),
     Booked(BTreeMap<Height, Vec<Line>>),
     Outside(Outside),
+    // Level 3 begins here.
+    Trusted(BTreeMap<ChannelKey, Trusted>),
 }
 
 frozen! {
@@ -127,6 +134,7 @@ impl Live {
             Live::Pruned(pruning) => Record::Pruned(Borrowed(pruning)),
             Live::Filed(keys) => Record::Filed(Borrowed(keys)),
             Live::Outside(change) => Record::Outside(Borrowed(change)),
+            Live::Trusted(key, trusted) => Record::Trusted(*key, Borrowed(trusted)),
             Live::Imported(places) => Record::Imported(Borrowed(places)),
         })
     }
@@ -174,6 +182,7 @@ impl Live {
             Record::Pruned(pruning) => Live::Pruned(pruning.into_owned()),
             Record::Filed(keys) => Live::Filed(keys.into_owned()),
             Record::Outside(change) => Live::Outside(change.into_owned()),
+            Record::Trusted(key, trusted) => Live::Trusted(key, trusted.into_owned()),
             Record::Imported(places) => Live::Imported(places.into_owned()),
         })
     }
@@ -201,6 +210,7 @@ fn restore(base: State, fields: Vec<StateField>) -> Live {
             StateField::Rewards(rewards) => state.rewards = rewards,
             StateField::Booked(booked) => state.booked = booked,
             StateField::Outside(outside) => state.outside = outside,
+            StateField::Trusted(trusted) => state.trusted = trusted,
         }
     }
     Live::Image(state)
@@ -229,7 +239,7 @@ impl live::State {
     }
 
     fn image(&self) -> Record<'static> {
-        let fields = vec![
+        let mut fields = vec![
             StateField::Awaited(self.awaited.clone()),
             StateField::Books(self.books.clone()),
             StateField::HighestUndone(self.highest_undone),
@@ -239,6 +249,10 @@ impl live::State {
             StateField::Booked(self.booked.clone()),
             StateField::Outside(self.outside.clone()),
         ];
+        // Below level 3 there are none.
+        if !self.trusted.is_empty() {
+            fields.push(StateField::Trusted(self.trusted.clone()));
+        }
         Record::StateImage(self.base(), fields)
     }
 

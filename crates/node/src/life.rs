@@ -127,6 +127,7 @@ fn live(args: Args) -> Result<()> {
     instance.spawn("backup", move |instance| duties::backup::keep(instance, &keeper));
     let keeper = channel_list.clone();
     instance.spawn("backup-pruning", move |instance| duties::backup::prune(instance, &keeper));
+    instance.spawn("strays", duties::strays::keep);
     let targets = crate::reach::Targets::default();
     let mut replica = Replica::new(
         standing.shards(),

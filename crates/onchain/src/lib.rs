@@ -24,6 +24,6 @@ pub use claim::{Claim, Input, Parent};
 pub use enforcer::{Enforcer, Evidence, Plan, Settlement};
 pub use holdings::Holdings;
 pub use link::{Batch, CloseKind, Feerates, Finding, Progress, Standing, ToChain, View, Watch};
-pub use market::{Market, Quote};
+pub use market::{HEADROOM, Market, Quote};
 pub use pending::PendingHtlc;
 pub use trail::{Spend, Trail, preimage_in};

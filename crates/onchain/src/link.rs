@@ -66,6 +66,8 @@ pub struct Watch {
     pub worth: Msat,
     /// Who pays for it.
     pub funder: Side,
+    /// Whether that is the peer, and the channel is used before the output confirms.
+    pub is_trusted: bool,
     /// Confirmations before its shard is told where it is.
     pub depth: u32,
     /// Where the shard already knows it to be.
@@ -82,6 +84,7 @@ impl Watch {
             output: terms.funding_output(),
             worth: channel.first_worth(),
             funder: terms.funder,
+            is_trusted: terms.funder == Side::Remote && terms.is_zero_conf(),
             depth: terms.confirmations(),
             scid: channel.scid(),
         }
@@ -130,6 +133,8 @@ pub enum Finding {
     Resolved,
     /// Where the output of [`ToChain::Fund`] is, or why the wallet cannot pay for it.
     Funded(Result<OutPoint, String>),
+    /// An outside wallet has paid the opening's address here, in a block, and handed in nothing.
+    Paid(OutPoint),
 }
 
 /// How a funding output stands, against what its shard has logged.

@@ -12,6 +12,9 @@ pub(crate) const ON_ONE_WORD: FeeRate = FeeRate::from_sat_per_kwu(200 * 250);
 /// Below this, honest estimates can differ manyfold.
 const NOISE: FeeRate = FeeRate::from_sat_per_kwu(10 * 250);
 
+/// How far an honest estimate may be above a block's mean rate.
+pub const HEADROOM: u64 = 4;
+
 /// What one source says.
 #[derive(Clone, Copy, Debug)]
 pub struct Quote {
@@ -30,7 +33,7 @@ pub struct Market {
     pub is_corroborated: bool,
     /// The most that any asks for the next blocks.
     pub highest: FeeRate,
-    /// What a claim tries first, if the only estimate is past all likelihood.
+    /// What a claim tries first, if the only estimate is far above what blocks have paid.
     pub trial: Option<FeeRate>,
 }
 
@@ -63,13 +66,14 @@ impl Market {
     }
 
     /// Limits one source's word, where that is past all likelihood, to what blocks have `borne_out`.
-    /// Claims then start from what those `paid`.
+    /// Claims start from what those `paid`, if that is far less.
     pub fn limited(mut self, borne_out: FeeRate, paid: FeeRate) -> Market {
         if !self.is_corroborated {
             let most = ON_ONE_WORD.max(borne_out);
             self.rates = self.rates.at_most(Feerates { floor: most, normal: most, urgent: most });
             let least = self.rates.floor.checked_mul(2);
-            self.trial = self.unfounded(borne_out).and(least).map(|least| least.max(paid));
+            let likely = paid.checked_mul(HEADROOM).unwrap_or(FeeRate::MAX).max(NOISE);
+            self.trial = least.filter(|_| self.highest > likely).map(|least| least.max(paid));
         }
         self
     }

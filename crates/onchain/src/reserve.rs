@@ -42,6 +42,11 @@ pub fn funds(coins: impl IntoIterator<Item = Amount>, market: &Feerates) -> Amou
     coins.into_iter().map(worth).sum()
 }
 
+/// The most that a coin counts for less than its value.
+pub fn discount(market: &Feerates) -> Amount {
+    least_rate(market) * COIN
+}
+
 pub(crate) fn for_htlc(amount: Amount, rate: FeeRate) -> Amount {
     amount.min(rate * HTLC)
 }

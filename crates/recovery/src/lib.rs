@@ -18,6 +18,7 @@ mod old_data;
 mod purse;
 mod rows;
 mod scan;
+mod strays;
 mod sweeper;
 #[cfg(test)]
 mod tests;
@@ -25,3 +26,4 @@ mod tests;
 pub use command::{Args, run};
 pub use keeper::Keeper;
 pub use list::{ChannelList, Damaged, FILE_NAME, Listed};
+pub use strays::{Held, Strays};

@@ -1,6 +1,6 @@
 //! The static list of channels, and its file.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fs;
 use std::io::{self, BufWriter, Write};
 use std::net::SocketAddr;
@@ -151,6 +151,27 @@ impl ChannelList {
         cluster: &str,
         keys: Option<&Keys>,
     ) -> Result<Vec<Damaged>> {
+        self.merge_but(&HashSet::new(), path, cluster, keys)
+    }
+
+    /// The sound entries of a file, but for the channels that are `known`.
+    pub fn beside(
+        known: &HashSet<ChannelKey>,
+        path: &Path,
+        cluster: &str,
+        keys: &Keys,
+    ) -> Result<ChannelList> {
+        let mut list = ChannelList::default();
+        list.merge_but(known, path, cluster, Some(keys)).map(|_| list)
+    }
+
+    fn merge_but(
+        &mut self,
+        known: &HashSet<ChannelKey>,
+        path: &Path,
+        cluster: &str,
+        keys: Option<&Keys>,
+    ) -> Result<Vec<Damaged>> {
         let read = || {
             let opened = rows::open(path)?;
             let file: File<Vec<IgnoredAny>> = serde_json::from_reader(rows::text(&opened)?)?;
@@ -162,8 +183,11 @@ impl ChannelList {
         let context = || format!("cannot read the channel list {path}");
         let file = read().with_context(context)?;
         let mut merge = |row: &Value| {
-            let why = self.merge_row(row, keys).err()?;
             let key = row["key"].as_str().and_then(|key| u64::from_str_radix(key, 16).ok());
+            if key.is_some_and(|key| known.contains(&ChannelKey(key))) {
+                return None;
+            }
+            let why = self.merge_row(row, keys).err()?;
             let text = format!("the entry of {} in {path} is damaged: {why}", row["funding"]);
             let funding = row["funding"].as_str().and_then(|at| at.parse().ok());
             let terms = row["terms"].as_str().and_then(|terms| hex::decode(terms).ok());

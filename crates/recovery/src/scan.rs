@@ -222,7 +222,7 @@ impl<'a> Scan<'a> {
                     .iter()
                     .filter(|key| all.iter().any(|(rpc, _)| self.is_in_mempool(**key, rpc))),
             );
-            self.look_up_unmined(rpc)?;
+            self.sweeper.look_up_unmined(rpc)?;
         }
         self.swept_at = Some(hash);
         let unsure = self.sweeper.mismatched_channels().chain(young);
@@ -270,16 +270,5 @@ impl<'a> Scan<'a> {
             let output = tx.output.get(funding.vout as usize);
             self.list.versions(key).any(|it| output == Some(&it.terms.funding_output()))
         })
-    }
-
-    /// Finds the funding outputs that are in blocks other than those read.
-    fn look_up_unmined(&mut self, rpc: &Rpc) -> Result<()> {
-        let funding = |key| self.list.channels[&key].terms.funding;
-        for batch in Vec::from_iter(self.sweeper.unmined_channels().map(funding)).chunks(250) {
-            for (at, output) in batch.iter().zip(rpc.unspent(batch)?) {
-                output.inspect(|output| self.sweeper.note_output(*at, output));
-            }
-        }
-        Ok(())
     }
 }

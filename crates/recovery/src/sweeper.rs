@@ -3,8 +3,10 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
+use anyhow::Result;
 use bitcoin::transaction::predict_weight;
 use bitcoin::{Amount, FeeRate, OutPoint, Script, Transaction, TxOut, Txid, Weight};
+use picket_chain::Rpc;
 use picket_channel::{ChannelKey, Height, Keys, Side};
 use picket_onchain::deadlines::FINAL;
 use picket_onchain::{Claim, Input};
@@ -142,6 +144,17 @@ impl<'a> Sweeper<'a> {
         }
     }
 
+    /// Finds the funding outputs that are in blocks other than those read.
+    pub fn look_up_unmined(&mut self, rpc: &Rpc) -> Result<()> {
+        let funding = |key| self.list.channels[&key].terms.funding;
+        for batch in Vec::from_iter(self.unmined_channels().map(funding)).chunks(250) {
+            for (at, output) in batch.iter().zip(rpc.unspent(batch)?) {
+                output.inspect(|output| self.note_output(*at, output));
+            }
+        }
+        Ok(())
+    }
+
     /// The outputs of `tx` that any version of the channel shows to be ours after a delay.
     fn delayed(&self, key: ChannelKey, close: &Transaction, tx: &Transaction) -> Vec<Input> {
         let secrets = self.keys.channel(key);
@@ -167,10 +180,16 @@ impl<'a> Sweeper<'a> {
         dear.map(|input| input.value).sum()
     }
 
+    /// What some fee rate could sweep.
+    pub fn sweepable(&self) -> Amount {
+        let inputs = self.balances.values().map(|(input, _)| input);
+        inputs.filter(|input| !self.is_dust(input)).map(|input| input.value).sum()
+    }
+
     /// Whether every funded channel is closed, and nothing is left that any fee rate could sweep.
     pub fn is_done(&self, tip: Height) -> bool {
         self.open_channels().next().is_none()
-            && self.balances.values().all(|(input, _)| self.is_dust(input))
+            && self.sweepable() == Amount::ZERO
             && tip.0 + 1 >= self.last_change.0 + FINAL
     }
 

@@ -6,7 +6,7 @@ use std::collections::{HashMap, HashSet};
 use bitcoin::{Amount, FeeRate, Transaction, Txid, Weight};
 use picket_channel::Height;
 use picket_onchain::deadlines::{CONFIRM, COOPERATIVE};
-use picket_onchain::{Claim, Parent, price_of_patience};
+use picket_onchain::{Claim, Parent, price_of_patience, reserve};
 
 use super::build::FEW_PIECES;
 use super::{Bidder, Outcome, Wanted, is_oversize};
@@ -157,6 +157,8 @@ impl Bidder<'_> {
         let payments = state.live_attempts().map(|(_, attempt)| attempt);
         let payments = payments.filter(|attempt| attempt.bid.is_none() && attempt.is_due(fundings));
         let share = spare / payments.clone().filter(|it| it.key.is_some()).count().max(1) as u64;
+        // What a child leaves of a coin may be too little to count in full.
+        let share = share.checked_sub(reserve::discount(&self.market.rates)).unwrap_or_default();
         payments
             .filter(|payment| !is_oversize(payment.tx()))
             .filter_map(|payment| {
@@ -186,14 +188,18 @@ impl Bidder<'_> {
     }
 
     /// Hurries back a coin for `starved`: one that a less urgent claim holds, which `starved` may
-    /// not replace itself, or the largest change of a payment.
+    /// not replace itself, or the largest change of a payment, with the coins that its child holds.
     fn free_a_coin(&mut self, starved: &Claim, payments: &[Wanted]) {
         let split = self.split();
         let has_split = !self.purse.attempts_for(&split.claim).is_empty();
         let held = self.purse.held().next().map(|coin| (coin.value, &split));
         let held = held
             .filter(|_| (has_split || starved.parent.is_some()) && !self.would_evict(&split.claim));
-        let changes = payments.iter().map(|payment| (payment.claim.inputs[0].value, payment));
+        let changes = payments.iter().map(|payment| {
+            let own = self.purse.attempts_for(&payment.claim);
+            let coins = self.purse.coins_of(&own).chain(&payment.claim.inputs);
+            (coins.map(|coin| coin.value).sum(), payment)
+        });
         let Some((value, source)) = changes.chain(held).max_by_key(|(value, _)| *value) else {
             return;
         };

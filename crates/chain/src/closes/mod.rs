@@ -24,6 +24,8 @@ use crate::wallet::Wallet;
 /// A lookup reads the whole history, so one that met a gap rests so many times as long as it took.
 const REST_PER_LOOKUP: u32 = 10;
 const LEAST_REST: Duration = Duration::from_secs(2);
+/// Anybody can promise a push and never fund it, so only this many are awaited past their time.
+const MAX_LATE_PUSHES: usize = 256;
 
 pub(crate) struct Closes {
     journal: Journal,
@@ -183,13 +185,14 @@ impl Closes {
         }
         self.note_pins(mempools, height);
         self.withhold_set_aside(review);
+        let dropped = self.dropped(fundings);
         for (&key, case) in &mut self.cases {
             let _blamed = blame(Suspect::Close(key.0));
             if sabotaged("panic_on_input") {
                 assert_ne!(case.enforcer.channel().balances().local.0 % 1000, 666);
             }
             case.set_withheld(self.withheld.contains(&key), &self.journal, mempools, review);
-            let is_abandoned = fundings.is_abandoned(key);
+            let is_abandoned = dropped.contains(&key);
             let claims = case.review(&self.journal, is_abandoned, wallet, mempools, height, review);
             let since = self.journal.state().closes[&key].since;
             for claim in claims {
@@ -199,6 +202,25 @@ impl Closes {
                 review.claims.push(Wanted { key: Some(key), claim, since });
             }
         }
+    }
+
+    /// The channels whose funding is given up, and for which the node does not go on watching.
+    fn dropped(&self, fundings: &Fundings) -> HashSet<ChannelKey> {
+        let state = self.journal.state();
+        let (mut dropped, mut pushes) = (HashSet::new(), Vec::new());
+        for (&key, Case { enforcer, .. }) in
+            self.cases.iter().filter(|(key, _)| fundings.is_abandoned(**key))
+        {
+            let channel = enforcer.channel();
+            if !enforcer.is_worth_awaiting() || state.is_void(key) {
+                dropped.insert(key);
+            } else if channel.scid().is_none() && !channel.terms().is_zero_conf() {
+                pushes.push((state.awaited.get(&key), key));
+            }
+        }
+        pushes.sort_unstable();
+        dropped.extend(pushes.into_iter().rev().skip(MAX_LATE_PUSHES).map(|(_, key)| key));
+        dropped
     }
 
     /// What is logged for a channel that is set aside still goes out, but never a state that is in doubt.

@@ -1,15 +1,18 @@
 //! Fundings that an outside wallet has broadcast, and that confirmed before their channels were watched.
 //!
+//! The peer is asked to sign as soon as a block shows one, since it will not wait for long.
 //! Once such a channel has its commitment, the chain is read again from the funding's block. That
 //! logs and books it like any other, and finds a close that has come since.
 
+use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use bitcoin::{OutPoint, Transaction};
+use bitcoin::{Block, OutPoint, Transaction};
 use picket_channel::Height;
+use picket_onchain::Finding;
 use picket_onchain::deadlines::REORG;
-use tracing::info;
+use tracing::{info, warn};
 
 use super::{Running, TICK};
 use crate::Handle;
@@ -40,6 +43,29 @@ impl Handle {
 }
 
 impl Running {
+    /// Takes each transaction in the tip that pays an offer as if it had been handed in.
+    pub(super) fn take_up_unhanded(&mut self, block: &Block, height: Height) {
+        let state = self.journal.state();
+        let offers = state.outside.offers.values().map(|(it, _)| &it.output.script_pubkey);
+        let offered = HashSet::<_>::from_iter(offers);
+        let unhanded = block.txdata.iter().skip(1).filter(|tx| {
+            tx.output.iter().any(|it| offered.contains(&it.script_pubkey))
+                && state.outside.handed(&tx.compute_txid()).is_none()
+        });
+        let paid = unhanded.filter_map(|tx| Some((tx.clone(), state.outside.paid_by(tx).ok()?)));
+        let paid = Vec::from_iter(paid);
+        drop(state);
+        for (tx, channels) in paid {
+            warn!(txid = %tx.compute_txid(), "a funding has confirmed before `picket fund`");
+            let (since, ended) = (height, Some(height));
+            let handed = Handed { tx, channels: channels.clone(), publishes: true, since, ended };
+            self.journal.record(Record::Outside(Change::Handed(handed)));
+            channels
+                .into_iter()
+                .for_each(|(key, at)| self.journal.node.report(key, Finding::Paid(at)));
+        }
+    }
+
     /// Notes the block of a transaction that was handed too late for the scan to do so.
     pub(super) fn note_mined(&mut self, tx: &Transaction, block: Height) {
         let known = self.journal.state().outside.handed(&tx.compute_txid()).cloned();

@@ -5,30 +5,30 @@ use std::collections::VecDeque;
 use bitcoin::constants::SUBSIDY_HALVING_INTERVAL;
 use bitcoin::{Amount, Block, FeeRate, Network};
 use picket_channel::Height;
+use picket_onchain::HEADROOM;
 
 use crate::books::total;
 
 /// An empty block proves nothing, so the dearest of this many counts.
 const BLOCKS: usize = 6;
-/// How far an honest estimate may be above a block's mean rate.
-const HEADROOM: u64 = 4;
 const FIRST_SUBSIDY: Amount = Amount::from_int_btc(50);
 const REGTEST_HALVING_INTERVAL: u32 = 150;
 
 pub(super) struct Evidence {
     halving_interval: u32,
+    /// Stands for the blocks that a predecessor saw, until there are enough others.
+    logged: FeeRate,
     /// The highest estimate that each block bears out, oldest first.
     rates: VecDeque<FeeRate>,
 }
 
 impl Evidence {
-    /// The `logged` estimate stands for the blocks that a predecessor saw.
     pub fn new(network: Network, logged: FeeRate) -> Evidence {
         let halving_interval = match network {
             Network::Regtest => REGTEST_HALVING_INTERVAL,
             _ => SUBSIDY_HALVING_INTERVAL,
         };
-        Evidence { halving_interval, rates: [logged].into() }
+        Evidence { halving_interval, logged, rates: VecDeque::new() }
     }
 
     pub fn note(&mut self, block: &Block, height: Height) {
@@ -44,11 +44,14 @@ impl Evidence {
 
     /// The highest estimate that is borne out.
     pub fn rate(&self) -> FeeRate {
-        self.rates.iter().copied().max().expect("it is never empty")
+        let earlier = (self.rates.len() < BLOCKS).then_some(self.logged);
+        self.rates.iter().copied().chain(earlier).max().expect("there is one or the other")
     }
 
-    /// The mean rate of the dearest block.
+    /// The mean rate of the dearest block. What was logged may be one source's word, so it counts
+    /// only until a block has been seen.
     pub fn paid(&self) -> FeeRate {
-        FeeRate::from_sat_per_kwu(self.rate().to_sat_per_kwu() / HEADROOM)
+        let borne_out = self.rates.iter().copied().max().unwrap_or(self.logged);
+        FeeRate::from_sat_per_kwu(borne_out.to_sat_per_kwu().div_ceil(HEADROOM))
     }
 }

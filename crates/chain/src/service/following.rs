@@ -80,6 +80,7 @@ impl Running {
             self.wallet.connect([(height, block)]);
         }
         self.book_connected(digest);
+        self.take_up_unhanded(block, height);
     }
 
     /// Undoes the blocks after `fork`.

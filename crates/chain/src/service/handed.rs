@@ -71,7 +71,9 @@ impl Handle {
 
     pub(super) fn ask_a_source<T>(&self, ask: impl Fn(&Rpc) -> Result<T>) -> Result<T> {
         self.await_first_reading();
-        let sources = self.on_service(|service| Ok(service.follower.answering()))?;
+        // A condition is for the effect, which may come long after these answers.
+        let reader = Handle { condition: None, ..self.clone() };
+        let sources = reader.on_service(|service| Ok(service.follower.answering()))?;
         sources
             .iter()
             .find_map(|source| ask(source).ok())

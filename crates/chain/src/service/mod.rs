@@ -11,6 +11,7 @@ mod handed;
 mod quotes;
 mod stranded;
 mod treasury;
+mod trusting;
 mod versions;
 
 pub use self::drafts::Lease;
@@ -81,6 +82,7 @@ pub(crate) struct Running {
     drafts: Vec<drafts::Draft>,
     /// The channels whose fundings this instance has looked for in a past block.
     sought: HashSet<ChannelKey>,
+    look: trusting::Look,
     closes: Closes,
     wallet: Wallet,
     market: Market,
@@ -181,6 +183,7 @@ impl Service {
             batches: Default::default(),
             drafts: Vec::new(),
             sought: HashSet::new(),
+            look: None,
             closes: Closes::new(journal.clone(), keys),
             journal,
             wallet,
@@ -231,6 +234,7 @@ impl Running {
             self.size_reserve();
             if !is_behind {
                 self.review();
+                self.look_for_trusted();
                 file_closes(&self.journal, &self.fundings);
                 self.markers.clear();
                 if let Ok(command) = self.inbox.recv_timeout(TICK) {

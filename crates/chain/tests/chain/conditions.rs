@@ -1,6 +1,7 @@
 //! Calls that the service makes only if they are still wanted when it comes to them.
 
-use bitcoin::{Address, Amount, Network, Script};
+use bitcoin::{Address, Amount, Network, Script, TxOut};
+use picket_simchain::{Client, Service, faucet};
 
 use crate::world::*;
 
@@ -16,4 +17,18 @@ fn a_withdrawal_is_judged_by_the_service_itself_and_not_made_unless_it_is_wanted
     assert_eq!(reserved(), before);
     service.provided(|| true).withdraw(&to, Amount::from_sat(10_000), None).unwrap();
     assert!(reserved() > before);
+}
+
+#[test]
+fn a_funding_waits_for_no_source_once_it_is_found_to_be_wanted() {
+    let world = World::new(false);
+    let script_pubkey = Script::new().to_p2wsh();
+    let output = TxOut { value: Amount::from_sat(CAPACITY), script_pubkey };
+    world.offer_address(US, output.clone());
+    let (tx, chain) = (faucet::transaction(vec![output]), Client::new(world.chain.address()));
+    let service = world.hosts[US].service().provided(move || {
+        (0..2).all(|source| chain.set_service(source, Service::WarmingUp).is_ok())
+    });
+    service.hand(tx.clone(), true).ok();
+    assert!(service.with_state(|state| state.outside().handed(&tx.compute_txid()).is_some()));
 }

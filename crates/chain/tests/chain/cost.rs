@@ -26,6 +26,7 @@ fn a_block_costs_the_same_with_50_000_channels_as_with_none() {
                 key: ChannelKey(key),
                 outpoint,
                 output: output.clone(),
+                is_trusted: false,
                 depth: 1,
                 scid: None,
             };

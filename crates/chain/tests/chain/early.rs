@@ -39,3 +39,17 @@ fn a_funding_that_confirms_before_it_is_handed_or_signed_for_opens_its_channel()
         assert!(world.hosts[US].wallet().to_sat() > DEPOSIT + CAPACITY / 2 - 5_000);
     }
 }
+
+#[test]
+fn a_funding_that_confirms_and_is_never_handed_opens_its_channel() {
+    let mut world = World::new(false);
+    world.funding = world.fund_with(Amount::from_sat(CAPACITY), |world, output| {
+        world.offer_address(US, output.clone());
+        world.chain.mine_with(vec![faucet::transaction(vec![output])]).unwrap();
+        world.mine(1);
+        world.hosts[US].funded.take().expect("its shard is told").unwrap()
+    });
+    world.mine(1);
+    world.until("its place", |world| world.channel(US).scid().is_some());
+    assert_eq!(world.hosts[US].funded, None);
+}

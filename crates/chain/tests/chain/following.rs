@@ -58,6 +58,7 @@ fn a_funding_with_the_wrong_amount_or_script_never_confirms() {
             output: output(100_000, b"agreed"),
             worth: picket_channel::Msat::ZERO,
             funder: picket_channel::Side::Remote,
+            is_trusted: false,
             depth: 3,
             scid: None,
         };
@@ -70,6 +71,7 @@ fn a_funding_with_the_wrong_amount_or_script_never_confirms() {
 #[test]
 fn a_channel_that_is_never_funded_is_dropped_without_a_broadcast() {
     let mut world = World::new(false);
+    world.push = Amount::ZERO;
     *world.hosts[US].ties.is_store_stalled.lock() = true;
     world.fund();
     world.hosts[US].crash();

@@ -365,6 +365,7 @@ impl Host {
             match finding {
                 _ if self.channel.is_none() && key != KEY => {}
                 Finding::Funded(funded) => self.funded = Some(funded),
+                Finding::Paid(at) => self.funded = Some(Ok(at)),
                 Finding::Confirmed(scid) => {
                     self.act(|channel, env, effects| channel.funding_confirmed(env, scid, effects))
                 }

@@ -120,9 +120,30 @@ fn that_claim_costs_only_what_blocks_need() {
 }
 
 #[test]
-#[should_panic(expected = "known bug lone-estimate-burns-a-claim")]
 fn so_does_one_on_a_wrong_estimate_that_could_be_true() {
-    assert!(claim_on_a_lone_estimate(150).1 < 2_000, "known bug lone-estimate-burns-a-claim");
+    let (_, sat) = claim_on_a_lone_estimate(150);
+    assert!(sat < 2_000, "{sat} sat");
+}
+
+#[test]
+fn a_true_lone_estimate_that_no_block_has_shown_costs_one_block() {
+    let (blocks, _) = World::open(false).time_out(|world| {
+        world.hosts[US].options.endpoints.truncate(1);
+        world.hosts[US].take_over();
+        world.set_fees(1, 150, 150);
+    });
+    assert!(blocks <= 3, "{blocks} blocks");
+}
+
+/// It looks just like `a_spike_that_one_source_has_seen_is_met_near_a_deadline`.
+#[test]
+#[should_panic(expected = "known bug lone-estimate-burns-a-claim")]
+fn known_bug_a_claim_near_its_deadline_pays_a_likely_estimate_that_the_other_source_denies() {
+    let (_, sat) = World::open(false).time_out(|world| {
+        world.set_fees(1, 2, 2);
+        world.quote(0, 1, 150);
+    });
+    assert!(sat < 2_000, "known bug lone-estimate-burns-a-claim");
 }
 
 #[test]

@@ -210,3 +210,44 @@ fn fundings_that_are_raised_together_leave_the_reserve() {
     let service = world.hosts[US].service();
     assert!(service.needs().funds >= service.reserve_with(0).unwrap(), "{:?}", service.needs());
 }
+
+/// Spends the wallet's largest coin on a channel, with next to no change.
+fn fund_with_little_change(world: &mut World) {
+    let coins = world.hosts[US].service().purse().unwrap().coins;
+    let output = outside(coins.iter().map(|it| it.output.value.to_sat()).max().unwrap() - 2_000);
+    let key = picket_channel::ChannelKey(100);
+    let fund = picket_onchain::ToChain::Fund { key, output, feerate: None, batch: None };
+    world.hosts[US].service().send(fund);
+    watch_unfunded(world, 100..101);
+    world.settle();
+}
+
+#[test]
+fn a_funding_that_is_raised_leaves_the_reserve_although_its_coin_then_counts_for_less() {
+    let mut world = World::new(false);
+    world.scatter(5, 33_000);
+    fund_with_little_change(&mut world);
+    world.set_fees(1, 500, 45);
+    world.mine(COOPERATIVE);
+    world.until_mempool_has(2);
+    world.settle();
+    let service = world.hosts[US].service();
+    assert!(service.needs().funds >= service.reserve_with(0).unwrap(), "{:?}", service.needs());
+}
+
+#[test]
+fn the_last_coin_is_hurried_back_from_a_fundings_child_when_a_close_needs_it() {
+    let mut world = World::open(false);
+    world.scatter(1, 1_000_000);
+    let payment = world.lock_in(US, 1_500_000, 20);
+    let htlc = World::output(&world.commitment_of(US), 1_500_000);
+    world.hosts[PEER].crash();
+    fund_with_little_change(&mut world);
+    world.set_fees(1, 300, 20);
+    world.mine(COOPERATIVE);
+    world.until_mempool_has(2);
+    world.set_fees(1, 300, 300);
+    world.mine_to(payment.expiry.plus(2));
+    world.hosts[US].force_close();
+    world.confirm_by([htlc], payment.expiry.plus(18));
+}

@@ -2,12 +2,13 @@
 
 use bitcoin::{Amount, OutPoint, Transaction};
 use picket_history::Kind;
-use picket_onchain::deadlines::{FUNDING, LATE};
+use picket_onchain::deadlines::{FINAL, FUNDING, LATE, REORG};
 use picket_onchain::{CloseKind, Standing};
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::host::KEY;
 use crate::random::for_each_seed;
 use crate::world::{CAPACITY, DEPOSIT, PEER, US, World};
 
@@ -54,16 +55,42 @@ fn a_channel_that_is_closed_before_its_funding_confirms_is_claimed_afterwards() 
 
 /// The peer has been paid 300,000 sat over a channel whose funding, which is returned, no mempool has.
 fn on_trust() -> (World, Transaction) {
-    let (mut world, mut funding) = (World::new(false), None);
+    let mut world = World::new(false);
     (world.zero_conf, world.push) = (true, Amount::ZERO);
+    let funding = sign_only(&mut world);
+    world.exchange();
+    world.pay(US, 300_000);
+    world.mine(0);
+    (world, funding)
+}
+
+/// Opens a channel, and returns its funding, which is not broadcast.
+fn sign_only(world: &mut World) -> Transaction {
+    let mut funding = None;
     world.funding = world.fund_with(Amount::from_sat(CAPACITY), |_, output| {
         let tx = funding.insert(picket_simchain::faucet::transaction(vec![output]));
         OutPoint::new(tx.compute_txid(), 0)
     });
-    world.exchange();
-    world.pay(US, 300_000);
+    funding.unwrap()
+}
+
+/// As [`on_trust`], but the mempool has had the funding, and a rival has confirmed.
+fn taken_back() -> (World, Transaction) {
+    let (mut world, funding) = on_trust();
+    world.chain.broadcast(vec![funding.clone()]).unwrap().remove(0).unwrap();
+    let is_known = |state: &picket_chain::State| state.knows_coins_of(KEY);
+    world.until("its coins", |world| world.hosts[PEER].service().with_state(is_known));
+    world.hosts[US].crash();
+    world.hosts[PEER].take_over_from_a_checkpoint();
+    take_back(&mut world, &funding);
+    (world, funding)
+}
+
+fn take_back(world: &mut World, funding: &Transaction) {
+    let mut rival = funding.clone();
+    rival.output[0].script_pubkey = bitcoin::ScriptBuf::new().to_p2wsh();
+    world.chain.mine_with(vec![rival]).unwrap();
     world.mine(0);
-    (world, funding.unwrap())
 }
 
 fn lost_msat(world: &World) -> i64 {
@@ -117,6 +144,71 @@ fn a_funding_that_was_given_up_is_booked_as_a_loss_until_it_confirms() {
     );
     world.chain.mine_with(vec![funding]).unwrap();
     assert_swept(&mut world);
+}
+
+#[test]
+fn a_funding_that_is_taken_back_stops_its_channel_at_once_and_is_dropped_in_the_end() {
+    let (mut world, _) = taken_back();
+    let named = |world: &World| world.hosts[PEER].service().with_state(|it| it.taken_back());
+    assert_eq!((world.hosts[PEER].standing, named(&world)), (Standing::Missing, 1));
+    world.mine(FINAL - 2);
+    assert!(!world.channel(PEER).is_closed());
+    world.hosts[PEER].take_over();
+    world.mine(1);
+    world.mine(0);
+    assert!(world.channel(PEER).is_closed());
+    assert_eq!((lost_msat(&world), named(&world)), (-300_000_000, 1));
+    world.mine(REORG);
+    assert_eq!((world.hosts[PEER].is_resolved, named(&world)), (false, 0));
+    world.mine(FUNDING - REORG);
+    world.until("the channel to be dropped", |world| world.hosts[PEER].is_resolved);
+    assert_eq!(world.hosts[PEER].books().total_msat(), DEPOSIT as i64 * 1000);
+}
+
+#[test]
+fn a_funding_that_was_taken_back_is_swept_if_a_reorganisation_confirms_it() {
+    for depth in [1, FINAL + 1] {
+        let (mut world, funding) = taken_back();
+        world.mine(depth - 1);
+        world.chain.reorg(depth, vec![funding]).unwrap();
+        world.mine(0);
+        assert_eq!(world.hosts[PEER].standing, Standing::Sound);
+        assert_swept(&mut world);
+    }
+}
+
+#[test]
+fn a_push_reaches_the_wallet_although_its_funding_was_given_up() {
+    let mut world = World::new(false);
+    let funding = sign_only(&mut world);
+    world.hosts[US].crash();
+    world.mine(0);
+    world.mine(FUNDING);
+    world.hosts[PEER].take_over_from_a_checkpoint();
+    world.mine(1);
+    assert!(!world.hosts[PEER].is_resolved && world.channel(PEER).is_closed());
+    world.chain.mine_with(vec![funding]).unwrap();
+    assert_swept(&mut world);
+}
+
+#[test]
+fn only_the_latest_pushes_whose_fundings_were_given_up_are_kept() {
+    let mut world = World::new(false);
+    for key in (100..=356).map(picket_channel::ChannelKey) {
+        world.select(key);
+        sign_only(&mut world);
+        if key.0 == 100 {
+            world.mine(0);
+            world.mine(1);
+        }
+    }
+    world.hosts[US].crash();
+    world.mine(0);
+    world.mine(FUNDING);
+    world.until("one to be dropped", |world| world.hosts[PEER].is_resolved);
+    world.mine(1);
+    let kept = world.hosts[PEER].closes().into_keys().map(|key| key.0);
+    assert!(kept.eq(101..=356));
 }
 
 #[test]
@@ -206,4 +298,12 @@ fn a_channel_in_use_answers_to_its_place_from_the_first_confirmation() {
     let mut world = in_use(World::new(false));
     world.confirm(world.funding_input());
     assert!(world.channel(PEER).scid().is_some(), "known bug route-7");
+}
+
+#[test]
+#[should_panic(expected = "known bug listed 11")]
+fn known_bug_a_funding_that_no_mempool_showed_is_taken_back_unseen() {
+    let (mut world, funding) = on_trust();
+    take_back(&mut world, &funding);
+    assert_eq!(world.hosts[PEER].standing, Standing::Missing, "known bug listed 11");
 }

@@ -50,6 +50,7 @@ pub async fn measure(instance: &Instance, active: &Active) -> Activity {
     activity.wallet_shortfall_sat =
         needs.reserve.unwrap_or_default().to_sat().saturating_sub(needs.funds.to_sat());
     let unsaved = instance.history.state.lock().as_ref().map_or(0, |all| all.unsaved_segments());
+    let strays = *instance.health.strays.lock();
     let alerts = [
         (
             blocked,
@@ -69,10 +70,25 @@ pub async fn measure(instance: &Instance, active: &Active) -> Activity {
              names them",
         ),
         (
+            active.chain.with_state(|chain| chain.taken_back()),
+            1,
+            "zero-conf fundings have been taken back; stop trusting the peers of those channels",
+        ),
+        (
             active.workers.directory.count_fundings(Standing::Moved),
             1,
             "channels cannot be announced, since a reorganisation moved their funding; the log \
              names them",
+        ),
+        (
+            strays.open,
+            1,
+            "funded channels are in `channels.json` and not in the store; the log names them",
+        ),
+        (
+            strays.unswept.to_sat() as usize,
+            1,
+            "sat of channels that the store lacks have yet to be swept",
         ),
         (starved, 1, "on-chain claims need a coin for fees; pay one to `picket wallet address`"),
         (

@@ -47,12 +47,18 @@ impl Ties {
         for &(key, at) in channels {
             self.on_owner(key, move |shard| shard.resume_with(key, at, Msat::ZERO)).ok();
         }
-        let loss = |&(key, at): &(_, OutPoint)| loop {
-            match self.stage(key, at) {
-                Paused::Signed(_) => break None,
-                Paused::Failed(reason) => break Some(format!("output {} ({reason})", at.vout)),
-                _ => sleep(LOOK_EVERY),
-            }
+        let is_asked = |&(key, at): &_| matches!(self.stage(key, at), Paused::Signing(_));
+        while channels.iter().any(is_asked) {
+            sleep(LOOK_EVERY);
+        }
+        self.ensure_none_lost(channels)
+    }
+
+    /// Fails if a confirmed transaction pays a channel whose opening has ended.
+    fn ensure_none_lost(&self, channels: &[(ChannelKey, OutPoint)]) -> Result<(), Failure> {
+        let loss = |&(key, at): &(_, OutPoint)| match self.stage(key, at) {
+            Paused::Failed(reason) => Some(format!("output {} ({reason})", at.vout)),
+            _ => None,
         };
         match Vec::from_iter(channels.iter().filter_map(loss)) {
             lost if lost.is_empty() => Ok(()),
@@ -101,7 +107,10 @@ impl Ties {
         if chain.with_state(|it| channels.iter().all(|(key, _)| it.is_funded(*key))) {
             return self.stages(channels).map(drop);
         } else if chain.block_of(&tx).map_err(refused)?.is_some() {
-            return if step == Step::Verify { Ok(()) } else { self.rescue(tx, channels, consent) };
+            return match step {
+                Step::Verify => self.ensure_none_lost(channels),
+                _ => self.rescue(tx, channels, consent),
+            };
         }
         let stages = self.stages(channels)?;
         let is_signed =

@@ -25,5 +25,6 @@ pub mod shared;
 mod shelving;
 mod sources;
 mod stalls;
+pub mod strays;
 mod succession;
 pub mod vigil;

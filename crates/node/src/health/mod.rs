@@ -50,6 +50,8 @@ pub struct Health {
     pub disk_full_in: Mutex<Option<Duration>>,
     /// Why each arbiter that lacks some of its deposits does. Only the active knows.
     pub undeposited: Mutex<Vec<String>>,
+    /// What the channels hold that this host's list has and the store lacks. Only the active knows.
+    pub strays: Mutex<picket_recovery::Held>,
     pub threads: Threads,
     pub disks: Arc<Disks>,
 }

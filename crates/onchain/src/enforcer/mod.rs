@@ -263,17 +263,17 @@ impl Enforcer {
         Plan { claims: children, outcomes: Vec::new(), progress, is_resolved: false }
     }
 
-    /// The plan for a channel whose funding output is given up. One that was in use and holds
-    /// anything of ours waits for good: a funding can confirm however late, and its HTLCs be claimed.
-    pub fn abandon(&self) -> Plan {
-        let (channel, terms) = (&self.channel, self.channel.terms());
-        // Our own transaction is given up only once it cannot confirm.
-        let is_trusted = terms.funder == Side::Remote && terms.is_zero_conf();
+    /// Whether the channel holds anything of ours that a funding could bring, however late it is. Our
+    /// own is given up only once it cannot confirm.
+    pub fn is_worth_awaiting(&self) -> bool {
+        let channel = &self.channel;
         let has_ours = channel.worth() > Msat::ZERO
             || channel.incoming().any(|it| it.is_locked_in() && !it.is_settled());
-        if has_ours && (is_trusted || channel.scid().is_some()) {
-            return self.wait(Vec::new());
-        }
+        has_ours && (channel.terms().funder == Side::Remote || channel.scid().is_some())
+    }
+
+    /// The plan for a channel that is dropped, as its funding output is given up.
+    pub fn abandon(&self) -> Plan {
         Plan {
             claims: Vec::new(),
             outcomes: self.channel.outgoing().map(|htlc| (htlc.id, failed())).collect(),

@@ -1,6 +1,6 @@
 //! Closing channels, by choice or for an HTLC's deadline, and hearing what the chain decided.
 
-use picket_channel::{Channel, ChannelKey, Outcome};
+use picket_channel::{Channel, ChannelKey, Msat, Outcome};
 use picket_onchain::{Finding, ToChain, View};
 
 use super::Shard;
@@ -110,6 +110,7 @@ impl Shard {
                 self.remove_if_finished(key);
             }
             Finding::Funded(funding) => self.funded(key, funding),
+            Finding::Paid(at) => self.resume_with(key, at, Msat::ZERO),
         }
     }
 

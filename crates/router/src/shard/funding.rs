@@ -28,6 +28,8 @@ impl Shard {
         let Some(channel) = self.channel(key) else { return };
         // No commitment of a channel that was never used can have been revoked.
         if channel.usable_id().is_none() {
+            // The chain service may await a push for good, and has its own bound on those.
+            self.openings.unconfirmed.remove(&(channel.peer(), key));
             self.vouch(key);
         }
         self.openings.given_up.insert(key);

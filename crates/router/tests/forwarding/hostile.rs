@@ -83,7 +83,10 @@ fn a_peer_that_leaves_a_signature_unanswered_gets_a_new_connection_and_keeps_its
 
 /// Gives one more stranger, and the openings that the others have sent.
 fn crowded_by_strangers() -> (Fixture, picket_channel::NodeId, Vec<Vec<u8>>) {
-    let mut node = Fixture::new();
+    crowd(Fixture::new())
+}
+
+fn crowd(mut node: Fixture) -> (Fixture, picket_channel::NodeId, Vec<Vec<u8>>) {
     let opens: Vec<_> = (100..228).map(|number| node.open_channel(number)).collect();
     let directory = picket_router::Directory::new(2);
     let strangers =
@@ -94,6 +97,17 @@ fn crowded_by_strangers() -> (Fixture, picket_channel::NodeId, Vec<Vec<u8>>) {
         assert!(opens.iter().all(|open| node.accepts_opening(stranger, open)));
     }
     (node, strangers.next().unwrap(), opens)
+}
+
+#[test]
+fn a_push_that_is_awaited_past_its_time_takes_no_place_from_an_opening() {
+    let mut node = Fixture::without_channels([usual_limits(), usual_limits()], |_| ());
+    node.open_by_peer(PAYER, halved());
+    let key = node.key(PAYER);
+    node.hang_up(PAYER);
+    node.turn(PAYER, |shard| shard.handle_finding(key, picket_onchain::Finding::FundingLost));
+    let (mut node, stranger, opens) = crowd(node);
+    assert!(node.channel(PAYER).is_closed() && !node.accepts_opening(stranger, &opens[0]));
 }
 
 #[test]

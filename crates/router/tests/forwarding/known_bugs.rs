@@ -66,3 +66,23 @@ fn known_bug_a_peer_still_sends_over_a_channel_without_its_funding_beside_a_soun
     assert!(!fails(Standing::Sound));
     assert!(!fails(Standing::Missing), "known bug verify 3");
 }
+
+#[test]
+#[should_panic(expected = "known bug funding-broadcast-too-early")]
+fn known_bug_coins_that_reach_the_address_of_an_ended_opening_are_lost() {
+    let opens = |has_left| {
+        let mut node = Fixture::without_channels([usual_limits(), usual_limits()], |_| ());
+        let key = node.propose_with(PAYER, halved(), picket_router::Shard::open_and_pause);
+        let at = bitcoin::OutPoint { vout: 0, ..Default::default() };
+        if has_left {
+            node.hang_up(PAYER);
+            node.connect(PAYER);
+            node.settle();
+        }
+        node.turn(PAYER, |shard| shard.handle_finding(key, Finding::Paid(at)));
+        node.settle();
+        node.shards[PAYER].state().link(key).is_some()
+    };
+    assert!(opens(false));
+    assert!(opens(true), "known bug funding-broadcast-too-early");
+}

@@ -420,10 +420,11 @@ fn a_batch_that_confirmed_early_opens_the_channels_whose_peers_still_wait() {
         let [first, second] = client.open_two();
         let funded = vault.fund(&second.template);
         let whole = with_signature(&funded, signature(&funded, EcdsaSighashType::All));
-        stage.chain.mine_with(vec![whole.clone().extract_tx().unwrap()]).unwrap();
         client.cancel(&first).unwrap();
-        assert_refused(client.finalize(&second, &whole), "1 of its 2 channels open");
+        stage.chain.mine_with(vec![whole.clone().extract_tx().unwrap()]).unwrap();
         stage.eventually("the channel", || (pending(stage) == 1).then_some(()));
+        assert_refused(client.verify(&second, &funded), "1 of its 2 channels open");
+        assert_refused(client.finalize(&second, &whole), "1 of its 2 channels open");
         stage.balance();
     });
 }

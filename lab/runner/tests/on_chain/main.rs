@@ -22,5 +22,6 @@ mod penalties;
 #[path = "../field_reports/small_store.rs"]
 mod small_store;
 mod stage;
+mod strays;
 mod total_loss;
 mod vault;

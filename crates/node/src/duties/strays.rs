@@ -1,0 +1,121 @@
+//! Watches the channels that this host's list has and the store lacks, and sweeps their closes.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::thread::sleep;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result};
+use picket_channel::{ChannelKey, Height, Keys};
+use picket_recovery::{ChannelList, FILE_NAME, Held, Strays};
+use picket_router::Shard;
+use tracing::{debug, error};
+
+use crate::active::Active;
+use crate::background;
+use crate::instance::Instance;
+
+/// The first look also leaves a takeover alone.
+const LOOK_EVERY: Duration = Duration::from_secs(2);
+/// Each opening rewrites the file, so a reading rests so many times as long as it took.
+const REST_PER_READING: u32 = 100;
+
+pub fn keep(instance: &Arc<Instance>) {
+    let active = instance.active.wait();
+    let mut began = active.chain.with_state(|chain| chain.tip()).map(|(height, _)| height);
+    let keys = instance.config.keys().expect("the takeover has read them");
+    let (known, stamp, rests_until) = (HashSet::new(), None, Instant::now());
+    let mut file = File { instance, active, keys: &keys, known, stamp, rests_until };
+    background::report(|| {
+        let mut list = ChannelList::default();
+        loop {
+            // Only the first channels that are found can have closed unseen since then.
+            let began = began.take_if(|_| !list.channels.is_empty());
+            list = follow(&mut file, &list, began);
+        }
+    })
+}
+
+/// Follows the channels of `list` until the file has others, and returns those.
+fn follow(file: &mut File, list: &ChannelList, began: Option<Height>) -> ChannelList {
+    let (instance, chain) = (file.instance, &file.active.chain);
+    let (tip, to) = chain.with_state(|it| (it.tip().map(|it| it.0), it.payout().to_owned()));
+    let mut strays = Strays::new(list, file.keys, &to, began.or(tip).unwrap_or_default());
+    let mut reached = None;
+    *instance.health.strays.lock() = Held::default();
+    loop {
+        sleep(LOOK_EVERY);
+        // The wallet has its script by then.
+        let Some(height) = chain.pulse().tip else { continue };
+        match file.news() {
+            Ok(Some(now)) if now.channels.keys().ne(list.channels.keys()) => return now,
+            Ok(_) => {}
+            Err(error) => debug!("{error:#}"),
+        }
+        let tip = chain.with_state(|it| it.tip());
+        let mut look = || -> Result<()> {
+            let reach = |source| strays.advance(&source, height).ok();
+            chain
+                .sources_at_tip()
+                .into_iter()
+                .find_map(reach)
+                .context("no source is at the tip")?;
+            if std::mem::replace(&mut *instance.health.strays.lock(), strays.held())
+                != strays.held()
+            {
+                for name in strays.names() {
+                    error!(
+                        "the store lacks the channel {name}; ask that peer to close it by force"
+                    );
+                }
+            }
+            strays
+                .sweeps(height, chain.feerates()?.normal)
+                .into_iter()
+                .for_each(|it| chain.broadcast(it));
+            Ok(())
+        };
+        if !list.channels.is_empty() && reached != tip && look().is_ok() {
+            reached = tip.filter(|(at, _)| *at == height);
+        }
+    }
+}
+
+struct File<'a> {
+    instance: &'a Instance,
+    active: &'a Active,
+    keys: &'a Keys,
+    /// Every channel that this instance has been seen to have.
+    known: HashSet<ChannelKey>,
+    stamp: Option<SystemTime>,
+    rests_until: Instant,
+}
+
+impl File<'_> {
+    /// Its channels that the store lacks, if it has changed since the last call.
+    fn news(&mut self) -> Result<Option<ChannelList>> {
+        let (config, start) = (&self.instance.config, Instant::now());
+        let path = config.node_dir().join(FILE_NAME);
+        let stamp = Some(path.metadata()?.modified()?);
+        if start < self.rests_until || stamp == self.stamp {
+            return Ok(None);
+        }
+        self.note_known();
+        let list = ChannelList::beside(&self.known, &path, &config.cluster.id, self.keys);
+        self.rests_until = Instant::now() + start.elapsed() * REST_PER_READING;
+        let mut list = list?;
+        // Some may have opened meanwhile.
+        self.note_known();
+        list.channels.retain(|key, _| !self.known.contains(key));
+        self.stamp = stamp;
+        Ok(Some(list))
+    }
+
+    fn note_known(&mut self) {
+        let keys =
+            |shard: &mut Shard| Vec::from_iter(shard.state().links().map(|it| it.channel.key()));
+        let open = self.instance.runtime.block_on(self.active.workers.ask_each(keys));
+        self.known.extend(open.concat());
+        self.active.chain.with_state(|chain| self.known.extend(chain.closes().keys()));
+    }
+}

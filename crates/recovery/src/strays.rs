@@ -1,0 +1,98 @@
+//! Channels that a list has and a running node lacks, as after its store was put back.
+//!
+//! Most were never funded. Of the others, the node can sweep its balance once a close is in a block,
+//! which takes no state and so cannot act on an old one.
+
+use anyhow::{Error, Result, ensure};
+use bitcoin::{Amount, Block, BlockHash, FeeRate, Script, Transaction};
+use picket_chain::Rpc;
+use picket_channel::{Height, Keys};
+use picket_onchain::deadlines::{FINAL, FUNDING, REORG};
+
+use crate::ChannelList;
+use crate::sweeper::Sweeper;
+
+/// Follows the chain for such channels.
+pub struct Strays<'a> {
+    list: &'a ChannelList,
+    keys: &'a Keys,
+    to: &'a Script,
+    sweeper: Sweeper<'a>,
+    first: Height,
+    next: Height,
+    /// The block before that. Until there is one, the fundings have not been looked up.
+    last: Option<BlockHash>,
+    /// What concerned the channels, so that a reorganisation need not go back to the first block.
+    found: Vec<(Height, Transaction)>,
+}
+
+/// What they hold.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Held {
+    /// The channels that are funded, and that only their peers can close.
+    pub open: usize,
+    /// Our balances on closes.
+    pub unswept: Amount,
+}
+
+impl<'a> Strays<'a> {
+    /// For a node whose store was at `tip` when it began. It pays all `to` that script.
+    pub fn new(list: &'a ChannelList, keys: &'a Keys, to: &'a Script, tip: Height) -> Self {
+        // The store itself has dropped an older one, or the loss was seen in an earlier life.
+        let sinces = list.channels.values().map(|listed| listed.since);
+        let oldest = sinces.filter(|since| tip < since.plus(FUNDING)).fold(tip, Ord::min);
+        let first = Height(oldest.0.saturating_sub(FINAL).max(1));
+        let sweeper = Sweeper::new(list, keys, to);
+        Strays { list, keys, to, sweeper, first, next: first, last: None, found: Vec::new() }
+    }
+
+    /// Reads up to `tip`, which `source` must have. After an error it goes on where it stopped.
+    pub fn advance(&mut self, source: &Rpc, tip: Height) -> Result<()> {
+        let hash_at = |height: u32| Ok::<_, Error>(source.hashes(height..height + 1)?[0]);
+        if self.last.is_some() && self.last != Some(hash_at(tip.0.min(self.next.0 - 1))?) {
+            self.rewind();
+        }
+        if self.last.is_none() {
+            self.sweeper.look_up_unmined(source)?;
+        }
+        for height in self.next.0..=tip.0 {
+            let hash = match source.blocks(height..=height) {
+                // It is pruned.
+                Err(_) if source.txids(height)?.is_none() => hash_at(height)?,
+                blocks => self.connect(Height(height), blocks?.remove(0))?,
+            };
+            (self.next, self.last) = (Height(height + 1), Some(hash));
+        }
+        Ok(())
+    }
+
+    fn connect(&mut self, height: Height, block: Block) -> Result<BlockHash> {
+        let (hash, parent) = (block.block_hash(), block.header.prev_blockhash);
+        ensure!(self.last.is_none_or(|last| last == parent), "the chain has reorganised");
+        let found = block.txdata.into_iter().filter(|tx| self.sweeper.connect(height, tx));
+        self.found.extend(found.map(|tx| (height, tx)));
+        Ok(hash)
+    }
+
+    fn rewind(&mut self) {
+        self.next = self.first.max(Height(self.next.0.saturating_sub(REORG)));
+        (self.sweeper, self.last) = (Sweeper::new(self.list, self.keys, self.to), None);
+        self.found.retain(|(height, tx)| *height < self.next && self.sweeper.connect(*height, tx));
+    }
+
+    /// What the blocks that were read show.
+    pub fn held(&self) -> Held {
+        Held { open: self.sweeper.open_channels().count(), unswept: self.sweeper.sweepable() }
+    }
+
+    /// The transactions that the block after `tip` may hold.
+    pub fn sweeps(&self, tip: Height, rate: FeeRate) -> Vec<Transaction> {
+        self.sweeper.sweeps(tip, rate)
+    }
+
+    /// The funding output and the peer of each channel that is [open](Held::open).
+    pub fn names(&self) -> Vec<String> {
+        let listed = self.sweeper.open_channels().map(|key| &self.list.channels[&key]);
+        listed.map(|it| format!("{} with {}", it.terms.funding, it.peer)).collect()
+    }
+}
