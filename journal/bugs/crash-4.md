@@ -9,7 +9,13 @@ Rank 2. Fixed.
 **Fix.** An answer is a fault of its source if it has more blocks than headers, a height that fits no short channel id, or a time that fits no header.
 The market goes by the blocks that the node has been given. A bound by the clock was rejected, since a slow clock would hide the true chain.
 
-**Left.** A false but possible number of headers still stops forwarding. The node cannot tell it from the one source that is not eclipsed.
+**Left.** A false but possible number of headers still stops forwarding. The node cannot tell it from the one source that is not eclipsed. Three ways were weighed:
+
+| Way | Why not |
+|---|---|
+| Let two sources outvote one, at once or after a time | An honest source can have the headers and lack the blocks, as when its disk is full or blocks are withheld. The node would then forward at a false height |
+| Have the source show its best header's work | A header names no height, so any old one passes. Only the whole chain of them proves a height, and bitcoind gives one for each call |
+| Check the number against its `getchaintips` | That is safe, and catches only a source that contradicts itself |
 
 **Test.** `a_source_that_claims_an_impossible_height_is_named_and_left_aside`.
 

@@ -15,3 +15,6 @@ putting it into its invoices.
 **Test.** `a_reorganisation_that_moves_a_confirmed_funding_stops_its_channel_until_it_is_deep_again`.
 
 **Cost.** The network would not believe the old id, so the channel is withdrawn from gossip, and an alert advises a close by agreement.
+
+**Why it is not announced again.** That needs a second id in the channel's stored state, the peer's signatures for it, and updates under both while old forwards are
+pending. It was not built. `known_bug_a_channel_whose_funding_has_moved_is_not_announced_again` is expected to fail.

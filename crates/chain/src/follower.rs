@@ -42,6 +42,8 @@ pub(crate) struct Follower {
     fetches: Fetches,
     sources: Arc<[Source]>,
     fresh_until: Option<Instant>,
+    /// The node's height, when its freshness was last judged.
+    tip: u32,
 }
 
 fn is_settled(reading: &Reading) -> bool {
@@ -50,7 +52,7 @@ fn is_settled(reading: &Reading) -> bool {
 
 impl Follower {
     pub fn new(sources: Arc<[Source]>) -> Follower {
-        Follower { batch: 1, fetches: Fetches::default(), sources, fresh_until: None }
+        Follower { batch: 1, fetches: Fetches::default(), sources, fresh_until: None, tip: 0 }
     }
 
     /// The sources that answer, the longest chain first, then in the configured order.
@@ -190,6 +192,7 @@ impl Follower {
 
     /// Whether a view at `tip` may be relied on for new forwards.
     pub fn is_fresh(&mut self, tip: Height) -> bool {
+        self.tip = tip.0;
         let readings: Vec<_> = self.sources.iter().filter_map(Source::reading).collect();
         let known = readings.iter().map(|reading| reading.info.headers).fold(tip.0, u32::max);
         let is_near = |height: u32| known - height.min(known) <= NEAR;
@@ -233,10 +236,13 @@ impl Follower {
         news
     }
 
-    /// Those spends, as the sources that answer last showed them.
+    /// Those spends, as the sources that answer last showed them. One that has fallen behind the others
+    /// may keep what the network has dropped.
     pub fn mempools(&self) -> Mempools {
-        let mut mempools = Mempools::default();
-        self.ranked().iter().for_each(|(source, _)| source.mempool().add_to(&mut mempools));
+        let (mut mempools, ranked) = (Mempools::default(), self.ranked());
+        let best = ranked.first().map_or(0, |(_, it)| it.info.blocks.min(self.tip));
+        let current = ranked.iter().filter(|(_, it)| it.info.blocks + NEAR >= best);
+        current.for_each(|(source, _)| source.mempool().add_to(&mut mempools));
         mempools
     }
 

@@ -178,6 +178,7 @@ pub enum Method {
     GetRawTransaction,
     SendRawTransaction,
     SubmitPackage,
+    GetChainTips,
 }
 
 impl Method {

@@ -188,18 +188,14 @@ impl Bidder<'_> {
     }
 
     /// Hurries back a coin for `starved`: one that a less urgent claim holds, which `starved` may
-    /// not replace itself, or the largest change of a payment, with the coins that its child holds.
+    /// not replace itself, or the largest change of a payment.
     fn free_a_coin(&mut self, starved: &Claim, payments: &[Wanted]) {
         let split = self.split();
         let has_split = !self.purse.attempts_for(&split.claim).is_empty();
         let held = self.purse.held().next().map(|coin| (coin.value, &split));
         let held = held
             .filter(|_| (has_split || starved.parent.is_some()) && !self.would_evict(&split.claim));
-        let changes = payments.iter().map(|payment| {
-            let own = self.purse.attempts_for(&payment.claim);
-            let coins = self.purse.coins_of(&own).chain(&payment.claim.inputs);
-            (coins.map(|coin| coin.value).sum(), payment)
-        });
+        let changes = payments.iter().map(|payment| (payment.claim.inputs[0].value, payment));
         let Some((value, source)) = changes.chain(held).max_by_key(|(value, _)| *value) else {
             return;
         };

@@ -163,8 +163,12 @@ mod tests {
 
     /// It is at block 9, is never called, and its reading does not age.
     fn claiming(headers: u32) -> Source {
+        at(9, headers)
+    }
+
+    fn at(blocks: u32, headers: u32) -> Source {
         let info = serde_json::json!({
-            "chain": "main", "blocks": 9, "headers": headers, "bestblockhash": "00".repeat(32),
+            "chain": "main", "blocks": blocks, "headers": headers, "bestblockhash": "00".repeat(32),
             "initialblockdownload": false, "time": 0, "mediantime": 0,
         });
         let info = serde_json::from_value(info).unwrap();
@@ -182,6 +186,20 @@ mod tests {
         let url = "http://127.0.0.1:1".parse().unwrap();
         let rpc = Rpc::ungated(ChainEndpoint { url, credentials_file: None });
         Source { rpc, shared: shared.into() }
+    }
+
+    #[test]
+    fn the_mempool_of_a_source_that_is_behind_counts_only_if_all_are() {
+        let tx = picket_simchain::faucet::transaction(Vec::new());
+        let is_held = |heights: [u32; 2]| {
+            let sources = heights.map(|height| at(height, height));
+            sources[0].mempool().watch(&[tx.input[0].previous_output].into());
+            sources[0].mempool().note_accepted(std::slice::from_ref(&tx));
+            let mut follower = Follower::new(sources.into());
+            follower.is_fresh(Height(9));
+            follower.mempools().hold(&tx)
+        };
+        assert_eq!([[6, 9], [7, 9], [5, 6], [9, 100]].map(is_held), [false, true, true, true]);
     }
 
     #[test]

@@ -4,7 +4,7 @@ use bitcoin::{Amount, FeeRate};
 use picket_onchain::deadlines::{CONFIRM, GRACE};
 use picket_simchain::Service;
 
-use crate::world::{DEPOSIT, PEER, Payment, US, World};
+use crate::world::{CAPACITY, DEPOSIT, PEER, Payment, US, World};
 
 /// Whether an HTLC of `sat` is taken back in a spike, beside `padding` small ones of the peer's.
 fn is_taken_back(mut world: World, sat: u64, padding: usize, sat_vb: u64) -> bool {
@@ -85,4 +85,26 @@ fn with_an_unanswered_htlc() -> (World, Payment) {
 fn has_closed_within_the_gap(world: &World, payment: &Payment) -> bool {
     world.chain.mine(payment.expiry.plus(80).0 - world.height().0).unwrap();
     world.is_mined(world.funding)
+}
+
+#[test]
+#[should_panic(expected = "known bug crash-loop")]
+fn known_bug_a_close_that_is_set_aside_gets_no_claim() {
+    // The notes hold for the whole process, so no other test may have this key.
+    let (key, notes) = (picket_channel::ChannelKey(666), tempfile::NamedTempFile::new().unwrap());
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let crash = format!("{now} {}\n", picket_suspects::Suspect::Close(key.0));
+    std::fs::write(&notes, crash.repeat(6)).unwrap();
+    picket_suspects::Notes::adopt(notes.path().into());
+    let mut world = World::new(false);
+    world.select(key);
+    world.funding = world.fund_with(Amount::from_sat(CAPACITY), |world, output| {
+        bitcoin::OutPoint::new(world.chain.fund(vec![output]).unwrap().compute_txid(), 0)
+    });
+    world.mine(6);
+    world.hosts[PEER].crash();
+    world.chain.mine_with(vec![world.commitment_of(PEER)]).unwrap();
+    world.mine(1);
+    world.settle();
+    assert!(!world.chain.mempool().unwrap().is_empty(), "known bug crash-loop");
 }

@@ -366,6 +366,18 @@ fn an_upgraded_successor_ends_a_payment_whose_only_coin_is_gone() {
 }
 
 #[test]
+#[should_panic(expected = "known bug seals 1")]
+fn known_bug_an_upgraded_successor_keeps_that_payment_if_no_source_shows_the_old_branch() {
+    use picket_simchain::{Failure, Method, Service};
+    let mut world = replace_the_only_coin(true);
+    let forbids = Service::Failing(Method::GetChainTips, Failure::Forbidden);
+    (0..2).for_each(|source| world.chain.set_service(source, forbids).unwrap());
+    upgrade(&mut world.hosts[US]);
+    (0..FINAL).for_each(|_| world.block());
+    assert!(!is_listed(&world), "known bug seals 1");
+}
+
+#[test]
 fn an_upgraded_successor_keeps_a_payment_whose_coin_may_come_back() {
     let (mut world, _) = spend_the_only_coin();
     world.set_fees(1, 1_000, 1);

@@ -352,3 +352,17 @@ also_with_lifted_limits!(
     a_public_peer_that_asked_for_no_gossip_hears_that_another_channel_is_disabled,
     an_alias_that_comes_with_a_later_channel_ready_is_kept,
 );
+
+#[test]
+#[should_panic(expected = "known bug listed 20")]
+fn known_bug_a_channel_whose_funding_has_moved_is_not_announced_again() {
+    let (mut node, theirs) = unannounced();
+    node.send_raw(RECEIVER, theirs);
+    node.wait(2);
+    let (key, signed) = (node.key(RECEIVER), node.heard(RECEIVER, ANNOUNCEMENT_SIGNATURES).len());
+    for finding in [Finding::MovedTo(scid(5)), Finding::Funding(picket_onchain::Standing::Moved)] {
+        node.turn(RECEIVER, |shard| shard.handle_finding(key, finding));
+    }
+    node.wait(2);
+    assert!(node.heard(RECEIVER, ANNOUNCEMENT_SIGNATURES).len() > signed, "known bug listed 20");
+}
