@@ -2,8 +2,8 @@
 //!
 //! A peer's offer cannot be declined, and leaving its signature unanswered would also stop the
 //! payments that are ending on that channel. But an offer that is failed at once costs a fraction of
-//! a forward, and its onion is not logged. A backlog after an outage is not overload, so the node
-//! first takes in a whole allowance of offers. `journal/overload.md` has the measurements.
+//! a forward, and its onion is not logged. Neither a backlog after an outage nor a burst is overload, so
+//! the node first takes in a whole allowance of offers. `journal/overload.md` has the measurements.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,16 +12,11 @@ use parking_lot::Mutex;
 use picket_channel::{Channel, Failure, FailureCode, Route};
 use rand::Rng;
 
+use super::window::Window;
 use crate::schedule::BEHIND;
 
 /// Above the rate that Picket is built for, which is therefore never refused.
 const ALLOWANCE_PER_TICK: usize = 500;
-/// The forwards that one incoming channel may have pending when the node is just behind.
-const WIDEST_WINDOW: f64 = 64.0;
-/// That halves with each such further lag.
-const HALVES_IN: Duration = Duration::from_millis(80);
-/// Up to this lag, a channel with no forward pending gets one.
-const FAR_BEHIND: Duration = Duration::from_secs(5);
 /// So many forwards over all shards that have waited [`LONG`] for room also put the node behind.
 const MANY_WAITING: usize = 1_000;
 pub(super) const LONG: Duration = Duration::from_secs(1);
@@ -29,6 +24,9 @@ pub(super) const LONG: Duration = Duration::from_secs(1);
 const SHEDDING_CHANNELS: usize = 8;
 /// A node that falls behind this soon after an outage is taken to have a backlog.
 const BACKLOG_WITHIN: Duration = Duration::from_secs(10);
+/// A successor refuses nothing for so long. Each channel's first payment would otherwise need a second
+/// try, and the 10 s leave no time for one.
+const GRACE: Duration = Duration::from_secs(6);
 const REPORT_EVERY: Duration = Duration::from_secs(60);
 
 /// The node's allowance of offers, which all shards use.
@@ -41,13 +39,6 @@ pub(crate) struct Allowance {
     is_burst: bool,
 }
 
-impl Allowance {
-    /// Three fifths of the `whole` are for what an outage has piled up.
-    fn size(&self, whole: usize) -> usize {
-        if self.is_burst { whole - whole / 5 * 3 } else { whole }
-    }
-}
-
 /// One shard's use of the allowance.
 pub(crate) struct Intake {
     allowance: Arc<Mutex<Allowance>>,
@@ -55,13 +46,15 @@ pub(crate) struct Intake {
     shards: usize,
     /// Whether many of its forwards had waited long at the last tick.
     is_choked: bool,
+    window: Window,
     /// Until when overload is not reported again.
     reported_until: Duration,
 }
 
 impl Intake {
     pub(super) fn new(allowance: Arc<Mutex<Allowance>>, whole: usize, shards: usize) -> Self {
-        Self { allowance, whole, shards, is_choked: false, reported_until: Duration::ZERO }
+        let window = Window::default();
+        Self { allowance, whole, shards, is_choked: false, window, reported_until: Duration::ZERO }
     }
 
     /// In overload, how many of the channel's new offers may be forwarded, with the line at this `lag`.
@@ -77,7 +70,7 @@ impl Intake {
         let is_past_allowance =
             offers > 0 && (lag > BEHIND || self.is_choked) && !self.take(offers);
         // A node that only lacks room has time for each offer, and fails those that find none.
-        if !is_past_allowance || lag <= BEHIND {
+        if !is_past_allowance || lag <= BEHIND || now < GRACE {
             return None;
         }
         if now >= self.reported_until {
@@ -88,8 +81,7 @@ impl Intake {
                  it needs more cores or a faster store"
             );
         }
-        let window = WIDEST_WINDOW / (lag - BEHIND).div_duration_f64(HALVES_IN).exp2();
-        let window = window.max(FAR_BEHIND.div_duration_f64(lag).min(1.0)) + rng.random::<f64>();
+        let window = self.window.size(lag) + rng.random::<f64>();
         let pending = channel.incoming().filter(|it| it.route().and_then(Route::refusal).is_some());
         Some((window as usize).saturating_sub(pending.count()))
     }
@@ -97,9 +89,9 @@ impl Intake {
     /// Takes so many `offers`, unless the allowance is used up.
     fn take(&self, offers: usize) -> bool {
         let mut allowance = self.allowance.lock();
-        let has_room = allowance.used < allowance.size(self.whole);
+        let has_room = allowance.used < self.whole;
         allowance.used += if has_room { offers } else { 0 };
-        allowance.is_spent |= allowance.used >= allowance.size(self.whole);
+        allowance.is_spent |= allowance.used >= self.whole;
         has_room
     }
 
@@ -126,12 +118,13 @@ impl Intake {
         self.allowance.lock().is_spent
     }
 
-    /// A second has passed, and so many forwards have waited [`LONG`] for room.
-    pub(super) fn tick(&mut self, waiting: usize) {
+    /// A second has passed. The line has this `lag`, and so many forwards have waited [`LONG`] for room.
+    pub(super) fn tick(&mut self, lag: Duration, waiting: usize) {
+        self.window.tick(lag);
         self.is_choked = waiting >= MANY_WAITING.div_ceil(self.shards);
         let mut allowance = self.allowance.lock();
         allowance.used = allowance.used.saturating_sub(ALLOWANCE_PER_TICK.div_ceil(self.shards));
-        allowance.is_spent &= allowance.used > allowance.size(self.whole) / 10 * 9;
+        allowance.is_spent &= allowance.used > self.whole / 10 * 9;
     }
 
     /// The shard's last outage ended so long `ago`.
@@ -154,13 +147,14 @@ mod tests {
     }
 
     #[test]
-    fn only_a_backlog_that_began_with_an_outage_gets_the_whole_allowance() {
-        for (began_after_s, offers) in [(9, 40_000), (10, 16_000)] {
+    fn a_burst_gets_the_whole_allowance_but_only_one_after_an_outage_is_a_backlog() {
+        for (began_after_s, is_backlog) in [(9, true), (10, false)] {
             let intake = Intake::new(Arc::default(), 40_000, 1);
             intake.follow_outages(Duration::from_secs(began_after_s));
             intake.take(1);
             intake.follow_outages(Duration::from_secs(60));
-            assert_eq!(1 + offers_until_overload(&intake), offers);
+            assert_eq!(intake.follows_outage(), is_backlog);
+            assert_eq!(1 + offers_until_overload(&intake), 40_000);
         }
     }
 
@@ -169,7 +163,8 @@ mod tests {
         let mut intake = Intake::new(Arc::default(), 40_000, 1);
         offers_until_overload(&intake);
         assert_eq!(
-            std::iter::from_fn(|| intake.is_overloaded().then(|| intake.tick(0))).count(),
+            std::iter::from_fn(|| intake.is_overloaded().then(|| intake.tick(Duration::ZERO, 0)))
+                .count(),
             8
         );
     }

@@ -62,9 +62,9 @@ impl Line {
     }
 
     /// A channel has one place for each job, however much it owes, and never moves back.
-    pub(super) fn join(&mut self, key: ChannelKey, job: Job, now: Duration, gives_way: Duration) {
-        self.arrivals.insert((key, job), now);
-        self.ready.insert((key, job), now + gives_way);
+    pub(super) fn join(&mut self, key: ChannelKey, job: Job, at: Duration, gives_way: Duration) {
+        self.arrivals.insert((key, job), at);
+        self.ready.insert((key, job), at + gives_way);
     }
 
     /// As [`join`](Self::join), for a check that another host gets a moment to make.
@@ -145,7 +145,7 @@ impl Line {
     /// When the line moves if the store stays as it is.
     pub(super) fn next_move(&self) -> Option<Duration> {
         let coming = self.coming.values().map(|(ready_at, _)| *ready_at).min();
-        let ready = self.waits_for_peers().or(self.ready.first().and(self.arrivals.earliest()));
+        let ready = self.waits_for_peers().or(self.ready.first().map(|_| self.now));
         ready.into_iter().chain(coming).min().filter(|_| !self.is_held())
     }
 

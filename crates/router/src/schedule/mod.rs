@@ -108,8 +108,17 @@ impl Scheduler {
     }
 
     /// The channel waits to sign, with so many `forwards` that it has yet to offer.
-    pub(crate) fn wait_to_sign(&mut self, key: ChannelKey, work: Work, forwards: usize) {
-        self.line.join(key, Job::Sign, self.now, self.gives_way(order::sign(work, forwards)));
+    pub(crate) fn wait_to_sign(
+        &mut self,
+        key: ChannelKey,
+        work: Work,
+        forwards: usize,
+        is_cramped: bool,
+    ) {
+        let only_tidies = work.received + forwards == 0 && !is_cramped;
+        let is_put_off = only_tidies && self.line.is_behind() && !self.is_draining();
+        let arrival = if is_put_off { self.now + order::TIDYING } else { self.now };
+        self.line.join(key, Job::Sign, arrival, self.gives_way(order::sign(work, forwards)));
     }
 
     /// Under a lasting load, taking offers in first would leave no time for the payments that are ending.
@@ -234,5 +243,35 @@ impl Scheduler {
     /// How long to let input gather. Behind a backlog it has gathered already.
     pub(crate) fn shortest_turn(&self) -> Duration {
         if self.line.is_crowded() { Duration::ZERO } else { self.pacing.shortest_turn() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Under a lasting load, channel 0 has waited so long when 1 and a cramped 2 have only removals
+    /// to sign, and 3 has a forward. Channel 4 has one over a second later.
+    fn order_at(lag_ms: u64) -> Vec<u64> {
+        let mut scheduler = Scheduler::new(Backlog { from_htlcs: 0, ..Backlog::default() }, 1);
+        scheduler.set_load(false, false);
+        let jobs = [(0, 1), (lag_ms, 0), (lag_ms, 0), (lag_ms, 1), (lag_ms + 1_001, 1)];
+        for (key, (at_ms, forwards)) in (0..).zip(jobs) {
+            scheduler.set_time(Duration::from_millis(at_ms));
+            scheduler.begin_turn(|_| false);
+            scheduler.wait_to_sign(ChannelKey(key), Work::default(), forwards, key == 2);
+        }
+        let serve = || {
+            let (key, job) = scheduler.next_job()?;
+            scheduler.leave(key, job);
+            Some(key.0)
+        };
+        std::iter::from_fn(serve).collect()
+    }
+
+    #[test]
+    fn in_a_long_line_removals_let_payments_pass_for_a_second_unless_their_room_is_needed() {
+        assert_eq!(order_at(100), [0, 1, 2, 3, 4]);
+        assert_eq!(order_at(300), [0, 2, 3, 1, 4]);
     }
 }

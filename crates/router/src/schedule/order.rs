@@ -22,6 +22,9 @@ pub(super) const LONGEST: Duration = Duration::from_secs(10);
 const IF_THIN: Duration = Duration::from_millis(5_400);
 /// The share from which it is no longer thin.
 const WORTHWHILE_SHARE: f64 = 0.22;
+/// Under a lasting load, a signature that only removes HTLCs counts as arriving so much later. By
+/// then most channels have a payment to sign for too. See `journal/overload-window.md`.
+pub(super) const TIDYING: Duration = Duration::from_secs(1);
 
 /// For the check of the peer's signature, which may be the first on its connection.
 pub(super) fn check(work: Work, is_first: bool) -> Duration {

@@ -10,7 +10,7 @@ use super::Shard;
 use crate::admission::{Admission, Cause, Fit, Grounds, Refused};
 use crate::mail::{Forward, Letter, Settle};
 use crate::schedule::Signed;
-use crate::{Limit, Update};
+use crate::{Limit, Link, Update};
 
 /// So many updates are worth a signature of their own, and a rest would only hold up slots.
 const FULL_BATCH: usize = 32;
@@ -40,7 +40,7 @@ impl Shard {
 
     /// Puts the channel in line if it has updates to sign and is not resting.
     pub(super) fn line_up(&mut self, key: ChannelKey) {
-        let Some(channel) = self.state.link(key).map(|link| &link.channel) else { return };
+        let Some(link @ Link { channel, .. }) = self.state.link(key) else { return };
         if !channel.awaits_revocation() {
             self.scheduler.answered(key);
         }
@@ -53,7 +53,8 @@ impl Shard {
         }
         if has_forwards || updates > 0 && channel.can_sign() {
             let forwards = if has_forwards { self.admission.waiting(key) } else { 0 };
-            self.scheduler.wait_to_sign(key, channel.work(), forwards);
+            let is_cramped = self.admission.is_cramped(link);
+            self.scheduler.wait_to_sign(key, channel.work(), forwards, is_cramped);
         } else if !self.unread.contains_key(&key) {
             // It may still owe a fee rate or a closing signature.
             self.offer_and_sign(key);
@@ -140,7 +141,7 @@ impl Shard {
         if !self.chain.is_fresh {
             self.scheduler.note_outage();
         }
-        self.admission.tick(self.now.online, &self.settings);
+        self.admission.tick(self.now.online, self.scheduler.lag(), &self.settings);
         for key in Vec::from_iter(self.admission.wanted()) {
             let peer = self.channel(key).and_then(|channel| self.state.peers.get(&channel.peer()));
             let is_absent = peer.is_some_and(|peer| peer.absent);

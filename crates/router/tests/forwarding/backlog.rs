@@ -120,6 +120,34 @@ fn overload_fails_a_busy_channels_offers_back_but_only_past_the_allowance_and_wh
     }
 }
 
+#[test]
+fn a_successor_in_overload_takes_the_first_offers_of_a_busy_channel_and_sheds_later_ones() {
+    let mut node = Fixture::with(Backlog { allowance: 0, ..IN_LINE });
+    node.peers[RECEIVER].holds = true;
+    node.pay(Payment::new(2));
+    node.wait(60);
+    take_over_and_reconnect(&mut node);
+    pay_while_behind(&mut node, 4);
+    assert_eq!((node.peers[RECEIVER].received.len(), limits(&node)), (2, vec![]));
+    pay_while_behind(&mut node, 6);
+    assert_eq!((node.peers[RECEIVER].received.len(), limits(&node)), (2, vec![Limit::Load]));
+}
+
+#[test]
+fn a_lag_of_a_second_in_overload_refuses_no_small_sender() {
+    let mut node = Fixture::with(Backlog { allowance: 0, ..IN_LINE });
+    node.peers[RECEIVER].holds = true;
+    node.wait(60);
+    for number in [2, 4, 6] {
+        hold_payers_line(&mut node);
+        node.pay(Payment::new(number));
+        node.settle();
+        node.shards[PAYER].set_store(Store::default());
+        node.wait(2);
+    }
+    assert_eq!((node.peers[RECEIVER].received.len(), node.refusals()), (3, vec![]));
+}
+
 /// Each try takes 4 s, so the third is the last to begin within 10 s.
 #[test]
 fn a_channel_forwards_within_ten_seconds_of_each_takeover_in_overload() {
