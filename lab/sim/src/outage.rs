@@ -27,6 +27,9 @@ pub struct Outage {
     pub sync: Duration,
     /// If all hosts go and come back, how long each then reads its state. Otherwise the active's goes.
     pub cold_start: Option<Duration>,
+    /// Whether checkpoints stop as the disks turn slow. The simulation begins one about every second,
+    /// far more than a node, and each takes a commit of its own.
+    pub skips_checkpoints: bool,
 }
 
 impl Outage {
@@ -39,6 +42,7 @@ impl Outage {
         for id in MemberId::ALL {
             world.quorum().slow_disk(id, self.sync, 3 * PATIENCE);
         }
+        world.schedule.skips_checkpoints = self.skips_checkpoints;
         let settled_down = world.schedule.soon(10_000..=11_000);
         world.run_until(settled_down)?;
 

@@ -214,6 +214,7 @@ impl<A: App> Active<A> {
     ) -> Result<bool, Violation> {
         audit.check_level(&self.log)?;
         if self.checkpoint.is_none()
+            && !schedule.skips_checkpoints
             && schedule.one_in(if schedule.keeps_checkpoints { 8 } else { 400 })
         {
             let is_partial = schedule.keeps_checkpoints

@@ -64,6 +64,8 @@ pub struct Schedule {
     pub has_blinded: bool,
     /// Whether checkpoints are frequent, and mostly partial.
     pub keeps_checkpoints: bool,
+    /// Whether no more are begun.
+    pub skips_checkpoints: bool,
     events: BTreeMap<(Duration, u64), Event>,
     added: u64,
 }
@@ -83,6 +85,7 @@ impl Schedule {
             has_siblings: false,
             has_blinded: false,
             keeps_checkpoints: false,
+            skips_checkpoints: false,
             events: BTreeMap::new(),
             added: 0,
         }

@@ -10,7 +10,8 @@ const SEEDS: [u64; 2] = [3, 7];
 
 fn worst(sync_ms: u64, cold_start_ms: Option<u64>) -> Duration {
     let ms = Duration::from_millis;
-    let outage = Outage { sync: ms(sync_ms), cold_start: cold_start_ms.map(ms) };
+    let outage =
+        Outage { sync: ms(sync_ms), cold_start: cold_start_ms.map(ms), skips_checkpoints: false };
     SEEDS.map(|seed| outage.time(seed).unwrap()).into_iter().max().unwrap()
 }
 
@@ -22,10 +23,26 @@ fn a_lost_active_or_a_cold_start_with_a_small_state_fits_on_slow_disks() {
 }
 
 #[test]
-#[should_panic(expected = "known bug core 7")]
 fn a_lost_active_fits_when_every_sync_takes_600_ms() {
     let took = worst(600, None);
+    assert!(took <= PROMISED, "{took:?}");
+}
+
+#[test]
+#[should_panic(expected = "known bug core 7")]
+fn a_lost_active_fits_when_every_sync_takes_a_second() {
+    let took = worst(1_000, None);
     assert!(took <= PROMISED, "known bug core 7: {took:?}");
+}
+
+/// No lease gives 10 s here, but no write may keep waiting behind the copies of the last.
+#[test]
+fn a_payment_settles_within_sixteen_syncs_of_2_s() {
+    let sync = Duration::from_secs(2);
+    for seed in SEEDS {
+        let took = Outage { sync, cold_start: None, skips_checkpoints: true }.time(seed).unwrap();
+        assert!(took <= 16 * sync, "{took:?}");
+    }
 }
 
 /// Such a disk was measured to open its log in 1.7 s and to read the state in 5.9 s. Its syncs take

@@ -31,12 +31,22 @@ pub(super) struct Health {
     expected: Duration,
     likely: Duration,
     last_took: Duration,
+    /// The shorter of the last two commits.
+    steady: Duration,
     last_at: Time,
     /// How many of the next writes may wait for two syncs.
     crowded_writes: u32,
 }
 
 impl Health {
+    /// For a successor, on a store whose commits take so long. Its first writes may wait for a sync of
+    /// the other standby's probes or swap.
+    pub fn inherited(took: Duration, now: Time) -> Self {
+        let (expected, likely, last_took, steady) = (took, took, took, took);
+        let crowded_writes = if took.is_zero() { 0 } else { CROWDED_WRITES };
+        Self { expected, likely, last_took, steady, last_at: now, crowded_writes }
+    }
+
     /// A write that was first sent at `sent` has committed.
     pub fn committed(&mut self, now: Time, sent: Time) {
         let (took, was_slow) = (now.since(sent), self.is_slow());
@@ -45,7 +55,7 @@ impl Health {
         let fading = 0.5f64.powf(now.since(self.last_at).div_duration_f64(half_life));
         let faded = self.expected.mul_f64(fading);
         self.likely = took.min(LARGEST_SURPRISE.max(4 * faded).max(self.last_took));
-        (self.last_took, self.last_at) = (took, now);
+        (self.steady, self.last_took, self.last_at) = (took.min(self.last_took), took, now);
         if self.crowded_writes > 0 && (SLOW_COMMIT..=self.expected * 5 / 2).contains(&took) {
             self.crowded_writes -= 1;
             self.expected = faded.max(self.likely.min(self.expected));
@@ -69,6 +79,11 @@ impl Health {
 
     pub fn is_slow(&self) -> bool {
         self.expected >= SLOW_COMMIT
+    }
+
+    /// What commits keep taking, as a lone stall does not show.
+    pub fn steady(&self) -> Duration {
+        self.steady
     }
 
     /// What the next commit probably takes.

@@ -17,6 +17,11 @@ const WARY_FOR: Duration = Duration::from_secs(3_600);
 /// this long for the answers to each byte of it.
 const ANSWERING_PER_BYTE: Duration = Duration::from_nanos(125);
 
+/// What a write may take that meets a sync under way, on a store with this `pace`.
+pub(super) fn two_syncs(pace: Duration) -> Duration {
+    pace * 9 / 4
+}
+
 /// What one head asks for.
 #[derive(Clone, Copy)]
 pub(super) struct Term {
@@ -73,6 +78,14 @@ impl Lease {
         }
     }
 
+    /// Takes up the term of the swap. If that was slow, so is the store still, at its `pace` or worse.
+    pub fn begin(&mut self, now: Time, first_sent: Time, term: Term, pace: Duration) {
+        self.renew(now, first_sent, term);
+        if self.is_store_slow() && !pace.is_zero() {
+            self.health = Health::inherited(pace.min(now.since(first_sent)), now);
+        }
+    }
+
     pub fn state(&self) -> GateState {
         self.keeper.gate().state()
     }
@@ -88,8 +101,8 @@ impl Lease {
 
     /// The time that the latest commit shows a slow store to need, and zero on a healthy one.
     pub fn pace(&self) -> Duration {
-        let pace = self.health.likely().min(self.timings.longest_lease / 4);
-        if self.is_store_slow() { pace } else { Duration::ZERO }
+        let longest = (self.timings.longest_lease / 4).max(self.health.steady());
+        if self.is_store_slow() { self.health.likely().min(longest) } else { Duration::ZERO }
     }
 
     /// How much longer a slow store's next write waits, for the answers to a large batch.
@@ -97,11 +110,20 @@ impl Lease {
         (ANSWERING_PER_BYTE * self.batch_bytes as u32).min(self.pace() / 3)
     }
 
-    /// Until when the holder may hold back what would follow a write that it sent at `sent`. This
-    /// ends before standbys begin to probe, because they count on the usual resends.
+    /// Until when the holder may hold back the write that follows one that it sent at `sent`.
     pub fn unhurried_until(&self, sent: Time) -> Time {
-        let spare = self.deadline.since(sent + self.timings.probed_before_deadline());
-        sent + spare.min(self.pace() * 5 / 4 + self.answering())
+        sent + self.spare(sent).min(self.pace() * 5 / 4 + self.answering())
+    }
+
+    /// Until when it holds back that one's copies. Sent before a crowded write has committed, they would
+    /// crowd the next, and so on. Standbys date each head by when they saw it, which was a commit later.
+    pub fn uncopied_until(&self, sent: Time) -> Time {
+        sent + (self.spare(sent) + self.health.steady()).min(two_syncs(self.pace()))
+    }
+
+    /// The time from `sent` until standbys may begin to probe. They then count on the usual resends.
+    fn spare(&self, sent: Time) -> Duration {
+        self.deadline.since(sent + self.timings.probed_before_deadline())
     }
 
     /// What the next commit probably takes.

@@ -104,10 +104,13 @@ impl Others {
 
     /// Whether the holder of `head` has left questions unanswered for as long as its lease.
     pub fn miss_holder(&self, now: Time, head: &Head) -> bool {
-        self.hosts.iter().any(|host| {
-            host.report.as_ref().is_some_and(|report| report.host == head.host)
-                && host.vacant_since.is_some_and(|since| now.since(since) >= head.lease())
-        })
+        self.holder_silent_since(head).is_some_and(|since| now.since(since) >= head.lease())
+    }
+
+    /// Since when the holder of `head` has left questions unanswered.
+    pub fn holder_silent_since(&self, head: &Head) -> Option<Time> {
+        let is_its = |host: &&Host| host.report.as_ref().is_some_and(|it| it.host == head.host);
+        self.hosts.iter().filter(is_its).filter_map(|host| host.vacant_since).min()
     }
 
     /// Each host's mark, with our latest call at the time when we learnt it.

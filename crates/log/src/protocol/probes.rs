@@ -19,6 +19,8 @@ pub(super) struct Probes {
     run: Option<Run>,
     /// The members through which a probe has committed.
     answered: BTreeSet<usize>,
+    /// The least that one has taken to commit.
+    pub quickest: Option<Duration>,
 }
 
 struct Run {
@@ -58,6 +60,7 @@ impl Probes {
         outbox: &Outbox,
     ) {
         self.answered.insert(call.to);
+        self.quickest = Some(now.since(sent).min(self.quickest.unwrap_or(Duration::MAX)));
         let (span, counted_to) = match &self.run {
             None => (Duration::ZERO, now),
             // A long wait between two commits was a stall for the holder too. It counts for little,

@@ -37,6 +37,8 @@ pub(super) struct Won {
     pub found: Found,
     pub began: Time,
     pub term: Term,
+    /// What a commit takes on a store that was slow already, or zero.
+    pub pace: Duration,
     pub follows_stall: bool,
     pub member: usize,
 }
@@ -124,7 +126,7 @@ impl Holder {
         );
         log.with_queue(|queue| queue.size = won.found.size);
         let mut lease = Lease::new(now, config.timings, keeper);
-        lease.renew(now, won.began, won.term);
+        lease.begin(now, won.began, won.term, won.pace);
         let holder = Self {
             batcher: Batcher::new(&config.key, won.found),
             batch_size: BatchSize::new(config.batch_bytes, config.timings.quick_commit()),

@@ -159,7 +159,7 @@ impl Holder {
         txn.may_use_reserve = batch.is_none() || room.is_some_and(fits);
         let heads = (Some(&tip), next);
         let write = HedgedWrite::send(now, heads, txn, self.member, &self.config, &mut self.outbox)
-            .not_before(self.lease.unhurried_until(now));
+            .not_before(self.lease.uncopied_until(now));
         self.pipeline.push(write, term);
         (self.last_sent, self.was_slow) = (now, self.lease.is_store_slow());
         self.check_blocked(now);

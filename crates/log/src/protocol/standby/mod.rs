@@ -281,8 +281,27 @@ impl Standby {
             swap.write.advance(now, &mut self.outbox);
         } else if self.may_take_over(now) {
             self.send_swap(now);
-        } else if self.doubting_since.is_some() || self.joined_at.is_none() {
-            self.probe(now);
+        } else if let Some(interval) = self.probe_interval(now) {
+            self.probe(now, interval);
+        }
+    }
+
+    /// How often to probe, if at all. On a slow store, the one probe that a silent holder calls for
+    /// goes while its lease still runs, and no other, so that the swap finds the disks idle.
+    fn probe_interval(&self, now: Time) -> Option<Duration> {
+        let (timings, pace) = (&self.config.timings, self.pace());
+        let is_waited_out = |head: &&Head| {
+            head.released.is_none()
+                && self.others.holder_silent_since(head).is_some()
+                && now < self.silence.expiry(head, timings)
+        };
+        match self.newest.as_ref().filter(is_waited_out) {
+            _ if self.joined_at.is_none() => Some(timings.resend.max(pace)),
+            Some(head) if !pace.is_zero() => {
+                let is_overdue = now >= self.silence.sent_by + head.lease() / 2;
+                (is_overdue && !self.probes.confirm_head_after(CallId::default())).then_some(pace)
+            }
+            _ => self.doubting_since.map(|_| timings.resend),
         }
     }
 
@@ -298,9 +317,9 @@ impl Standby {
         }
     }
 
-    fn probe(&mut self, now: Time) {
+    fn probe(&mut self, now: Time, interval: Duration) {
         let is_refusing = self.halt().is_some() || self.objection().is_some() || self.is_stopped();
-        let interval = if is_refusing { IDLE_PROBES } else { self.config.timings.resend };
+        let interval = if is_refusing { IDLE_PROBES } else { interval };
         if self.probes.is_due(now, interval) {
             let mut probe = Txn::probe(self.newest.as_ref());
             // An operator can clear only a halt that the store records.

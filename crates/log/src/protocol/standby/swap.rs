@@ -10,9 +10,10 @@ use picket_sabotage::sabotaged;
 use super::Standby;
 use crate::format::{keys, to_json};
 use crate::protocol::description::TAKEOVERS_KEPT;
+use crate::protocol::health::SLOW_COMMIT;
 use crate::protocol::hedge::HedgedWrite;
 use crate::protocol::holder::{Holder, Won};
-use crate::protocol::lease::Term;
+use crate::protocol::lease::{Term, two_syncs};
 use crate::protocol::{CallId, Config, Txn};
 use crate::{Callback, Cause, Epoch, Gatekeeper, Head, Log, Sequence, Takeover, Time};
 
@@ -23,6 +24,7 @@ pub(super) struct Swap {
     pub write: HedgedWrite,
     takeover: Takeover,
     term: Term,
+    pace: Duration,
     follows_stall: bool,
     pub committed: bool,
 }
@@ -68,6 +70,16 @@ impl Standby {
                 && self.others.miss_holder(now, head)
     }
 
+    /// What a commit takes, if the holder's lease shows that it found the store slow. Otherwise zero.
+    pub(super) fn pace(&self) -> Duration {
+        let (timings, lease) = (&self.config.timings, self.newest.as_ref().map(Head::lease));
+        let Some(lease) = lease.filter(|it| *it > timings.lease.max(timings.wary_lease)) else {
+            return Duration::ZERO;
+        };
+        let pace = self.probes.quickest.map_or(lease / 3, |took| took.min(lease / 2));
+        if pace >= SLOW_COMMIT { pace } else { Duration::ZERO }
+    }
+
     /// Members of 0.5.0 report nothing. An instance that saw some write is then the best sign.
     fn has_witness(&self) -> bool {
         self.is_witness() || self.others.include_a_witness()
@@ -97,9 +109,11 @@ impl Standby {
 
     pub(super) fn send_swap(&mut self, now: Time) {
         let Config { host, holder, timings, .. } = &self.config;
-        let previous = self.newest.as_ref();
-        // On a store that the last holder found slow, the usual length would not outlast the swap.
+        let (previous, pace) = (self.newest.as_ref(), self.pace());
+        // On a store that the last holder found slow, the usual length would not outlast the swap
+        // and the first write.
         let length = previous.map_or(timings.lease, Head::lease);
+        let length = length.max(timings.lease_for(2 * two_syncs(pace)));
         let term = Term::new(now, now + length.clamp(timings.lease, timings.longest_lease));
         let next = Head {
             level: previous.map_or(self.config.first_level, |head| head.level),
@@ -146,10 +160,11 @@ impl Standby {
             self.member,
             &self.config,
             &mut self.outbox,
-        );
+        )
+        .not_before(now + two_syncs(pace));
         let follows_stall =
             takeover.cause == Cause::LeaseExpired && self.probes.show_hosts_up(self.config.members);
-        self.swap = Some(Swap { write, takeover, term, follows_stall, committed: false });
+        self.swap = Some(Swap { write, takeover, term, pace, follows_stall, committed: false });
     }
 
     /// Whether the swap has committed, so that [`into_holder`](Self::into_holder) may be called.
@@ -170,6 +185,7 @@ impl Standby {
             found,
             began: swap.write.first_sent,
             term: swap.term,
+            pace: swap.pace,
             follows_stall: swap.follows_stall,
             member: self.member,
         };
