@@ -93,7 +93,8 @@ impl Lease {
     /// The term for a head that is first sent now. It never ends before that of the head which it replaces,
     /// since the holder may be acting on that one when a standby sees the new head.
     pub fn next_term(&self, now: Time, in_flight: Option<Term>) -> Term {
-        let length = self.timings.lease_for(self.health.term() + self.answering());
+        let commits = self.health.term() + self.answering();
+        let length = self.timings.lease_for(commits, self.health.steady());
         let length =
             if now < self.wary_until { length.max(self.timings.wary_lease) } else { length };
         Term::new(now, in_flight.map_or(self.deadline, |it| it.deadline).max(now + length))
@@ -116,9 +117,9 @@ impl Lease {
     }
 
     /// Until when it holds back that one's copies. Sent before a crowded write has committed, they would
-    /// crowd the next, and so on. Standbys date each head by when they saw it, which was a commit later.
+    /// crowd the next, and so on.
     pub fn uncopied_until(&self, sent: Time) -> Time {
-        sent + (self.spare(sent) + self.health.steady()).min(two_syncs(self.pace()))
+        sent + self.spare(sent).min(two_syncs(self.pace()))
     }
 
     /// The time from `sent` until standbys may begin to probe. They then count on the usual resends.
@@ -267,11 +268,19 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known bug stack 2")]
     fn the_gate_opens_although_each_commit_takes_three_syncs_of_2_s() {
         let lease = &mut lease();
         let mut opens = (0..9).map(|it| write(lease, it * 6_000, (it + 1) * 6_000).1);
-        assert!(opens.any(|is_open| is_open), "known bug stack 2");
+        assert!(opens.any(|is_open| is_open));
+    }
+
+    #[test]
+    fn only_commits_that_keep_taking_seconds_get_over_5_s_and_none_gets_over_8() {
+        let lease = &mut lease();
+        let ends_ms = [0, 500, 30_000, 30_002, 32_002, 34_002, 44_002, 54_002, 54_004];
+        let lengths = Vec::from_iter(ends_ms.windows(2).map(|it| write(lease, it[0], it[1]).0));
+        assert!(lengths[..5].iter().all(|ms| *ms <= 5_000), "{lengths:?}");
+        assert_eq!(lengths[5..], [6_150, 8_000, 8_000]);
     }
 
     #[test]

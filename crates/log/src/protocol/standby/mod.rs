@@ -287,7 +287,8 @@ impl Standby {
     }
 
     /// How often to probe, if at all. On a slow store, the one probe that a silent holder calls for
-    /// goes while its lease still runs, and no other, so that the swap finds the disks idle.
+    /// goes while its lease still runs, and no other, so that the swap finds the disks idle. Nor does
+    /// a standby that joins keep them busy.
     fn probe_interval(&self, now: Time) -> Option<Duration> {
         let (timings, pace) = (&self.config.timings, self.pace());
         let is_waited_out = |head: &&Head| {
@@ -296,7 +297,9 @@ impl Standby {
                 && now < self.silence.expiry(head, timings)
         };
         match self.newest.as_ref().filter(is_waited_out) {
-            _ if self.joined_at.is_none() => Some(timings.resend.max(pace)),
+            _ if self.joined_at.is_none() && self.doubting_since.is_none() => {
+                Some(timings.resend.max(pace))
+            }
             Some(head) if !pace.is_zero() => {
                 let is_overdue = now >= self.silence.sent_by + head.lease() / 2;
                 (is_overdue && !self.probes.confirm_head_after(CallId::default())).then_some(pace)

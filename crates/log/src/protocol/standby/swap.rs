@@ -113,8 +113,11 @@ impl Standby {
         // On a store that the last holder found slow, the usual length would not outlast the swap
         // and the first write.
         let length = previous.map_or(timings.lease, Head::lease);
-        let length = length.max(timings.lease_for(2 * two_syncs(pace)));
-        let term = Term::new(now, now + length.clamp(timings.lease, timings.longest_lease));
+        let length =
+            timings.lease_for(2 * two_syncs(pace), pace).max(length.min(timings.longest_lease));
+        let term = Term::new(now, now + length);
+        // Only a probe shows that the store is slow still.
+        let copied_after = self.probes.quickest.map_or(Duration::ZERO, |_| two_syncs(pace));
         let next = Head {
             level: previous.map_or(self.config.first_level, |head| head.level),
             epoch: Epoch(previous.map_or(0, |head| head.epoch.0) + 1),
@@ -161,7 +164,7 @@ impl Standby {
             &self.config,
             &mut self.outbox,
         )
-        .not_before(now + two_syncs(pace));
+        .not_before(now + copied_after);
         let follows_stall =
             takeover.cause == Cause::LeaseExpired && self.probes.show_hosts_up(self.config.members);
         self.swap = Some(Swap { write, takeover, term, pace, follows_stall, committed: false });
