@@ -3,7 +3,7 @@
 ## The problem
 
 [The release's runs](release-timings.md) missed three targets: a crash at 4,000 offered a second on two cores a host, the same at 10,000, and `capacity.toml` on the shipped limits.
-**All three are still missed, but for the first one's goodput.** Two changes gain a third in goodput. They were measured too late for 0.7.0, and are `experiments/overload/window.patch`.
+**All three are still missed, but for the first one's goodput.** Two changes gain a third in goodput. They were measured too late for 0.7.0, and have since been [merged](bugs/core-5.md).
 
 ## How we measured
 
@@ -65,7 +65,7 @@ A window of at least 32 sheds almost nothing of even traffic. Sparing a channel'
 | Both, on 16 cores | 1,963 | 42.4 | 50,130 | 2.3 |
 | That, with late removals also in a short line, to relieve the peers | 1,922 | 42.9 | 55,610 | 2.3 |
 | Three each in turn: `5f5f50a` | 1,966; 2,255; 2,436 | 16.9; 15.8; 16.0 | 85,420; 72,360; 63,780 | 1.8; 1.5; 1.2 |
-| With `window.patch` | 2,484; 2,968; 3,023 | 11.9; 13.7; 8.3 | 60,550; 34,260; 35,480 | 2.0; 1.2; 1.6 |
+| With both | 2,484; 2,968; 3,023 | 11.9; 13.7; 8.3 | 60,550; 34,260; 35,480 | 2.0; 1.2; 1.6 |
 
 Late removals were not run alone. With the wider window about 4,000 payments failed for cover, which the model leaves out. The patch was not timed at 400 a second, at 10,000 or behind a backlog.
 The load ends 15 s after the crash, so 16 s says only that the last channels waited for that.

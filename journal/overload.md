@@ -99,7 +99,7 @@ lab had priority over that. There is one run of each, and both were valid.
 | A window for each incoming channel, waits of a second, and a successor that inherits overload | 30 s | 17,000 | 1,137 | 3.3 s | 13.9 / 24.6 s |
 | **And 16,000 of the allowance without an outage** | 15 s | 7,100 | 929 | 1.4 s | 7.0 / 22.8 s |
 
-The smaller queue costs a fifth of the goodput, since commitments then cover less. **The p99 barely moves.** Two offers in three must fail at this rate, a busy channel's sampled payment
+That smaller allowance was later [taken back](bugs/burst-is-shed.md). The smaller queue costs a fifth of the goodput, since commitments then cover less. **The p99 barely moves.** Two offers in three must fail at this rate, a busy channel's sampled payment
 is among them, and each try takes three turns in a line of about a second. Failing an offer still costs about three commitments, so shedding harder does not shorten the line.
 
 At 1,800 offered, 1,306 completed, and channels took 2.7 / 8.6 s. `backlog.toml` on four cores passed, with 7.4 s and no payment failed.

@@ -25,4 +25,7 @@ The simulation gives the same bound for all three, with syncs of 280 ms and no b
 and after 9.2 to 9.9 s if it takes 5. A lease cannot be waited out before its head has been read, and the commits of [core 7](core-7.md) follow in turn. So even with a third less to read, nothing is left for the backlog.
 [Overlapping writes](../overlapping-writes.md) change none of this: with one in flight it is 11.8 to 12.9 s. The capped disks were not run again, and `lab.patch` no longer applies.
 
-**Test.** `a_cold_start_fits_on_disks_of_22_operations_a_second` in `lab/sim` is expected to fail. With such a disk's measured times as its inputs, and no backlog, the first payment takes 12.9 s of virtual time.
+**A second attempt.** The [fix for slower syncs](core-7.md#slower-syncs) keeps a successor from parking here too. It gains nothing in the simulation: 11.8 to 12.2 s before, and 11.7 to 12.4 s after, over six seeds.
+Reading takes 7.6 s, and the seven syncs that any design needs take 2 s more, with no election and no backlog. Only a state that is read sooner can fit.
+
+**Test.** `a_cold_start_fits_on_disks_of_22_operations_a_second` in `lab/sim` is expected to fail. With such a disk's measured times as its inputs, and no backlog, the first payment takes 12 to 13 s of virtual time.

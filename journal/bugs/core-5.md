@@ -1,6 +1,6 @@
-# core 5: a takeover in overload takes 18 to 20 s
+# core 5: a takeover in overload takes over 10 s
 
-Rank 3. Open.
+Rank 3. Partly fixed: at twice the highest rate it takes 9.4 to 11.4 s.
 
 **Found** by the project's own [measurements](../backlog-order.md#a-takeover-in-overload-unsolved-at-high-rates), which say what bounds it.
 
@@ -24,4 +24,31 @@ and no channel out of balance. We suspect that forwards which wait for the walle
 
 **Since then** the queue is bounded, and the cause on the shipped limits is confirmed: see [a window for each sender](../overload.md#a-window-for-each-sender).
 
-**Test.** `a_channel_forwards_within_ten_seconds_of_each_takeover_in_overload` in `crates/router` now passes, since a quiet channel is spared. No test shows the time in line.
+**Fix.** Three changes, of which the first two are from [the window's trials](../overload-window.md#options):
+
+- The window narrows only as a lag lasts.
+- In a long line, a signature that only removes HTLCs gives way for a second.
+- A successor sheds nothing in its first 6 s, so a channel's first payment needs no second try.
+
+The last was chosen in `experiments/overload/model.rs`. Seconds to 99% of channels, as means of four seeds:
+
+| Offered a second | Before | The first two | And no shedding for 3 s | **For 6 s** | Or until each channel has forwarded |
+|---|---|---|---|---|---|
+| 4,000 | 11.5 | 7.3 | 7.0 | 7.4 | 7.3 |
+| 6,000 | 17.1 | 16.3 | 16.2 | 9.0 | 8.9 |
+| 10,000 | 26.8 | 23.5 | 24.2 | 22.8 | 25.4 |
+
+On the node, `experiments/rate/run.py`'s `overload:4000` ran in turn on an idle machine of 32 AMD EPYC cores. Every run was valid. Higher rates were not run.
+
+| | 99% of channels, s | Completed a second | Refused | Through the node, p99, s |
+|---|---|---|---|---|
+| `49b0eeb2` | 12.2; 12.1; 13.3 | 2,417; 2,459; 2,235 | 64,500; 62,670; 73,440 | 1.5; 1.3; 1.6 |
+| With the changes, and the [whole allowance](burst-is-shed.md) | 9.9; 9.4; **11.4** | 2,934; 3,033; 2,779 | 40,430; 35,140; 46,240 | 2.4; 1.9; 3.2 |
+
+**Cost.** In overload the slowest forwards take about a second longer. Each takeover there lets in 6 s of offers.
+
+**Left.** Reconnecting takes 2 to 3 s of both workers, and a payment then takes four turns in a line of up to 1.5 s. At 10,000 a second the model's sampled payments are hardly ever refused, and still take over 20 s.
+Taking an offer in and failing it costs over half of a forward, so at five times the highest rate no shedding keeps the line short. Only not reading a sender could, and that stops all its channels.
+
+**Test.** `a_lag_of_a_second_in_overload_refuses_no_small_sender` and `a_successor_in_overload_takes_the_first_offers_of_a_busy_channel_and_sheds_later_ones` in `crates/router`. The second was seen to fail.
+`a_channels_first_payment_after_a_takeover_is_not_shed_however_late_its_turn_comes` is expected to fail. No test shows the time in line.

@@ -148,6 +148,20 @@ fn a_lag_of_a_second_in_overload_refuses_no_small_sender() {
     assert_eq!((node.peers[RECEIVER].received.len(), node.refusals()), (3, vec![]));
 }
 
+/// A longer line or a later peer outlasts the successor's grace, and a second try ends after 10 s.
+#[test]
+#[should_panic(expected = "known bug core 5")]
+fn a_channels_first_payment_after_a_takeover_is_not_shed_however_late_its_turn_comes() {
+    let mut node = Fixture::with(Backlog { allowance: 0, ..IN_LINE });
+    node.peers[RECEIVER].holds = true;
+    node.pay(Payment::new(2));
+    node.wait(60);
+    take_over_and_reconnect(&mut node);
+    node.wait(3);
+    pay_while_behind(&mut node, 4);
+    assert_eq!(limits(&node), [], "known bug core 5");
+}
+
 /// Each try takes 4 s, so the third is the last to begin within 10 s.
 #[test]
 fn a_channel_forwards_within_ten_seconds_of_each_takeover_in_overload() {
