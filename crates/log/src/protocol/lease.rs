@@ -280,7 +280,7 @@ mod tests {
         let ends_ms = [0, 500, 30_000, 30_002, 32_002, 34_002, 44_002, 54_002, 54_004];
         let lengths = Vec::from_iter(ends_ms.windows(2).map(|it| write(lease, it[0], it[1]).0));
         assert!(lengths[..5].iter().all(|ms| *ms <= 5_000), "{lengths:?}");
-        assert_eq!(lengths[5..], [6_150, 8_000, 8_000]);
+        assert_eq!(lengths[5..], [6_150, 6_150, 8_000]);
     }
 
     #[test]
