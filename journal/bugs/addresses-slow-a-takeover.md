@@ -1,6 +1,6 @@
 # The wallet's used addresses slowed every takeover
 
-Fixed, but for the addresses that a wallet has used already.
+Fixed for takeovers. A cold start still derives the addresses that an older wallet has used.
 
 **Found** by a model, while looking for all that a closed channel leaves behind.
 
@@ -20,7 +20,11 @@ block uses 52,560 a year. These are single runs of `Wallet::load`, on 32 cores w
 | Rejected, without being built | Why |
 |---|---|
 | Watching only the newest addresses, and those that hold a coin | A late payment to an old one, such as a cooperative close that its peer held back, would go unseen |
-| Keeping the wallet loaded on standbys | A cold start and the memory would still grow |
 | Storing the scripts | A checkpoint would grow by 1 MB a year |
 
 **Test.** `a_wallet_that_every_block_pays_stops_deriving_addresses` in `crates/chain`, seen to fail.
+
+**A second fix,** for addresses that are used already, and for those given out for deposits. A standby derives them ahead, 16 at each tick, and a takeover derives only the rest.
+It costs each standby the memory in the table. A standby that has just started needs about 16 s for a year's, and a takeover before that waits for what is left.
+
+**Test.** `a_standby_derives_every_used_address_ahead_and_gets_the_wallet_of_a_cold_start`. It tests the new part, so there was no code for it to fail on. No test times a takeover with an old wallet.

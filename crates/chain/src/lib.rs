@@ -38,4 +38,4 @@ pub use retired::retired_htlcs;
 pub use service::{Found, Lease, Options, Service, check_rate};
 pub use source::{ChainInfo, Landmark, Rpc, Scout, addresses, probe};
 pub use state::{Balance, Close, State};
-pub use wallet::{descriptors, first_keys};
+pub use wallet::{Addresses, descriptors, first_keys};

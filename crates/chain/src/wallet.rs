@@ -21,9 +21,10 @@ const KEYCHAINS: [KeychainKind; 2] = [KeychainKind::External, KeychainKind::Inte
 /// How many addresses past the last used one are watched. The address for change moves on by one a
 /// block at most, and back with a reorganisation, after which its payments confirm in any order.
 const LOOKAHEAD: u32 = REORG + 25;
-/// Every address that was ever used is derived again at each takeover, before the first forward, at
-/// 80 µs each. A busy node would use one for change at every block.
+/// Every address that was ever used is derived again at each start, at 80 µs each. A busy node would
+/// use one for change at every block.
 const CHANGE_ADDRESSES: u32 = 500;
+const DERIVED_AT_ONCE: u32 = 16;
 /// Each call for an address makes a new one, so a list has only this many of those without a coin.
 const LISTED_ADDRESSES: u32 = 10_000;
 
@@ -66,32 +67,73 @@ pub(crate) struct Wallet {
     keys: HashMap<(KeychainKind, u32), (SecretKey, PublicKey)>,
 }
 
-impl Wallet {
-    pub fn load(seed: &[u8; 32], network: Network, state: &State) -> Wallet {
-        let master = Xpriv::new_master(network, seed).expect("any 32 bytes are a BIP 32 seed");
-        Wallet::replay(master, network, state)
+/// A wallet's addresses, which a standby derives ahead of its takeover.
+pub struct Addresses {
+    master: Xpriv,
+    /// It has been shown no block.
+    bdk: bdk_wallet::Wallet,
+}
+
+impl Addresses {
+    /// Only the first few.
+    pub fn new(seed: &[u8; 32], network: Network) -> Self {
+        Self::of(Xpriv::new_master(network, seed).expect("any 32 bytes are a BIP 32 seed"), network)
     }
 
-    /// Starts again from `state`, after a reorganisation.
-    pub fn reload(&mut self, state: &State) {
-        *self = Wallet::replay(self.master, self.bdk.network(), state);
-    }
-
-    fn replay(master: Xpriv, network: Network, state: &State) -> Wallet {
+    fn of(master: Xpriv, network: Network) -> Self {
         let descriptor = |keychain| Bip84(master, keychain);
         let bdk = bdk_wallet::Wallet::create(
             descriptor(KeychainKind::External),
             descriptor(KeychainKind::Internal),
         );
         let bdk = bdk.network(network).lookahead(LOOKAHEAD);
-        let bdk = bdk.create_wallet_no_persist().expect("BIP 84 descriptors are valid");
-        let mut wallet = Wallet { master, bdk, coins: Vec::new(), keys: HashMap::new() };
-        if let Some(index) = state.revealed {
-            wallet.bdk.reveal_addresses_to(KeychainKind::External, index).for_each(drop);
+        Self { master, bdk: bdk.create_wallet_no_persist().expect("BIP 84 descriptors are valid") }
+    }
+
+    /// Starts again, and returns those that it had.
+    pub fn take(&mut self) -> Self {
+        std::mem::replace(self, Self::of(self.master, self.bdk.network()))
+    }
+
+    /// Derives a few more of those that `state` has used, in about a millisecond.
+    pub fn derive_some(&mut self, state: &State) {
+        self.derive(state, DERIVED_AT_ONCE);
+    }
+
+    fn derive(&mut self, state: &State, most: u32) {
+        let [deposits, change] = state.books.used;
+        let wanted = || KEYCHAINS.into_iter().zip([deposits.max(state.revealed), change]);
+        // Those of another state would move the next address.
+        if wanted().any(|(keychain, last)| self.bdk.derivation_index(keychain) > last) {
+            self.take();
         }
+        for (keychain, last) in wanted() {
+            let had = self.bdk.derivation_index(keychain);
+            if let Some(last) = last.filter(|_| had < last) {
+                let last = last.min(had.unwrap_or(0).saturating_add(most));
+                self.bdk.reveal_addresses_to(keychain, last).for_each(drop);
+                self.bdk.take_staged();
+            }
+        }
+    }
+}
+
+impl Wallet {
+    pub fn load(seed: &[u8; 32], network: Network, state: &State) -> Wallet {
+        Wallet::replay(Addresses::new(seed, network), state)
+    }
+
+    /// Starts again from `state`, after a reorganisation.
+    pub fn reload(&mut self, state: &State) {
+        *self = Wallet::replay(Addresses::of(self.master, self.bdk.network()), state);
+    }
+
+    pub fn replay(mut addresses: Addresses, state: &State) -> Wallet {
+        addresses.derive(state, u32::MAX);
+        let Addresses { master, bdk } = addresses;
+        let mut wallet = Wallet { master, bdk, coins: Vec::new(), keys: HashMap::new() };
         for (keychain, last) in KEYCHAINS.into_iter().zip(state.books.used) {
             let Some(last) = last else { continue };
-            wallet.bdk.reveal_addresses_to(keychain, last).for_each(drop);
             (0..=last).for_each(|index| _ = wallet.bdk.mark_used(keychain, index));
         }
         wallet.connect(state.wallet.iter().map(|(height, block)| (*height, block)));
@@ -236,6 +278,29 @@ mod tests {
         let own = Wallet::load(&seed, network, &State::default()).bdk;
         for keychain in KEYCHAINS {
             assert_eq!(imported.peek_address(keychain, 3), own.peek_address(keychain, 3));
+        }
+    }
+
+    fn having_used(deposits: u32, change: u32) -> State {
+        let mut state = State { revealed: Some(deposits), ..State::default() };
+        state.books.used = [Some(deposits / 2), Some(change)];
+        state
+    }
+
+    #[test]
+    fn a_standby_derives_every_used_address_ahead_and_gets_the_wallet_of_a_cold_start() {
+        let (seed, network) = ([7; 32], Network::Regtest);
+        let (mut ahead, state) = (Addresses::new(&seed, network), having_used(40, 100));
+        let derived = |it: &Addresses| KEYCHAINS.map(|keychain| it.bdk.derivation_index(keychain));
+        ahead.derive_some(&state);
+        assert_eq!(derived(&ahead), [Some(DERIVED_AT_ONCE); 2]);
+        for latest in [having_used(40, 100), having_used(70, 130), having_used(9, 100)] {
+            (0..9).for_each(|_| ahead.derive_some(&state));
+            assert_eq!(derived(&ahead), [Some(40), Some(100)]);
+            let [hot, cold] =
+                [Wallet::replay(ahead.take(), &latest), Wallet::load(&seed, network, &latest)]
+                    .map(|mut it| (it.reveal(), it.payout_script()));
+            assert_eq!((hot.0.0, &hot), (latest.revealed.unwrap() + 1, &cold));
         }
     }
 

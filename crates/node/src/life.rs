@@ -130,7 +130,7 @@ fn live(args: Args) -> Result<()> {
     instance.spawn("strays", duties::strays::keep);
     let targets = crate::reach::Targets::default();
     let mut replica = Replica::new(
-        standing.shards(),
+        (standing.shards(), standing.addresses()),
         instance.history.clone(),
         instance.shared.clone(),
         instance.moving.clone(),

@@ -27,6 +27,7 @@ pub struct Replica {
     /// Whether the list of channels has been shown kept images, which come before the chain's height.
     owes_heights: bool,
     pub chain: picket_chain::State,
+    pub addresses: picket_chain::Addresses,
     pub routes: picket_transport::floating::Routes,
     history: Arc<Historian>,
     shared: Arc<shared::Keeper>,
@@ -38,7 +39,7 @@ pub struct Replica {
 
 impl Replica {
     pub fn new(
-        shards: usize,
+        (shards, addresses): (usize, picket_chain::Addresses),
         history: Arc<Historian>,
         shared: Arc<shared::Keeper>,
         moving: Arc<crate::moving::Keeper>,
@@ -55,6 +56,7 @@ impl Replica {
             has_freed_much: false,
             owes_heights: false,
             chain,
+            addresses,
             routes,
             history,
             shared,
@@ -69,7 +71,7 @@ impl Replica {
 impl picket_log::Replica for Replica {
     fn reset(&mut self) {
         *self = Self::new(
-            self.router.directory().shards(),
+            (self.router.directory().shards(), self.addresses.take()),
             self.history.clone(),
             self.shared.clone(),
             self.moving.clone(),
@@ -84,6 +86,7 @@ impl picket_log::Replica for Replica {
 
     fn tick(&mut self) {
         self.router.prepare(|key, watch| self.watchlist.set(key, watch));
+        self.addresses.derive_some(&self.chain);
         if std::mem::take(&mut self.has_freed_much) {
             side_by_side::release_memory();
         }

@@ -82,6 +82,10 @@ impl Standing {
         self.endpoints.len()
     }
 
+    pub fn addresses(&self) -> picket_chain::Addresses {
+        picket_chain::Addresses::new(&self.chain.seed, self.chain.network)
+    }
+
     /// Starts forwarding from `replica`, which holds every record committed before `log`'s epoch.
     pub fn take_over(self, instance: &Arc<Instance>, mut replica: Replica, log: Log) -> Result<()> {
         let Self { mut settings, owners, endpoints, floating, mut chain } = self;
@@ -125,6 +129,7 @@ impl Standing {
         let ties = Arc::new(ties);
         let network = chain.network;
         let service = picket_chain::Service::new(chain, replica.chain, journal.log.gate(), ties);
+        let service = service.with_addresses(replica.addresses);
         let view = service.last_view();
         let disks = instance.health.disks.clone();
         let file = duties::graph::file(&instance.config);

@@ -39,7 +39,7 @@ use crate::node::{Command, Journal};
 use crate::scan::Scanner;
 use crate::source::{Landmark, Source};
 use crate::state::Record;
-use crate::wallet::Wallet;
+use crate::wallet::{Addresses, Wallet};
 use crate::{Handle, Needs, Node, Pulse, State, Watchlist};
 
 /// The longest sleep, so that fee rates and freshness are noticed without a new block.
@@ -68,6 +68,7 @@ pub struct Service {
     handle: Handle,
     landmark: Landmark,
     inbox: Receiver<Command>,
+    addresses: Option<Addresses>,
 }
 
 pub(crate) struct Running {
@@ -142,7 +143,12 @@ impl Service {
             pulse: Arc::new(Pulse::before_first_turn().into()),
             condition: None,
         };
-        Service { options, handle, landmark, inbox }
+        Service { options, handle, landmark, inbox, addresses: None }
+    }
+
+    /// Spares it deriving these, for which the first forward would wait.
+    pub fn with_addresses(self, addresses: Addresses) -> Service {
+        Service { addresses: Some(addresses), ..self }
     }
 
     /// For the shards, checkpoints and the API.
@@ -167,10 +173,12 @@ impl Service {
             handle,
             landmark,
             inbox,
+            addresses,
         } = self;
         let Handle { needs, commands, journal, sources, pulse, .. } = handle;
         let state = journal.state();
-        let (scanner, wallet) = (Scanner::new(&state), Wallet::load(&seed, network, &state));
+        let addresses = addresses.unwrap_or_else(|| Addresses::new(&seed, network));
+        let (scanner, wallet) = (Scanner::new(&state), Wallet::replay(addresses, &state));
         let (market, fundings) = (Market::logged(state.market), watchlist.against(&state));
         drop(state);
         let running = Running {
