@@ -19,5 +19,5 @@ In the simulation, the first payment after a host's loss took 51 to 59 s, and in
 
 **Test.** `the_gate_opens_although_each_commit_takes_three_syncs_of_2_s` in `crates/log` was expected to fail, and passes. `a_payment_settles_within_sixteen_syncs_of_2_s` in `lab/sim` is new, and its runs were seen to take over 25 without the fix.
 
-On the real programs, a twentieth of `slow-disks.toml` ran with syncs of 2 s on every disk for 50 s. Under 0.7.0 nothing settled throughout. Now the longest gap was 14.3 s, as the disks turned slow,
+On the real programs, a twentieth of `slow-disks.toml` ran with syncs of 2 s on every disk for 50 s. Under 0.7.0 nothing settled throughout. Now the longest gap was 14.3 s,
 with no takeover and no failed payment. That is one run each on a busy machine, and in the second the lab started payments late.
