@@ -12,6 +12,8 @@ nothing is received on it, and an alert fires. It goes on at its first confirmat
 At level 3 the node also fetches a peer's zero-conf funding from the mempools, and logs its coins. The block that holds a rival stops the channel and raises an
 alert. At six confirmations the channel is closed, so its peer no longer [prefers it to a sibling](verify-3.md), and the loss is booked. It is dropped after 2,016.
 Dropping it sooner was rejected: that frees the bound, and a peer that is still trusted could repeat its theft.
+The first version dropped a channel that had gained nothing after six blocks, and the alert with it. The tester's script showed that, and
+`a_funding_that_is_taken_back_is_named_although_its_channel_gained_nothing` was seen to fail.
 
 **Left.** A peer that means to cheat can pay before it takes the funding back. Only `channels.max_zero_conf_sat` bounds that. The protocol names a funding only by
 its id, so the rival of one that no mempool showed, or of its unconfirmed parent, looks like a delay. Such a channel stops after 72 blocks, and stays pending.

@@ -25,8 +25,11 @@ impl State {
 
     /// How many zero-conf fundings have been taken back in the last two days.
     pub fn taken_back(&self) -> usize {
-        let is_recent = |key| self.is_beaten(key, 1) && !self.is_beaten(key, REORG);
-        self.trusted.keys().filter(|key| is_recent(**key)).count()
+        self.trusted.keys().filter(|key| self.is_lately_beaten(**key)).count()
+    }
+
+    pub(crate) fn is_lately_beaten(&self, key: ChannelKey) -> bool {
+        self.is_beaten(key, 1) && !self.is_beaten(key, REORG)
     }
 
     /// Whether a rival of the channel's funding has `depth` confirmations.

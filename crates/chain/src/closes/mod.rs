@@ -212,7 +212,9 @@ impl Closes {
             self.cases.iter().filter(|(key, _)| fundings.is_abandoned(**key))
         {
             let channel = enforcer.channel();
-            if !enforcer.is_worth_awaiting() || state.is_void(key) {
+            // The alert for a funding that was taken back ends with its channel.
+            let is_needed = enforcer.is_worth_awaiting() || state.is_lately_beaten(key);
+            if !is_needed || state.is_void(key) {
                 dropped.insert(key);
             } else if channel.scid().is_none() && !channel.terms().is_zero_conf() {
                 pushes.push((state.awaited.get(&key), key));

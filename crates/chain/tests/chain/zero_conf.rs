@@ -76,7 +76,11 @@ fn sign_only(world: &mut World) -> Transaction {
 
 /// As [`on_trust`], but the mempool has had the funding, and a rival has confirmed.
 fn taken_back() -> (World, Transaction) {
-    let (mut world, funding) = on_trust();
+    let (world, funding) = on_trust();
+    seen_and_taken_back(world, funding)
+}
+
+fn seen_and_taken_back(mut world: World, funding: Transaction) -> (World, Transaction) {
     world.chain.broadcast(vec![funding.clone()]).unwrap().remove(0).unwrap();
     let is_known = |state: &picket_chain::State| state.knows_coins_of(KEY);
     world.until("its coins", |world| world.hosts[PEER].service().with_state(is_known));
@@ -163,6 +167,20 @@ fn a_funding_that_is_taken_back_stops_its_channel_at_once_and_is_dropped_in_the_
     world.mine(FUNDING - REORG);
     world.until("the channel to be dropped", |world| world.hosts[PEER].is_resolved);
     assert_eq!(world.hosts[PEER].books().total_msat(), DEPOSIT as i64 * 1000);
+}
+
+#[test]
+fn a_funding_that_is_taken_back_is_named_although_its_channel_gained_nothing() {
+    let mut world = World::new(false);
+    (world.zero_conf, world.push) = (true, Amount::ZERO);
+    let funding = sign_only(&mut world);
+    let (mut world, _) = seen_and_taken_back(world, funding);
+    world.mine(FINAL);
+    world.mine(1);
+    world.mine(1);
+    assert_eq!(world.hosts[PEER].service().with_state(|it| it.taken_back()), 1);
+    world.mine(REORG);
+    world.until("the channel to be dropped", |world| world.hosts[PEER].is_resolved);
 }
 
 #[test]
