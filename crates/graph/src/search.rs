@@ -128,6 +128,8 @@ struct Tail {
     chance: f64,
     /// In msat, what it costs beyond fees.
     penalty: f64,
+    /// Whether it is ranked as if `node` were reached by its largest inbound discount.
+    is_hopeful: bool,
 }
 
 impl<'a> Search<'a> {
@@ -151,35 +153,56 @@ impl<'a> Search<'a> {
         let mut costs = HashMap::new();
         // A loop keeps two ways from each node, since it may not leave by the best one's home.
         let mut homes = HashMap::<_, usize>::new();
+        let mut discounts = HashMap::new();
         while let Some(Reverse((_, index))) = queue.pop() {
             let tail = tails[index];
             if index > 0 && tail.node == source {
                 return Some(route(&tails, index));
             }
-            if index > 0 && costs.insert((tail.node, tail.home), 0) == Some(0) {
+            if index > 0 && costs.insert((tail.node, tail.home, tail.is_hopeful), 0) == Some(0) {
                 continue;
             }
             if tail.home.is_some()
-                && *homes.entry(tail.node).and_modify(|n| *n += 1).or_insert(1) > 2
+                && *homes.entry((tail.node, tail.is_hopeful)).and_modify(|n| *n += 1).or_insert(1)
+                    > 2
             {
                 continue;
             }
             for way in self.ways_into(tail.node) {
                 let from = way.edge.pair[0];
-                let known = costs.get(&(from, tail.home)).copied().unwrap_or(u64::MAX);
-                if known == 0 || from == target && from != source {
-                    continue;
-                }
-                let Some(longer) = self.extend(&tail, index, &way) else { continue };
-                let cost = longer.total().saturating_add((penalty_weight * longer.penalty) as u64);
-                if cost < known {
-                    costs.insert((from, longer.home), cost);
-                    queue.push(Reverse((cost, tails.len())));
-                    tails.push(longer);
+                let discount = *discounts.entry(from).or_insert_with(|| self.best_discount(from));
+                // A discount can cancel the fee of a way that would never be looked at for its own cost.
+                for is_hopeful in
+                    [false, true].into_iter().take(1 + usize::from(discount != (0, 0)))
+                {
+                    let known =
+                        costs.get(&(from, tail.home, is_hopeful)).copied().unwrap_or(u64::MAX);
+                    if known == 0
+                        || from == target && from != source
+                        || discount != (0, 0) && steps(&tails, index).any(|hop| hop.node == from)
+                    {
+                        continue;
+                    }
+                    let Some(longer) = self.extend(&tail, index, &way) else { break };
+                    let inbound = if is_hopeful { discount } else { (0, 0) };
+                    let total = with_fees(longer.amount, longer.fee, inbound).0;
+                    let cost = total.saturating_add((penalty_weight * longer.penalty) as u64);
+                    if cost < known {
+                        costs.insert((from, longer.home, is_hopeful), cost);
+                        queue.push(Reverse((cost, tails.len())));
+                        tails.push(Tail { is_hopeful, ..longer });
+                    }
                 }
             }
         }
         None
+    }
+
+    /// No way into `node` has a lower base or rate.
+    fn best_discount(&self, node: NodeId) -> (i32, i32) {
+        let ways = self.ways_into(node).filter(|_| node != self.query.source);
+        ways.map(|way| way.edge.inbound)
+            .fold((0, 0), |best, it| (best.0.min(it.0), best.1.min(it.1)))
     }
 
     pub fn through(&self, nodes: &[NodeId]) -> Result<Route, usize> {
@@ -206,6 +229,7 @@ impl<'a> Search<'a> {
             home: None,
             chance: 1.0,
             penalty: 0.0,
+            is_hopeful: false,
         }
     }
 
@@ -271,6 +295,7 @@ impl<'a> Search<'a> {
             home: tail.home.or(is_open_loop.then_some(scid)),
             chance: tail.chance * chance,
             penalty: tail.penalty + penalty,
+            is_hopeful: false,
         })
     }
 }
@@ -282,7 +307,10 @@ impl Tail {
     }
 }
 
+fn steps(tails: &[Tail], first: usize) -> impl Iterator<Item = Hop> {
+    std::iter::successors(tails[first].next, |(_, index)| tails[*index].next).map(|(hop, _)| hop)
+}
+
 fn route(tails: &[Tail], first: usize) -> Route {
-    let steps = std::iter::successors(tails[first].next, |(_, index)| tails[*index].next);
-    Route { hops: steps.map(|(hop, _)| hop).collect(), chance: tails[first].chance }
+    Route { hops: steps(tails, first).collect(), chance: tails[first].chance }
 }

@@ -133,6 +133,16 @@ fn inbound_fees_are_paid_and_a_discount_stops_at_free() {
 }
 
 #[test]
+fn a_dear_node_is_chosen_where_its_inbound_discount_makes_it_the_cheapest() {
+    let query = Query::new(id(1), id(4), AMOUNT, EXPIRY);
+    for (rate_ppm, best) in [(-1_000, vec![0, 1]), (-8_900, vec![3, 2])] {
+        let instance = network(&[(1, 3, 0), (3, 4, 2_000), (2, 4, 9_000)]);
+        add(&instance, 3, [1, 2], Policy { inbound: (0, rate_ppm), ..policy(0) });
+        assert_eq!(channels(instance.network.find_route(&query, NOW)), Some(best));
+    }
+}
+
+#[test]
 fn a_failure_rules_out_as_much_on_its_channel_until_time_passes() {
     let network = diamond().network;
     let first = network.find_route(&rebalance(), NOW).unwrap();
