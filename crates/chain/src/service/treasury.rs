@@ -71,7 +71,9 @@ impl Running {
         rate: Option<FeeRate>,
     ) -> Result<(Attempt, Amount)> {
         let rate = self.checked_rate(rate)?;
-        let value: Amount = outputs.iter().map(|output| output.value).sum();
+        ensure!(!outputs.is_empty(), "there is nothing to pay");
+        let value = outputs.iter().try_fold(Amount::ZERO, |sum, it| sum.checked_add(it.value));
+        let value = value.unwrap_or(Amount::MAX);
         let (balance, sat) = (self.balance(0).0, value.to_sat());
         ensure!(
             value <= balance.confirmed,

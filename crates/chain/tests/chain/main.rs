@@ -12,6 +12,7 @@ mod fees;
 mod filing;
 mod flood;
 mod following;
+mod fuzz;
 mod host;
 mod impostors;
 mod limits;
