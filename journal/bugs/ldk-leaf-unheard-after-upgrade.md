@@ -1,6 +1,6 @@
 # An ldk-node whose only peer is the node stays unannounced after an upgrade
 
-Rank 3. Open.
+Rank 3. Fixed, but not tried with ldk-node.
 
 **Found** by a tester, a model, with a rolling upgrade from 0.6.0 under LND, Core Lightning and ldk-node.
 
@@ -11,7 +11,9 @@ not that one. All its requests for invoices timed out, presumably because no pay
 Lightning can be asked for theirs. LDK answers no such query, and sends it only to a peer that has asked for gossip on that connection. The node asks its three sources,
 and any other peer only if its announcement is two weeks old. An announcement that was relayed once is fetched back from a source.
 
-**Fix.** None yet. The node could ask a peer for gossip whenever it has no signed announcement of it. LDK then relays the whole network's gossip on that
-connection, which ends the session's rest, so that needs a bound and a measurement.
+**Fix.** Every five minutes, once the graph is synced, the active asks for gossip from each peer of an announced channel whose announcement it cannot pass on. It asks once on a connection, and on at most
+eight connections of a shard. LDK heeds only the first request on a connection, and so still sends its next announcement, which ldk-node makes each hour.
 
-**Test.** None. It takes a real ldk-node.
+**Cost.** Such an LDK relays its gossip until the connection ends. A leaf has none.
+
+**Test.** `a_peer_whose_announcement_the_network_lacks_is_asked_once_on_each_connection` has the shard's part. The node's choice of peers has no test.

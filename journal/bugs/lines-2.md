@@ -29,7 +29,8 @@ By reading, a pinned rate can also close the channel: LDK gives up one whose rat
 The node cannot stop LDK offering more, and that dust waited 10 s for room, while a pressing rise waits 4. Now it is failed back as soon as it holds such a rise.
 The test is `dust_that_waits_for_room_is_failed_back_ahead_of_a_pressing_rise`.
 
-**What stays.** A higher `channels.max_dust_sat` brings the whole bug back.
+**What stays.** A higher `channels.max_dust_sat` brings the whole bug back. Once more dust is pending than LDK bears, the rise is either sent or held, and both were tried above. Nothing on the wire
+tells its limit, or that the peer is LDK. That leaves only not to forward the dust, which is the default, and which the setting exists to lift for peers that bear more.
 
 **Test.** `ldk_stays_open_beside_dust_that_it_took_under_a_higher_estimate`, in `crates/channel`, says `known bug lines 2` and is expected to fail. Its control passes while LDK's estimate stays high.
 It has no router, and so no bound on dust. `a_channel_that_we_fund_forwards_no_more_dust_than_ldk_takes_beside_a_new_rate` has the default. The tester's case with ldk-node was not run again.

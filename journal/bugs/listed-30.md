@@ -8,4 +8,5 @@ Rank 2. Open. A model found it, with a test that damages each field.
 and the payments' details could be compared with LND's API, which was not tried. None of the 27 makes the commitment that we hold invalid, and during probation a broken rule
 closes nothing. [The manual](../../docs/internals/import-proofs.md#what-they-miss) has the effect of each.
 
-**Test.** `damage_to_any_field_is_refused_or_changes_nothing_but_for_a_known_few` fails if the list grows or shrinks.
+**Test.** `damage_to_any_field_is_refused_or_changes_nothing_but_for_a_known_few` fails if the list grows or shrinks. `known_bug_a_wrong_number_of_the_peers_next_htlc_passes` is expected to fail.
+Two channels that differ only in that number have the same commitments, secrets and `channel_reestablish`, so no proof can tell them apart.

@@ -1,6 +1,6 @@
 # locks 2: a link that stalls during a pressing rise makes ldk-node force-close
 
-Rank 2. Fixed on the default settings. It is a gap in the fix of [plugs 1](plugs-1.md).
+Rank 2. Fixed. It is a gap in the fix of [plugs 1](plugs-1.md).
 
 **Found** by an independent tester, a model.
 
@@ -18,5 +18,7 @@ would pin the rate of a busy channel, which nearly always awaits one.
 
 **Cost.** A slow peer can stretch the pause from 4 s to about four of its answers. It could already delay any update by not answering.
 
-**What stays** needs a raised `channels.max_dust_sat`, since [by default](lines-2.md) LDK is offered no dust past its limit. If the stall holds only our last revocation, the node awaits nothing and sees a peer that keeps its dust. LDK then reads that revocation and the update
-together. The protocol does not acknowledge a revocation, so telling the two apart would take a ping, which was not tried. The test that says `known bug locks 2` is expected to fail.
+**A stall of our last revocation** was left at first. The node then awaited nothing, and saw a peer that kept its dust. Nothing acknowledges a revocation, so the shard now pings a peer
+whose dust holds a rise, and a second does not count while the pong is out and no commitment is made. A peer that ignores pings thus holds the rate only of a channel that carries nothing new.
+The tests are `a_stall_of_our_last_revocation_does_not_use_up_the_pause`, against LDK, and `that_pause_runs_only_while_the_peer_shows_that_it_reads`. Both failed before.
+It costs three pings for each such rise. It was not run with ldk-node.

@@ -1,6 +1,6 @@
 # seats 2: a channel that was set aside keeps its peer's connection from being resumed
 
-Rank 3. Open.
+Rank 3. Fixed from format level 3.
 
 **Found** as a lead by a tester, a model, and reproduced in the router's tests.
 
@@ -15,7 +15,9 @@ Rank 3. Open.
 2. The session's memo also names such channels, and the successor sets them aside again. Forwards fail as before. But it hung up after 40 s, where its predecessor does after 130 s,
    so the reset is only put off. And the memo must be one that 0.5.0 cannot read, so that it hangs up: it ignores a field that is added at the end.
 
-**Why it stays.** To act as its predecessor, a successor needs the whole quarrel and the running count of its wait. That is a new stored format, which 0.5.0 could not read.
-The reset is safe: `channel_reestablish` follows, and the channel needs a new connection anyway.
+**Fix.** Level 3 can store what the second attempt lacked. The memo names each such channel with its quarrel and the count of its wait, and the successor goes on from those.
+The count is that of the last memo, so a takeover can lengthen the wait, and never shortens it. A connection with over 16 such channels is still reset.
 
-**Test.** `a_channel_that_is_set_aside_leaves_its_peers_connection_to_be_resumed` is expected to fail.
+**Test.** `a_channel_that_is_set_aside_stays_so_on_a_resumed_connection_for_as_long_as_it_would_have` compares the successor with an instance that goes on. It failed before.
+
+**Cost.** About 15 bytes of the memo for each such channel.

@@ -19,7 +19,9 @@ new attempt and does not fail until no channel can hide an HTLC. A claim on chai
 keep such a payment in flight. Below format level 3, a restart after the next checkpoint forgets this. The test is
 `a_payment_whose_attempt_the_store_has_lost_is_neither_failed_nor_made_again`, with the five after it. [Tier 1](tier-1.md) and [usher 1](usher-1.md) were gaps in this.
 
-**What stays.** A payment that began after the copy was made is in no log, so its hash can be paid again. See [core 19](core-19.md).
+**What stays.** A payment that began after the copy was made is in no log, so its hash can be paid again. Holding every new payment while a channel is in doubt would not
+end that: the payment may have used a channel that is as new, and then every peer that the copy knows agrees with it. `a_payment_that_began_after_the_copy_was_made_is_not_made_again`
+shows that case, and is expected to fail. See [core 19](core-19.md).
 
 **Test.** `no_payment_is_both_paid_and_failed_wherever_the_store_is_put_back`, and the two tests after it.
 

@@ -23,6 +23,8 @@ pub struct Snapshot {
     pub channels: Vec<Channel>,
     /// Every node that has a channel or is connected.
     pub peers: BTreeMap<NodeId, Peer>,
+    /// Whether a takeover, or another outage of the node's own, may be why peers are away.
+    pub is_reconnecting: bool,
 }
 
 /// The best block.

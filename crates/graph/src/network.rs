@@ -64,6 +64,11 @@ impl Network {
         self.is_synced.load(Relaxed)
     }
 
+    /// Whether it has a signed announcement of this node to pass on.
+    pub fn can_announce(&self, id: &NodeId) -> bool {
+        self.relay.lock().node_time(id).is_some()
+    }
+
     pub(crate) fn set_synced(&self, is_synced: bool) {
         self.is_synced.store(is_synced, Relaxed);
     }

@@ -84,13 +84,34 @@ impl Ceiling {
     pub fn admit(&self, more: Msat) -> Result<(), NoRoom> {
         let mut standing = self.0.lock();
         standing.check(more)?;
-        standing.admitted.accumulate(more);
-        standing.counted.iter_mut().for_each(|funds| funds.expected.accumulate(more));
+        standing.take_room(more);
+        Ok(())
+    }
+
+    /// The same for a peer's offer. Offers are free, so what the node owns is rounded up first, or
+    /// thirty of them would show it to the satoshi.
+    pub fn admit_offer(&self, push: Msat) -> Result<(), NoRoom> {
+        let mut standing = self.0.lock();
+        let mut rounded = push;
+        rounded.accumulate(standing.rounding().filter(|_| push > Msat::ZERO).unwrap_or_default());
+        standing.check(rounded)?;
+        standing.take_room(push);
         Ok(())
     }
 }
 
 impl Standing {
+    fn take_room(&mut self, more: Msat) {
+        self.admitted.accumulate(more);
+        self.counted.iter_mut().for_each(|funds| funds.expected.accumulate(more));
+    }
+
+    /// What is owned lacks so much to the next step: a power of ten, and at most 1% of the ceiling.
+    fn rounding(&self) -> Option<Msat> {
+        let step = 10_u64.pow((Msat::from(self.most?).0 / 100).checked_ilog10()?);
+        Some(Msat((step - self.counted?.owned.0 % step) % step))
+    }
+
     fn check(&self, more: Msat) -> Result<(), NoRoom> {
         if self.lacks_copy {
             return Err(NoRoom::NoCopy);

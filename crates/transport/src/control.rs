@@ -109,6 +109,8 @@ pub fn dispose(message: &[u8]) -> Result<Disposal, Ended> {
             NO_PONG.. => Disposal::Ignore,
             byteslen => Disposal::Answer((PONG, Pong { byteslen }).encode()),
         },
+        // No ping from here asks for one byte, so it answers a ping of the endpoint's owner.
+        (PONG, [0, 1, _]) => Disposal::Deliver,
         (PONG, _) => Disposal::Ignore,
         _ => Disposal::Deliver,
     })
@@ -123,4 +125,17 @@ fn split(message: &[u8]) -> Result<(u16, &[u8]), Ended> {
 fn parse<T: LengthReadable>(mut body: &[u8]) -> Result<T, Ended> {
     T::read_from_fixed_length_buffer(&mut body)
         .map_err(|_| Ended::Violation("it sent a malformed init or ping"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_pong_that_the_transport_cannot_have_asked_for_is_delivered() {
+        let is_delivered = |byteslen| {
+            matches!(dispose(&(PONG, Pong { byteslen }).encode()), Ok(Disposal::Deliver))
+        };
+        assert_eq!([0, 1, LARGE_BYTES].map(is_delivered), [false, true, false]);
+    }
 }

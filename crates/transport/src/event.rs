@@ -52,7 +52,7 @@ pub enum Event {
         /// The peer.
         peer: PublicKey,
     },
-    /// A message other than `init`, `ping` and `pong`.
+    /// A message other than `init`, `ping` and `pong`, or a `pong` of one byte.
     Message {
         /// Where it arrived.
         conn: ConnId,

@@ -25,7 +25,7 @@ pub fn info(
     level: picket_format::Level,
     synced_to_graph: bool,
 ) -> GetInfoResponse {
-    let model::Snapshot { node_id, tip, channels, peers } = &view.snapshot;
+    let model::Snapshot { node_id, tip, channels, peers, .. } = &view.snapshot;
     let count = |stage| channels.iter().filter(|channel| channel.stage == stage).count() as u32;
     let uri = |address| format!("{node_id}@{address}");
     GetInfoResponse {

@@ -1,6 +1,7 @@
 //! `QueryRoutes`, `BuildRoute`, and what attempts have taught.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use picket_channel::{
@@ -10,7 +11,9 @@ use picket_graph::{Edge, Mark, Network, Policy, Query};
 use tonic::Status;
 
 use super::routes::either_unit;
+use super::sending::LOOK_AGAIN_AFTER;
 use super::{graph, routes, signed, whole_sat};
+use crate::active::Active;
 use crate::input::parse_node_id;
 use crate::instance::Instance;
 use crate::model::{Channel, Stage, View};
@@ -44,12 +47,8 @@ pub struct Wish {
 }
 
 impl Wish {
-    /// The query for a route from this node, by its channels' present balances.
-    pub fn query(&self, view: &View, amount: Msat) -> Query {
-        self.query_over(view, amount, &[], is_active)
-    }
-
-    /// The same, with what the payment's `other` parts leave of the channels in usable stages.
+    /// The query for a route from this node, with what the payment's `other` parts leave of the
+    /// channels in usable stages.
     pub fn query_over(
         &self,
         view: &View,
@@ -89,6 +88,33 @@ impl Wish {
 
 pub fn is_active(stage: Stage) -> bool {
     stage == Stage::Active
+}
+
+/// Whether a channel is usable, or will be once its peer is back.
+pub fn is_due(stage: Stage) -> bool {
+    matches!(stage, Stage::Active | Stage::Inactive | Stage::InDoubt)
+}
+
+/// What `find` makes of the usable channels. Just after an outage it waits for a peer that it needs,
+/// since a tool takes "no route" for a fact.
+async fn once_reconnected<T: Send + 'static>(
+    active: &Active,
+    find: impl Fn(&View, fn(Stage) -> bool, &Network) -> Result<T, Status> + Send + Sync + 'static,
+) -> Result<T, Status> {
+    let find = Arc::new(find);
+    loop {
+        let (view, find) = (active.view().await?, find.clone());
+        let may_wait = view.snapshot.is_reconnecting;
+        let look = move |network: &Network| {
+            let found = find(&view, is_active, network);
+            let waits = may_wait && found.is_err() && find(&view, is_due, network).is_ok();
+            (!waits).then_some(found)
+        };
+        match active.with_network(look).await? {
+            Some(found) => return found,
+            None => tokio::time::sleep(LOOK_AGAIN_AFTER).await,
+        }
+    }
 }
 
 /// The most blocks for which an HTLC of ours may be out. The caller gives 0 for no limit.
@@ -251,9 +277,21 @@ pub async fn query(
         last_hop: optional(&request.last_hop_pubkey, node_id)?,
         hints: hints(&request.route_hints, target)?,
     };
-    let active = instance.active()?;
-    let view = active.view().await?;
-    let mut query = wish.query(&view, amount);
+    let find = move |view: &View, is_usable, network: &Network| {
+        let query = wish.query_over(view, amount, &[], is_usable);
+        find_route(query, &request, &wish.hints, view, network)
+    };
+    once_reconnected(instance.active()?, find).await
+}
+
+fn find_route(
+    mut query: Query,
+    request: &QueryRoutesRequest,
+    hints: &[Edge],
+    view: &View,
+    network: &Network,
+) -> Result<QueryRoutesResponse, Status> {
+    let amount = query.amount;
     query.uses_history = request.use_mission_control;
     query.fee_limit = match request.fee_limit.and_then(|limit| limit.limit) {
         Some(Limit::Fixed(sat)) => either_unit(sat, 0)?,
@@ -276,7 +314,7 @@ pub async fn query(
                     Some(Edge { pair, scid: it.scid?, policy: graph::policy(policy?), inbound })
                 })
             });
-            query.edges = announced.chain(wish.hints).collect();
+            query.edges = announced.chain(hints.iter().copied()).collect();
             query.source = source;
         }
     }
@@ -286,24 +324,19 @@ pub async fn query(
     for pair in &request.ignored_pairs {
         query.ignored_pairs.insert([node_id(&pair.from)?, node_id(&pair.to)?]);
     }
-    active
-        .with_network(move |network| {
-            for edge in &request.ignored_edges {
-                let scid = ShortChannelId(edge.channel_id);
-                let own = view.with_scid(scid.0).map(|it| [view.snapshot.node_id, it.peer]);
-                let ends = own.or_else(|| network.read(|it| Some(it.channel(scid)?.ends)));
-                let Some(mut ends) = ends else { continue };
-                ends.sort_by(|a, b| if edge.direction_reverse { b.cmp(a) } else { a.cmp(b) });
-                query.ignored_pairs.insert(ends);
-            }
-            let found = network.find_route(&query, now()).ok_or(Status::unknown(NO_ROUTE))?;
-            let records = records(request.dest_custom_records);
-            let path =
-                Path { hops: onion_hops(&view, &found), total: amount, records, ..Path::default() };
-            let routes = vec![described(&path, &view, network)];
-            Ok(QueryRoutesResponse { routes, success_prob: found.chance })
-        })
-        .await?
+    for edge in &request.ignored_edges {
+        let scid = ShortChannelId(edge.channel_id);
+        let own = view.with_scid(scid.0).map(|it| [view.snapshot.node_id, it.peer]);
+        let ends = own.or_else(|| network.read(|it| Some(it.channel(scid)?.ends)));
+        let Some(mut ends) = ends else { continue };
+        ends.sort_by(|a, b| if edge.direction_reverse { b.cmp(a) } else { a.cmp(b) });
+        query.ignored_pairs.insert(ends);
+    }
+    let found = network.find_route(&query, now()).ok_or(Status::unknown(NO_ROUTE))?;
+    let records = records(request.dest_custom_records.clone());
+    let path = Path { hops: onion_hops(view, &found), total: amount, records, ..Path::default() };
+    let routes = vec![described(&path, view, network)];
+    Ok(QueryRoutesResponse { routes, success_prob: found.chance })
 }
 
 /// The fee and the delay of the route that a payment would try first.
@@ -342,8 +375,7 @@ pub async fn build(
     if amount == Msat::ZERO {
         return Err(Status::invalid_argument("amt_msat is missing"));
     }
-    let active = instance.active()?;
-    let (secret, view) = (optional(&request.payment_addr, secret)?, active.view().await?);
+    let secret = optional(&request.payment_addr, secret)?;
     let wish = Wish {
         target,
         final_blocks: final_blocks(request.final_cltv_delta)?,
@@ -353,18 +385,17 @@ pub async fn build(
         last_hop: None,
         hints: Vec::new(),
     };
-    let query = Query { uses_history: false, ..wish.query(&view, amount) };
-    active
-        .with_network(move |network| {
-            let found = network.build_route(&query, &nodes, now()).map_err(|position| {
-                let from = position.checked_sub(1).map_or(query.source, |before| nodes[before]);
-                Status::unknown(format!("{NO_CHANNEL} {position} ({from})"))
-            })?;
-            let path =
-                Path { hops: onion_hops(&view, &found), secret, total: amount, ..Path::default() };
-            Ok(BuildRouteResponse { route: Some(described(&path, &view, network)) })
-        })
-        .await?
+    let find = move |view: &View, is_usable, network: &Network| {
+        let query = Query { uses_history: false, ..wish.query_over(view, amount, &[], is_usable) };
+        let found = network.build_route(&query, &nodes, now()).map_err(|position| {
+            let from = position.checked_sub(1).map_or(query.source, |before| nodes[before]);
+            Status::unknown(format!("{NO_CHANNEL} {position} ({from})"))
+        })?;
+        let path =
+            Path { hops: onion_hops(view, &found), secret, total: amount, ..Path::default() };
+        Ok(BuildRouteResponse { route: Some(described(&path, view, network)) })
+    };
+    once_reconnected(instance.active()?, find).await
 }
 
 /// With each channel's capacity, by which tools size their probes.

@@ -22,7 +22,7 @@ use tonic::Status;
 
 use super::blinded::BlindedPaths;
 use super::invoices;
-use super::pathfinding::{self, Wish, is_active, now, optional};
+use super::pathfinding::{self, Wish, is_active, is_due, now, optional};
 use super::payments::{self, Updates, parse_hash};
 use super::routes::{check_first_hop, either_unit, failure_code};
 use crate::active::Active;
@@ -41,11 +41,10 @@ const SMALLEST_PART: Msat = Msat(10_000_000);
 const SPARE_BLOCKS: u32 = 3;
 /// The claim on the hash outlasts the search by this.
 const SPARE_TIME: Duration = Duration::from_secs(60);
-/// For this long after a takeover, a search waits for channels whose peers have yet to come back.
-const RECONNECTING_FOR: Duration = Duration::from_secs(90);
-/// And for this long it waits for the graph, of which a standby has only the last saved copy.
+/// For this long after a takeover a search waits for the graph, of which a standby has only the last
+/// saved copy.
 const SYNCING_FOR: Duration = Duration::from_secs(15);
-const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(250);
+pub(super) const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(250);
 
 struct Plan {
     order: Order,
@@ -72,6 +71,8 @@ struct Progress {
     refused: HashMap<ShortChannelId, Msat>,
     /// The tip that we must reach before the payee will take our expiries.
     least_tip: Height,
+    /// Whether any part has been pending.
+    has_sent: bool,
 }
 
 /// Why no more parts can be sent.
@@ -280,6 +281,7 @@ impl Plan {
             size: self.largest_part,
             refused: HashMap::new(),
             least_tip: Height(0),
+            has_sent: payment.standing().next().is_some(),
         };
         let mut verdict = None;
         loop {
@@ -287,6 +289,7 @@ impl Plan {
             if verdict.is_none() && self.unsent(&progress.pending) > Msat::ZERO {
                 match self.next_parts(active, &mut progress, deadline).await {
                     Ok(paths) => {
+                        progress.has_sent = true;
                         progress.pending.extend(paths.iter().cloned());
                         parts.extend(paths.into_iter().map(|path| send(rand::random(), path)));
                     }
@@ -358,7 +361,7 @@ impl Plan {
         match self.search(active, &view, progress, deadline).await {
             Ok(paths) => Ok(paths),
             Err(Reason::InsufficientBalance | Reason::NoRoute)
-                if active.since.elapsed() < RECONNECTING_FOR
+                if view.snapshot.is_reconnecting
                     && self.could_use_absent_channels(active, &view, &progress.pending).await =>
             {
                 Err(Obstacle::Passing(Reason::Timeout))
@@ -378,7 +381,6 @@ impl Plan {
         let unsent = self.unsent(pending);
         let amount = if self.max_parts > 1 { SMALLEST_PART } else { unsent };
         let amount = amount.min(unsent).min(self.largest_part);
-        let is_due = |stage| matches!(stage, Stage::Active | Stage::Inactive | Stage::InDoubt);
         let present = self.beside(pending, view, amount, is_active);
         let all = self.beside(pending, view, amount, is_due);
         if all.edges.len() == present.edges.len() || sendable(&all) < unsent {
@@ -403,34 +405,73 @@ impl Plan {
         while let unsent @ Msat(1..) = self.unsent(&parts) {
             let is_last = parts.len() + 1 >= self.max_parts;
             let amount = if is_last { unsent } else { progress.size.min(unsent) };
-            let mut query = self.beside(&parts, view, amount, is_active);
-            if parts.is_empty() && sendable(&query) < unsent {
+            if parts.is_empty() && sendable(&self.beside(&[], view, amount, is_active)) < unsent {
                 return Err(Reason::InsufficientBalance);
             }
-            query.edges.retain(|edge| {
-                edge.pair[0] != query.source || self.has_room(view, edge.scid, &parts, amount)
-            });
-            for edge in query.edges.iter_mut().filter(|edge| edge.pair[1] != query.source) {
-                if let Some(refused) = progress.refused.get(&edge.scid) {
-                    edge.policy.max_htlc =
-                        edge.policy.max_htlc.min(refused.saturating_sub(Msat(1)));
-                }
-            }
-            let found = active.with_network(move |it| it.find_route(&query, now())).await;
-            match found.ok().flatten().filter(|_| amount <= self.largest_part) {
+            match self.part(active, view, progress, &parts, amount).await {
                 _ if Instant::now() >= deadline => return Err(Reason::Timeout),
-                Some(route) => {
-                    let mut hops = pathfinding::onion_hops(view, &route);
-                    hops.last_mut().expect("a route has a hop").node = self.payee;
-                    parts.push(Path { hops, ..self.ending.clone() });
-                }
+                Some(path) => parts.push(path),
                 None if !is_last && amount >= SMALLEST_PART + SMALLEST_PART => {
                     progress.size = Msat(amount.0.div_ceil(2));
                 }
-                None => return Err(Reason::NoRoute),
+                None if progress.has_sent || self.max_parts == 1 => return Err(Reason::NoRoute),
+                None => return self.fill(active, view, progress, deadline).await,
             }
         }
         Ok(parts.split_off(progress.pending.len()))
+    }
+
+    /// Halves leave some of each way unused, so this makes each part as large as it can be. After a
+    /// failure that would only try a satoshi less.
+    async fn fill(
+        &self,
+        active: &Active,
+        view: &View,
+        progress: &Progress,
+        deadline: Instant,
+    ) -> Result<Vec<Path>, Reason> {
+        let mut parts = Vec::new();
+        while let unsent @ Msat(1..) = self.unsent(&parts) {
+            let most = unsent.min(self.largest_part);
+            let least = self.part(active, view, progress, &parts, most.min(SMALLEST_PART)).await;
+            let mut best = least.filter(|_| parts.len() < self.max_parts).ok_or(Reason::NoRoute)?;
+            let (mut amount, mut too_much) = (most, most + Msat(1));
+            while amount > best.amount() {
+                match self.part(active, view, progress, &parts, amount).await {
+                    _ if Instant::now() >= deadline => return Err(Reason::Timeout),
+                    Some(path) => best = path,
+                    None => too_much = amount,
+                }
+                amount = Msat(best.amount().0.midpoint(too_much.0));
+            }
+            parts.push(best);
+        }
+        Ok(parts)
+    }
+
+    /// A route for one more part, beside the `others`.
+    async fn part(
+        &self,
+        active: &Active,
+        view: &View,
+        progress: &Progress,
+        others: &[Path],
+        amount: Msat,
+    ) -> Option<Path> {
+        let mut query = self.beside(others, view, amount, is_active);
+        query.edges.retain(|edge| {
+            edge.pair[0] != query.source || self.has_room(view, edge.scid, others, amount)
+        });
+        for edge in query.edges.iter_mut().filter(|edge| edge.pair[1] != query.source) {
+            if let Some(refused) = progress.refused.get(&edge.scid) {
+                edge.policy.max_htlc = edge.policy.max_htlc.min(refused.saturating_sub(Msat(1)));
+            }
+        }
+        let found = active.with_network(move |it| it.find_route(&query, now())).await;
+        let route = found.ok().flatten().filter(|_| amount <= self.largest_part)?;
+        let mut hops = pathfinding::onion_hops(view, &route);
+        hops.last_mut().expect("a route has a hop").node = self.payee;
+        Some(Path { hops, ..self.ending.clone() })
     }
 
     /// The query for one more part, with what the others leave of the fee limit and the channels.

@@ -108,6 +108,23 @@ fn a_route_is_in_lnds_form_and_within_our_channels_means() {
 }
 
 #[test]
+fn after_a_takeover_a_query_waits_for_the_peer_that_it_needs() {
+    let cluster = Cluster::start(&[Stage::Inactive]);
+    let query = |node| {
+        let pub_key = node_id(node).to_string();
+        let request = QueryRoutesRequest { pub_key, amt: 1000, ..Default::default() };
+        cluster.wait(cluster.lnd(0).query_routes(request)).is_ok()
+    };
+    assert!(!query(8));
+    std::thread::scope(|threads| {
+        let found = threads.spawn(|| query(1));
+        std::thread::sleep(std::time::Duration::from_millis(300));
+        cluster.world.lock().stages = vec![Stage::Active];
+        assert!(found.join().unwrap());
+    });
+}
+
+#[test]
 fn a_hint_leads_to_a_node_that_the_graph_lacks() {
     let cluster = cluster();
     let node_id = |number| node_id(number).to_string();

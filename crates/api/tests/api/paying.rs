@@ -265,6 +265,14 @@ fn after_a_takeover_a_search_waits_for_the_peer_that_it_needs() {
 }
 
 #[test]
+fn long_after_an_outage_it_does_not() {
+    let cluster = Cluster::start(&[Stage::Inactive]);
+    cluster.world.lock().edit = Some(|snapshot| snapshot.is_reconnecting = false);
+    start(&cluster, request(1000));
+    assert_eq!(refusal(&cluster), Reason::InsufficientBalance);
+}
+
+#[test]
 fn a_channel_that_refuses_a_payment_gives_way_to_another_with_the_same_peer() {
     let cluster = Cluster::start(&[Stage::Active; 3]);
     cluster.world.lock().edit = Some(one_peer);
@@ -275,6 +283,22 @@ fn a_channel_that_refuses_a_payment_gives_way_to_another_with_the_same_peer() {
     start(&cluster, request(1000));
     let used = attempts(&cluster, 3).into_iter().map(|(_, path)| path.hops[0].scid.0);
     assert_eq!(Vec::from_iter(used), [0, 1, 2].map(scid));
+}
+
+#[test]
+fn a_payment_in_parts_can_take_nearly_all_that_its_channels_can_send() {
+    let cluster = Cluster::start(&[Stage::Active; 3]);
+    cluster.world.lock().edit = Some(|snapshot| {
+        one_peer(snapshot);
+        for (channel, sat) in snapshot.channels.iter_mut().zip([313_000, 197_000, 71_000]) {
+            channel.terms.local.reserve = bitcoin::Amount::from_sat(600_000 - sat);
+            channel.terms.funder = picket_channel::Side::Remote;
+        }
+    });
+    cluster.world.lock().till.network = Some(|_, _| PAID);
+    start(&cluster, request(581_000));
+    let parts = attempts(&cluster, 3).into_iter().map(|(_, path)| path.amount());
+    assert_eq!(parts.sum::<Msat>(), Msat(581_000_000));
 }
 
 /// Each channel has room for nine parts of this dust, and the payee would hold them all.

@@ -101,12 +101,16 @@ impl Channel {
     /// Counts a second for which dust has held back a pressing rise. Returns whether it is now owed.
     ///
     /// A second does not count if one signature went unanswered all through it, since the peer then
-    /// had no chance to fail anything. A busy channel always awaits some answer, and does count.
-    pub fn age_held_feerate(&mut self, env: &Env) -> bool {
+    /// had no chance to fail anything. Nothing answers a revocation, so neither does one in which a
+    /// ping `awaits_pong` and no commitment was made. A busy channel always counts.
+    pub fn age_held_feerate(&mut self, env: &Env, awaits_pong: bool) -> bool {
         let is_held = self.is_live() && self.pauses_dust(env, Msat::ZERO);
-        let awaiting = self.awaits_revocation().then(|| self.remote_number());
-        let is_stalled = awaiting.is_some() && awaiting == self.session.held_awaiting;
-        self.session.held_awaiting = awaiting;
+        let (number, is_awaiting) = (self.remote_number(), self.awaits_revocation());
+        let is_stalled = self.session.held_at.replace((number, is_awaiting)).is_some_and(
+            |(before, was_awaiting)| {
+                before == number && (was_awaiting && is_awaiting || awaits_pong)
+            },
+        );
         self.session.held_ticks =
             if is_held { self.session.held_ticks.saturating_add((!is_stalled).into()) } else { 0 };
         self.session.held_ticks >= HELD_TICKS

@@ -120,8 +120,8 @@ struct Session {
     may_repeat: bool,
     /// For how many seconds dust has held back a pressing rise of our fee rate.
     held_ticks: u8,
-    /// The commitment whose signature the peer had yet to answer a second ago.
-    held_awaiting: Option<CommitmentNumber>,
+    /// The peer's commitment at the last of those ticks, and whether its revocation was awaited.
+    held_at: Option<(CommitmentNumber, bool)>,
     /// The fee in our last `closing_signed`.
     closing_fee: Option<Amount>,
     /// Whether the peer has warned about a closing fee of ours. This outlasts the connection, because

@@ -22,7 +22,7 @@ impl Channel {
             is_closing_fee_refused: _,
             // These only delay a fee rate, and a successor counts afresh.
             held_ticks: _,
-            held_awaiting: _,
+            held_at: _,
             // These only save work.
             next_point: _,
             peer_point: _,

@@ -30,7 +30,11 @@ fn holding(count: usize, amount: Msat) -> Network {
 
 /// Returns whether a held rise is now owed.
 fn tick(network: &mut Network) -> bool {
-    network.hub.ends[OPENED].channel.age_held_feerate(&network.hub.settings.env())
+    tick_beside_ping(network, false)
+}
+
+fn tick_beside_ping(network: &mut Network, awaits_pong: bool) -> bool {
+    network.hub.ends[OPENED].channel.age_held_feerate(&network.hub.settings.env(), awaits_pong)
 }
 
 /// The rate after four seconds on a working link, unless the peer has closed.
@@ -72,24 +76,23 @@ fn a_peer_that_always_owes_a_revocation_holds_a_pressing_rise_for_four_rounds_on
     assert_eq!(network.channel(OPENED).balances().feerate, Feerate(1_250));
 }
 
-/// We await nothing then, so the stall looks like a peer that keeps its dust.
+/// Only the ping that follows the first tick tells it from a peer that keeps its dust.
 #[test]
-#[should_panic(expected = "known bug locks 2")]
 fn a_stall_of_our_last_revocation_does_not_use_up_the_pause() {
     let mut network = holding(57, DUST);
     send_until_signed(&mut network, DUST);
     network.hub.settings.feerate = Feerate(1_250);
     while network.deliver_to_peer(OPENED) {}
     while network.deliver_to_hub(OPENED) {}
-    for _ in 0..6 {
-        tick(&mut network);
+    for second in 0..6 {
+        tick_beside_ping(&mut network, second > 0);
         network.hub.work(OPENED);
     }
     for message in network.hub.ends[OPENED].outbox.drain(..) {
         network.peers[OPENED].receive(&message);
     }
     network.poll(OPENED);
-    assert_eq!(rate_after_the_pause(&mut network), Some(Feerate(1_250)), "known bug locks 2");
+    assert_eq!(rate_after_the_pause(&mut network), Some(Feerate(1_250)));
 }
 
 /// The mempool's minimum jumps to 30 sat/vB beside `count` HTLCs that are not dust.

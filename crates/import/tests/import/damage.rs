@@ -146,3 +146,11 @@ fn damage_to_any_field_is_refused_or_changes_nothing_but_for_a_known_few() {
     println!("{tried} changes were tried");
     assert_eq!(Vec::from_iter(unnoticed), UNNOTICED);
 }
+
+#[test]
+#[should_panic(expected = "known bug listed-30")]
+fn known_bug_a_wrong_number_of_the_peers_next_htlc_passes() {
+    let mut changed = Move::of_hub();
+    changed.channels().for_each(|channel| channel.next_incoming_htlc += 1);
+    assert!(changed.prove().is_err(), "known bug listed-30");
+}

@@ -110,6 +110,7 @@ fn begin(shard: &Shard, unix_s: u32) -> Snapshot {
         tip: Tip { height: chain.height, hash: chain.hash, unix_s, healthy: chain.is_fresh },
         channels: Vec::new(),
         peers: Default::default(),
+        is_reconnecting: shard.is_reconnecting(),
     }
 }
 

@@ -1,6 +1,6 @@
 //! Keeps the network's graph: the active syncs it, checks it and passes it on, and a standby copies its file.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread::sleep;
@@ -26,6 +26,8 @@ const SWEEP_EVERY: Duration = Duration::from_secs(8);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 const COPY_EVERY: Duration = Duration::from_secs(2);
 const TRACE_EVERY: Duration = Duration::from_secs(5);
+/// By then the sources have sent every announcement that the network has.
+const SEEK_EVERY: Duration = Duration::from_secs(5 * 60);
 /// The most of other nodes' gossip that all peers together are sent.
 const RELAYED_BYTES_PER_S: f64 = 4e6;
 
@@ -87,7 +89,12 @@ fn fill_orders(instance: &Instance, orders: Receiver<(NodeId, Order)>) {
 /// Tells the shards where the graph has later news of a peer that they miss.
 fn trace_peers(instance: &Arc<Instance>) {
     let Active { workers, network, .. } = instance.active.wait();
+    let mut sought_at = Instant::now();
     loop {
+        if sought_at.elapsed() >= SEEK_EVERY && network.is_synced() {
+            sought_at = Instant::now();
+            seek_unannounced(instance);
+        }
         let missing = instance.runtime.block_on(workers.ask_each(|shard| shard.missing_peers()));
         for (peer, known_at) in missing.concat() {
             let found = network.read(|graph| graph.node(&peer)?.profile.clone());
@@ -97,6 +104,18 @@ fn trace_peers(instance: &Arc<Instance>) {
             workers.tell(owner, move |shard| shard.handle_relayed_profile(peer, &profile));
         }
         sleep(TRACE_EVERY);
+    }
+}
+
+fn seek_unannounced(instance: &Instance) {
+    let Active { workers, network, .. } = instance.active.wait();
+    let announced = |shard: &mut Shard| {
+        let links = shard.state().links().filter(|link| link.is_announced());
+        BTreeSet::from_iter(links.map(|link| link.channel.peer()))
+    };
+    let peers = instance.runtime.block_on(workers.ask_each(announced)).into_iter().flatten();
+    for peer in peers.filter(|peer| !network.can_announce(peer)) {
+        workers.tell(workers.directory.shard_of_peer(&peer), move |shard| shard.seek_profile(peer));
     }
 }
 

@@ -34,6 +34,8 @@ const PARTING_S: u32 = 10 * 60;
 pub(super) struct Announcing {
     /// The level whose features our `node_announcement` has.
     level: Level,
+    /// An update from before this time may have been sent by release 0.7.0.
+    upgraded_at: Option<u32>,
     /// Where the last tick's review stopped.
     reviewed: Option<ChannelKey>,
     /// Channels whose peer has our `announcement_signatures` on its present connection.
@@ -80,6 +82,10 @@ impl Shard {
     }
 
     pub(super) fn review_announcements(&mut self) {
+        if self.now.passed_unix_ms > EARLIEST_MS {
+            let at = if self.settings.level.allows(Level::THREE) { 0 } else { self.gossip_time() };
+            self.announcing.upgraded_at.get_or_insert(at);
+        }
         let after = self.announcing.reviewed.map_or(Unbounded, Excluded);
         let links = self.state.links.range((after, Unbounded)).take(REVIEWED_PER_TICK);
         let keys: Vec<ChannelKey> = links.map(|(key, _)| *key).collect();
@@ -157,7 +163,14 @@ impl Shard {
         let is_set = self.now.passed_unix_ms > EARLIEST_MS;
         let is_far = |last: &Update| is_set && is_out_of_reach(last.timestamp, self.now.unix_s());
         let is_behind = || link.peer_update().is_some_and(|it| it.timestamp > next.timestamp);
-        next.succeeding(link.update.as_ref().filter(|last| !is_far(last) || is_behind()))
+        // Release 0.7.0 left out an inbound fee of zero, so LND still has the one before.
+        let is_misread = |last: &Update| {
+            link.inbound_fees.has_ended()
+                && Some(last.timestamp) < self.announcing.upgraded_at
+                && last.timestamp < next.timestamp
+        };
+        let last = link.update.as_ref().filter(|last| !is_misread(last));
+        next.succeeding(last.filter(|last| !is_far(last) || is_behind()))
     }
 
     /// Whether the network is to hear of the channel, with this update of `ours`.

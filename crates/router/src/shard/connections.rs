@@ -19,6 +19,8 @@ use crate::{Connection, Peer, Uptime};
 /// A peer that hangs up by itself gets this long, because most such breaks are passing ones. A
 /// break that the node caused gets the whole of `Settings::reconnect_wait`.
 const WAIT_AFTER_HANG_UP: Duration = Duration::from_secs(15);
+/// The node's own payments wait so long after an outage for peers that they need.
+const RECONNECTING_FOR: Duration = Duration::from_secs(90);
 
 /// Who is connected, and who is waited for.
 #[derive(Default)]
@@ -55,6 +57,10 @@ pub(super) struct Session {
     began_at: Duration,
     backed_up: bool,
     pub(super) is_resumed: bool,
+    /// See [`Shard::seek_profile`].
+    pub(super) is_sought: bool,
+    /// Whether the shard's own ping has had no answer yet.
+    pub(super) awaits_pong: bool,
     /// What a peer with no channel has announced, to be logged if it opens one.
     pub(super) introduction: Peer,
     pub(super) reader: Reader,
@@ -102,6 +108,8 @@ impl Shard {
             began_at: self.now.online,
             backed_up: false,
             is_resumed: false,
+            is_sought: false,
+            awaits_pong: false,
             reader: Reader::default(),
             onion_messages: Ration::default(),
             introduction: Peer::default(),
@@ -144,6 +152,11 @@ impl Shard {
         // A resumed connection may have ended during the takeover, at which the clock began.
         let at_least = if session.is_resumed { longest } else { Duration::ZERO };
         self.peers.awaited.insert(peer, at_least.max(self.now.online + wait));
+    }
+
+    /// Whether peers may still be on their way back from a takeover, a park or a cut of the uplink.
+    pub fn is_reconnecting(&self) -> bool {
+        self.now.online < self.peers.cut_off_at.unwrap_or_default() + RECONNECTING_FOR
     }
 
     /// The node's own way to its peers was cut for so long, and works again. Those that it lost

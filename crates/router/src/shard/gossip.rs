@@ -25,6 +25,9 @@ const PROFILE_LIFE_S: u32 = 14 * 24 * 3600;
 const GOSSIP_SINCE_S: u32 = 600;
 /// A peer that has not announced itself after so long may never, and is asked for no more gossip.
 const PROFILE_WAIT: Duration = Duration::from_secs(5 * 60);
+/// So many of a shard's connections are asked for an announcement that the network lacks. LDK cannot
+/// be asked to stop.
+const MAX_SOUGHT: usize = 8;
 /// So many of a shard's peers are sent our updates unasked. Sending each to all would take the
 /// square of the number of channels.
 const RELAYS: usize = 4;
@@ -101,6 +104,19 @@ impl Shard {
             return;
         }
         if self.await_profile(peer) {
+            self.filter_gossip(peer, self.now.unix_s().saturating_sub(GOSSIP_SINCE_S), u32::MAX);
+        }
+    }
+
+    /// Asks this peer of an announced channel for gossip, once on a connection, since the node has
+    /// no announcement of it to pass on. We may be the only node that it tells.
+    pub fn seek_profile(&mut self, peer: NodeId) {
+        let sessions = self.peers.contacts.values().filter_map(|it| it.session.as_ref());
+        if sessions.filter(|it| it.is_sought).count() < MAX_SOUGHT
+            && !self.audience.sources.contains_key(&peer)
+            && self.session_mut(peer).is_some_and(|it| !mem::replace(&mut it.is_sought, true))
+        {
+            self.audience.asked.insert(peer, self.now.online + PROFILE_WAIT);
             self.filter_gossip(peer, self.now.unix_s().saturating_sub(GOSSIP_SINCE_S), u32::MAX);
         }
     }

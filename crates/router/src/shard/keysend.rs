@@ -6,30 +6,34 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use picket_channel::{PaymentHash, Preimage};
+use picket_channel::{FailureCode, PaymentHash, Preimage};
 
 use super::Shard;
 use crate::own::{Invoice, Part};
 
+/// A keysend is failed once none has been decided for so long.
 const WAIT_FOR_HISTORY: Duration = Duration::from_secs(30);
-const MAX_WAITING: usize = 1024;
 
-/// Each with when it came.
-pub(super) type Waiting = BTreeMap<PaymentHash, (Duration, Preimage, Part)>;
+#[derive(Default)]
+pub(super) struct Waiting {
+    /// Each with when it came. Each is an HTLC that has been admitted, which bounds them.
+    all: BTreeMap<PaymentHash, (Duration, Preimage, Part)>,
+    decided_at: Duration,
+}
 
 impl Shard {
     pub(super) fn queue_keysend(&mut self, preimage: Preimage, part: Part) {
         let hash = preimage.hash();
-        if self.keysends.len() >= MAX_WAITING || self.keysends.contains_key(&hash) {
+        if self.keysends.all.contains_key(&hash) {
             return self.refuse_part(&part);
         }
-        self.keysends.insert(hash, (self.now.online, preimage, part));
+        self.keysends.all.insert(hash, (self.now.online, preimage, part));
         self.turn.output.payments.push(hash);
     }
 
     /// The hashes that wait for [`decide_keysend`](Self::decide_keysend).
     pub fn waiting_keysends(&self) -> Vec<PaymentHash> {
-        self.keysends.keys().copied().collect()
+        self.keysends.all.keys().copied().collect()
     }
 
     /// Takes or fails a keysend. `is_new` says that the history has no invoice for its hash, and
@@ -39,7 +43,8 @@ impl Shard {
         if is_new && !self.chain.is_fresh {
             return;
         }
-        let Some((_, preimage, part)) = self.keysends.remove(&hash) else { return };
+        let Some((_, preimage, part)) = self.keysends.all.remove(&hash) else { return };
+        self.keysends.decided_at = self.now.online;
         let invoice = Invoice::for_keysend(preimage, part.meant, self.now.unix_ms / 1000);
         let is_good = is_new && self.may_count(&invoice, &part);
         if is_good && self.add_invoice(invoice).is_ok() {
@@ -50,11 +55,12 @@ impl Shard {
     }
 
     pub(super) fn review_keysends(&mut self) {
-        let late =
-            self.keysends.iter().filter(|(_, it)| it.0 + WAIT_FOR_HISTORY <= self.now.online);
-        for hash in Vec::from_iter(late.map(|(hash, _)| *hash)) {
-            self.decide_keysend(hash, false);
+        let Waiting { all, decided_at } = &mut self.keysends;
+        let is_late =
+            |since: Duration| since.max(*decided_at) + WAIT_FOR_HISTORY <= self.now.online;
+        for (_, (.., part)) in Vec::from_iter(all.extract_if(.., |_, it| is_late(it.0))) {
+            self.fail_part(&part, FailureCode::TemporaryNodeFailure);
         }
-        self.turn.output.payments.extend(self.keysends.keys().next());
+        self.turn.output.payments.extend(self.keysends.all.keys().next());
     }
 }

@@ -22,10 +22,11 @@ impl Shard {
         }
         let is_sure = self.directory.hiding().is_empty();
         for hash in self.retried.clone() {
-            if let Some(preimage) = self.directory.revealed_anywhere(hash) {
-                self.end_retried(hash, Some(preimage));
-            } else if self.state.own.payments[&hash].preimage().is_some() {
-                self.end_retried(hash, None);
+            let revealed = self.directory.revealed_anywhere(hash);
+            if revealed.or(self.state.own.payments[&hash].preimage()).is_some() {
+                if self.has_only_unsent_attempts(hash) {
+                    self.end_retried(hash, revealed);
+                }
             } else if is_sure {
                 self.retried.remove(&hash);
                 self.end_payment_if_idle(hash);
@@ -33,24 +34,30 @@ impl Shard {
         }
     }
 
-    /// Whether nothing but that doubt keeps the payment in flight.
-    pub(super) fn may_have_been_retried(&self, hash: PaymentHash) -> bool {
-        let is_unsent = |it: &Attempt| {
+    /// Whether no channel has any of its pending attempts, nor can have had.
+    fn has_only_unsent_attempts(&self, hash: PaymentHash) -> bool {
+        self.pending_attempts(hash).all(|it| {
             self.inherited_attempts.contains(&it.id)
                 && self.directory.doubted_for(it.path.hops[0]).is_empty()
-        };
-        self.retried.contains(&hash) && self.pending_attempts(hash).all(is_unsent)
+        })
+    }
+
+    /// Whether nothing but channels in doubt keeps the payment in flight. No HTLC of it is known, so no
+    /// deadline will end that.
+    pub(super) fn awaits_only_peers(&self, hash: PaymentHash) -> bool {
+        let is_unoffered = |it: &Attempt| self.inherited_attempts.contains(&it.id);
+        self.state.own.payments.contains_key(&hash)
+            && (self.retried.contains(&hash) || self.pending_attempts(hash).next().is_some())
+            && self.pending_attempts(hash).all(is_unoffered)
+            && !self.has_unknown_attempt(hash)
     }
 
     fn pending_attempts(&self, hash: PaymentHash) -> impl Iterator<Item = &Attempt> {
         self.state.own.payments[&hash].attempts.iter().filter(|it| it.end.is_none())
     }
 
-    /// If so, ends it as paid with `preimage`, or else as its known attempts say.
+    /// Ends one that has no HTLC: as paid with `preimage`, or else as its known attempts say.
     pub(super) fn end_retried(&mut self, hash: PaymentHash, preimage: Option<Preimage>) {
-        if !self.may_have_been_retried(hash) {
-            return;
-        }
         for id in Vec::from_iter(self.pending_attempts(hash).map(|it| it.id)) {
             let unsent = Outcome::Failed(FailureCode::TemporaryChannelFailure.into());
             self.settle_attempt(Settle::here(own::source(id), unsent));

@@ -20,6 +20,7 @@ impl Shard {
             Err(DecodeError::OtherType(picket_channel::onion_message::KIND)) => {
                 return self.take_onion_message(peer, &bytes[2..]);
             }
+            Err(DecodeError::OtherType(super::feerates::PONG)) => return self.take_pong(peer),
             Err(DecodeError::OtherType(kind)) => self.handle_gossip(peer, kind, &bytes[2..]),
             Err(error) => match self.channel_named_by(peer, bytes) {
                 Some(key) => return self.refuse_malformed(peer, key, &error),

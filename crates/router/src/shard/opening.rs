@@ -124,7 +124,7 @@ impl Shard {
         let checked = self.check_not_reflected(&open.common_fields.funding_pubkey);
         match checked.and_then(|()| Opening::consider(&env, key, peer, open)) {
             Ok(opening) => {
-                if let Err(reason) = self.settings.ceiling.admit(opening.pushed_to_us()) {
+                if let Err(reason) = self.settings.ceiling.admit_offer(opening.pushed_to_us()) {
                     tracing::debug!(%peer, %reason, "no room for a channel");
                     return self.refuse_opening(
                         peer,

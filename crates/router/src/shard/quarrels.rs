@@ -3,12 +3,14 @@
 //! A new connection heals a passing fault, so the first answer to one is to hang up. But both sides
 //! repeat on every connection what they have signed, and hanging up each time would cut off the
 //! peer's other channels. So a channel whose trouble comes back sits out the connection, until the
-//! [check for stalls](super::stalls) tries it again. Nothing here is logged: a successor finds out
-//! within two connections.
+//! [check for stalls](super::stalls) tries it again. Only a resting session's memo has any of this:
+//! otherwise a successor finds out within two connections.
 
 use std::collections::BTreeMap;
 
 use picket_channel::{Channel, ChannelKey, CommitmentNumber, NodeId};
+use picket_format::Level;
+use serde::{Deserialize, Serialize};
 
 use super::Shard;
 use crate::Connection;
@@ -38,7 +40,36 @@ pub(super) struct Quarrel {
     pub(super) is_retried: bool,
 }
 
+/// What a successor needs to keep a channel out of a connection that it carries on. It is stored.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) struct SetAside {
+    /// How far its wait for a new connection had come.
+    dead_ticks: u32,
+    has_refused: bool,
+    has_peer_failed: bool,
+    warned: u32,
+}
+
 impl Shard {
+    /// `None` unless the channel sits out its connection over a quarrel, and the level can say so.
+    pub(super) fn set_aside(&self, key: ChannelKey) -> Option<SetAside> {
+        let &Quarrel { has_refused, has_peer_failed, warned, ref owed_close, .. } =
+            self.peers.stalls.quarrels.get(&key)?;
+        let dead_ticks = self.peers.stalls.dead.get(&key).copied().unwrap_or_default();
+        let is_parked = self.channel(key).is_some_and(|it| it.is_parked() && !it.is_closed());
+        (is_parked && owed_close.is_none() && self.settings.level.allows(Level::THREE))
+            .then_some(SetAside { dead_ticks, has_refused, has_peer_failed, warned })
+    }
+
+    pub(super) fn keep_aside(&mut self, key: ChannelKey, before: SetAside) {
+        let SetAside { dead_ticks, has_refused, has_peer_failed, warned } = before;
+        let at = self.channel(key).map(Channel::local_number);
+        let quarrel = Quarrel { at, has_refused, has_peer_failed, warned, ..Quarrel::default() };
+        self.peers.stalls.quarrels.insert(key, quarrel);
+        self.peers.stalls.dead.insert(key, dead_ticks);
+        self.decide(key, |channel, _, _| channel.park());
+    }
+
     fn quarrel(&mut self, key: ChannelKey) -> &mut Quarrel {
         let at = self.channel(key).map(Channel::local_number);
         let quarrel = self.peers.stalls.quarrels.entry(key).or_default();

@@ -174,7 +174,7 @@ impl Shard {
         self.fail_part(part, FailureCode::IncorrectPaymentDetails(part.amount, self.chain.height));
     }
 
-    fn fail_part(&mut self, part: &Part, code: FailureCode) {
+    pub(super) fn fail_part(&mut self, part: &Part, code: FailureCode) {
         let outcome = Outcome::Failed(code.into());
         self.tell_source(Settle::here(part.source, outcome));
     }

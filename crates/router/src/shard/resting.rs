@@ -13,10 +13,13 @@ use picket_sabotage::sabotaged;
 use serde::{Deserialize, Serialize};
 
 use super::Shard;
+use super::quarrels::SetAside;
 use crate::Connection;
 
 /// A subscriber is sent again the gossip of this long before a takeover, which it may have missed.
 const GOSSIP_OVERLAP_S: u32 = 2 * 60;
+/// A memo names at most so many channels that sit out its connection.
+const MAX_SET_ASIDE: usize = 16;
 
 /// What a peer said once on its connection, and will not say again. It is stored.
 #[derive(Serialize, Deserialize)]
@@ -29,6 +32,8 @@ struct Memo {
 enum Postscript {
     /// The peer is still owed other nodes' gossip from the start of its filter.
     CatchingUp,
+    /// From level 3: this channel sits out the connection.
+    SetAside(ChannelKey, SetAside),
 }
 
 impl Memo {
@@ -57,21 +62,26 @@ impl Shard {
     pub fn memo_if_at_rest(&self, peer: NodeId) -> Option<Vec<u8>> {
         let contact = self.peers.contacts.get(&peer)?;
         let reader = &contact.session.as_ref()?.reader;
+        let mut postscripts = Vec::new();
+        let mut rests = |key: &ChannelKey| {
+            let set_aside = self.set_aside(*key).filter(|_| postscripts.len() < MAX_SET_ASIDE);
+            let is_steady = set_aside.is_some() || self.state.links[key].channel.is_at_rest();
+            postscripts.extend(set_aside.map(|it| Postscript::SetAside(*key, it)));
+            is_steady && self.keeps_nothing_back(*key)
+        };
         let is_at_rest = !contact.channels.is_empty()
             && !reader.has_query()
             && !self.openings.has_any(peer)
-            && contact.channels.values().all(|key| self.is_at_rest(*key));
+            && contact.channels.values().all(&mut rests);
         let memo = Memo { gossip_filter: reader.filter() };
         let is_catching_up = reader.is_catching_up() && self.settings.level.allows(Level::TWO);
-        let postscripts = is_catching_up.then_some(Postscript::CatchingUp);
+        postscripts.extend(is_catching_up.then_some(Postscript::CatchingUp));
         (is_at_rest || sabotaged("always_at_rest"))
             .then(|| memo.encode(postscripts).expect("writing to memory succeeds"))
     }
 
-    fn is_at_rest(&self, key: ChannelKey) -> bool {
-        let link = &self.state.links[&key];
-        link.channel.is_at_rest()
-            && !link.is_in_doubt()
+    fn keeps_nothing_back(&self, key: ChannelKey) -> bool {
+        !self.state.links[&key].is_in_doubt()
             && !self.unread.contains_key(&key)
             && !self.scheduler.has_kept(key)
             && !self.announcing.has_early(key)
@@ -101,6 +111,14 @@ impl Shard {
         // The predecessor may have asked for its gossip.
         self.await_profile(peer);
         for key in self.channels_with(peer) {
+            let set_aside = postscripts.iter().find_map(|postscript| match postscript {
+                Postscript::SetAside(named, it) if *named == key => Some(*it),
+                _ => None,
+            });
+            if let Some(set_aside) = set_aside {
+                self.keep_aside(key, set_aside);
+                continue;
+            }
             let channel = &mut self.state.links.get_mut(&key).expect("contacts list links").channel;
             channel.carry_on();
             self.scheduler.touch((!channel.is_idle()).then_some(key));

@@ -29,7 +29,7 @@ const HOPELESS_TICKS: u32 = DEAD_TICKS + 5;
 pub(super) struct Stalls {
     unanswered: BTreeMap<ChannelKey, Unanswered>,
     /// For how many ticks each channel has been down with its peer connected, since it last worked.
-    dead: BTreeMap<ChannelKey, u32>,
+    pub(super) dead: BTreeMap<ChannelKey, u32>,
     /// What our proposal of a close has waited for, and for how many ticks.
     closing: BTreeMap<ChannelKey, (Awaited, u32)>,
     pub(super) quarrels: Quarrels,

@@ -35,7 +35,8 @@ impl Shard {
         if preimage.is_some_and(|it| it.hash() != hash) {
             return invalid("that is not the preimage of this hash".into());
         }
-        if self.may_have_been_retried(hash) {
+        if self.awaits_only_peers(hash) {
+            self.retried.insert(hash);
             self.end_retried(hash, preimage);
             return Ok(());
         }
@@ -123,7 +124,7 @@ impl Shard {
         let own::Book { payments, invoices, .. } = &self.state.own;
         let peers_are_due = self.now.online >= self.settings.reconnect_wait;
         let sent = payments.keys().copied().filter(|hash| {
-            self.has_unknown_attempt(*hash) || peers_are_due && self.may_have_been_retried(*hash)
+            self.has_unknown_attempt(*hash) || peers_are_due && self.awaits_only_peers(*hash)
         });
         let held = invoices.values().filter(|invoice| {
             let mut channels = invoice.parts().iter().map(|part| part.source.channel);

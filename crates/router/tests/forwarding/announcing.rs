@@ -245,6 +245,25 @@ fn a_peer_that_never_announces_itself_is_not_asked_for_gossip_for_ever() {
     assert_eq!(ranges(&node), [u32::MAX, 0]);
 }
 
+#[test]
+fn a_peer_whose_announcement_the_network_lacks_is_asked_once_on_each_connection() {
+    let asked = |node: &mut Fixture| {
+        node.peers[RECEIVER].heard.clear();
+        let peer = node.channel(RECEIVER).peer();
+        node.turn(RECEIVER, |shard| shard.seek_profile(peer));
+        node.wait(301);
+        let range = |body| read::<GossipTimestampFilter>(body).unwrap().timestamp_range;
+        Vec::from_iter(node.heard(RECEIVER, GOSSIP_FILTER).into_iter().map(range))
+    };
+    let mut node = announced();
+    for _ in 0..2 {
+        node.wait(301);
+        assert_eq!([asked(&mut node), asked(&mut node)], [vec![u32::MAX, 0], vec![]]);
+        node.hang_up(RECEIVER);
+        node.connect(RECEIVER);
+    }
+}
+
 /// LND keeps the first of two updates that differ only in that flag, and gives it to the network.
 #[test]
 fn no_update_of_a_public_channel_says_dont_forward() {

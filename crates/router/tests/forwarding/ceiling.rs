@@ -56,10 +56,23 @@ fn gifts_under_way_share_the_room_across_shards_and_keep_out_no_other_channel() 
 }
 
 #[test]
+fn pushes_show_the_nodes_funds_only_to_a_hundredth_of_the_ceiling() {
+    for owned_sat in [980_001, 984_321, 990_000] {
+        let mut node = Fixture::new();
+        let ceiling = &node.shards[0].settings().ceiling;
+        ceiling.set(Some(Amount::from_sat(1_000_000)), false);
+        ceiling.recount(|| Funds { owned: Msat(owned_sat * 1000), ..Funds::default() });
+        assert_eq!([10_001, 10_000].map(|sat| accepts(&mut node, PAYER, sat)), [false, true]);
+    }
+}
+
+#[test]
 #[should_panic(expected = "known bug listed-27")]
-fn two_pushes_do_not_show_the_room_to_the_satoshi() {
-    let mut node = Fixture::new();
-    leave_room(&node, 12_345);
-    let [over, within] = [12_346, 12_345].map(|sat| accepts(&mut node, PAYER, sat));
-    assert_eq!(over, within, "known bug listed-27");
+fn a_push_shows_nothing_of_the_room() {
+    let [tight, ample] = [10_000, 50_000].map(|room_sat| {
+        let mut node = Fixture::new();
+        leave_room(&node, room_sat);
+        accepts(&mut node, PAYER, 30_000)
+    });
+    assert_eq!(tight, ample, "known bug listed-27");
 }

@@ -509,6 +509,19 @@ fn a_pressing_rise_pauses_dust_for_ldk_to_fail_its_excess_and_then_goes_out() {
     }
 }
 
+#[test]
+fn that_pause_runs_only_while_the_peer_shows_that_it_reads() {
+    let mut node = with_held_dust();
+    estimate(&mut node, 600);
+    (0..20).for_each(|_| node.let_pass(1000));
+    assert_eq!(node.coming_to(RECEIVER), [18], "one ping, and no `update_fee`");
+    node.settle();
+    node.wait(2);
+    assert_eq!(feerates(&node), []);
+    node.wait(1);
+    assert_eq!(feerates(&node), [600]);
+}
+
 /// LDK counts the dust that it has offered, whether or not the node has room for it.
 #[test]
 fn dust_that_waits_for_room_is_failed_back_ahead_of_a_pressing_rise() {

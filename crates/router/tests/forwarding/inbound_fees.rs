@@ -80,3 +80,24 @@ fn no_discount_lets_more_leave_than_came_in() {
     node.settle();
     assert_eq!(node.refusals(), [FailureCode::FeeInsufficient(total - Msat(1))]);
 }
+
+/// Release 0.7.0 logged the same update, but sent it without the fee of zero.
+#[test]
+fn an_upgrade_renews_once_the_update_that_ended_a_discount() {
+    use picket_format::Level;
+    let renewals = |level: Level, fees: &[(i32, i32)]| {
+        let mut node = Fixture::configured(|it| it.level = level.into());
+        fees.iter().for_each(|fee| set(&mut node, *fee));
+        node.wait(5);
+        let records = node.items().len();
+        crate::take_over_and_reconnect(&mut node);
+        node.wait(700);
+        let later = node.items().into_iter().skip(records);
+        later.filter(|item| matches!(item, picket_router::Item::Update(..))).count()
+    };
+    let ended = [(-9_000, 0), (0, 0)];
+    assert_eq!(renewals(Level::TWO, &ended), 1);
+    assert_eq!(renewals(Level::TWO, &ended[..1]), 0);
+    assert_eq!(renewals(Level::TWO, &[]), 0);
+    assert_eq!(renewals(Level::THREE, &ended), 0);
+}

@@ -115,3 +115,31 @@ fn a_keysend_settles_no_hold_invoice_whether_open_or_cancelled() {
     node.at_home(|shard| shard.cancel_invoice(PREIMAGE.hash()));
     assert_eq!(refusal(&mut node, |_| ()), INCORRECT_DETAILS);
 }
+
+#[test]
+fn a_burst_of_keysends_waits_for_as_long_as_the_history_keeps_answering() {
+    let _lifted = lift_limits();
+    let mut node = accepting();
+    node.open_twin();
+    for (batch, peer) in [PAYER, RECEIVER, RECEIVER].into_iter().enumerate() {
+        for number in 0..350_u16 {
+            let mut preimage = Preimage([batch as u8; 32]);
+            preimage.0[..2].copy_from_slice(&number.to_be_bytes());
+            let (amount, expiry) = (picket_channel::Msat(1_000), TIP.plus(80));
+            let hops = vec![Hop { node: node.node_id(), scid: scid(peer), amount, expiry }];
+            let records = vec![(Path::KEYSEND, preimage.0.into())];
+            let path = Path { hops, total: amount, records, ..Path::default() };
+            node.offer(peer, preimage.hash(), &path, |_| ());
+        }
+        node.wait(2);
+        let Peer { channel, twin, .. } = &mut node.peers[RECEIVER];
+        std::mem::swap(channel, &mut twin.as_mut().unwrap().channel);
+    }
+    for left in [1_050, 1_049, 1_048] {
+        let waiting = node.shards[HOME].waiting_keysends();
+        assert_eq!(waiting.len(), left);
+        node.at_home(|shard| shard.decide_keysend(waiting[0], true));
+        node.wait(25);
+    }
+    assert_eq!(node.refusals(), []);
+}

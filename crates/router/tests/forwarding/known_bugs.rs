@@ -1,13 +1,9 @@
 //! Open bugs. Each test fails at its last line, and journal/bugs has the cause.
 
-use lightning::ln::msgs::ChannelUpdate;
 use picket_channel::*;
-use picket_format::{ClusterLevel, Level};
 use picket_onchain::{Finding, Standing};
 
 use crate::fixture::*;
-use crate::inbound_fees::set;
-use crate::take_over_and_reconnect;
 
 #[test]
 #[should_panic(expected = "known bug relic 3")]
@@ -27,24 +23,6 @@ fn known_bug_a_channel_that_only_a_lost_state_had_is_not_taken_up() {
     let output = node.finish_turn(RECEIVER);
     let is_noted = node.log.len() > records || !output.chain.is_empty() || output.halt.is_some();
     assert!(is_noted, "known bug relic 3");
-}
-
-/// Release 0.7.0 logged the same update, but sent it without the fee of zero.
-#[test]
-#[should_panic(expected = "known bug tier 2")]
-fn known_bug_an_upgrade_does_not_renew_the_update_that_ended_a_discount() {
-    let timestamp = |node: &Fixture| {
-        read::<ChannelUpdate>(node.heard(PAYER, 258).last().unwrap()).unwrap().contents.timestamp
-    };
-    let level = ClusterLevel::from(Level::TWO);
-    let mut node = Fixture::configured(|it| it.level = level.clone());
-    set(&mut node, (-9_000, 0));
-    set(&mut node, (0, 0));
-    let ended = timestamp(&node);
-    take_over_and_reconnect(&mut node);
-    level.raise_to(Level::THREE);
-    node.wait(700);
-    assert!(timestamp(&node) > ended, "known bug tier 2");
 }
 
 #[test]

@@ -270,6 +270,25 @@ fn a_waiting_attempt_is_not_sent_while_a_lost_state_may_have_paid_over_another_c
 }
 
 #[test]
+fn one_that_waits_for_an_absent_peer_raises_the_alert_and_can_be_ended() {
+    for preimage in [None, Some(PREIMAGE)] {
+        let mut node = Fixture::new();
+        node.hang_up(PAYER);
+        node.send(PREIMAGE.hash(), &to_payer(&node)).unwrap();
+        restart_in_doubt(&mut node);
+        node.connect(RECEIVER);
+        node.wait(91);
+        assert_eq!((statuses(&node), alerts(&node)), (vec![], 1));
+        end(&mut node, preimage).unwrap();
+        node.connect(PAYER);
+        node.wait(3);
+        let [status] = statuses(&node)[..] else { panic!("not one outcome") };
+        assert_eq!(status == Status::Succeeded(PREIMAGE), preimage.is_some());
+        assert_eq!((node.peers[PAYER].received.len(), alerts(&node)), (0, 0));
+    }
+}
+
+#[test]
 fn its_claim_on_chain_completes_it() {
     let (mut node, mut close) = with_a_lost_attempt(true);
     assert!(close.claim(AMOUNT, PREIMAGE, FINAL));
@@ -352,6 +371,26 @@ fn a_forward_that_was_never_offered_fails_soon_although_its_next_peer_stays_away
     node.connect(PAYER);
     node.wait(200);
     assert_eq!(node.peers[PAYER].outcomes.len(), 1, "known bug closed-sibling-holds-forwards");
+}
+
+/// Its channel is as new as the payment, so the copy has no channel to doubt for it.
+#[test]
+#[should_panic(expected = "known bug stale-2")]
+fn a_payment_that_began_after_the_copy_was_made_is_not_made_again() {
+    let mut node = Fixture::new();
+    let copy = node.log.len();
+    node.open_twin();
+    let mut path = to_receiver(&node, AMOUNT);
+    path.hops[0].scid = scid(TWIN);
+    node.send(PREIMAGE.hash(), &path).unwrap();
+    node.settle();
+    assert!(node.ended().iter().any(|entry| entry.amount_msat > 0));
+    node.peers[RECEIVER].twin = None;
+    node.put_back(copy);
+    [PAYER, RECEIVER].into_iter().for_each(|peer| node.connect(peer));
+    node.wait(5);
+    let again = node.send(PREIMAGE.hash(), &to_receiver(&node, AMOUNT));
+    assert!(again.is_err(), "known bug stale-2");
 }
 
 /// A payment is held, with a part of each amount on the receiver's channel and then the payer's.

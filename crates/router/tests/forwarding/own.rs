@@ -582,3 +582,21 @@ also_with_lifted_limits!(
     a_hop_cannot_buy_the_preimage_of_a_loop_for_less_than_the_loop_carries,
     in_doubt_a_claim_of_a_known_htlc_pays_nothing_else_of_its_hash,
 );
+
+#[test]
+fn peers_are_expected_back_for_90_s_after_each_outage_of_the_nodes_own() {
+    let outages: [fn(&mut Fixture); 3] = [
+        take_over_and_reconnect,
+        |node| node.park(6),
+        |node| node.at_home(|shard| shard.handle_uplink_returned(Duration::from_secs(6))),
+    ];
+    let mut node = Fixture::new();
+    for outage in outages {
+        outage(&mut node);
+        let expected = [0, 89, 1].map(|seconds| {
+            node.wait(seconds);
+            node.at_home(|shard| shard.is_reconnecting())
+        });
+        assert_eq!(expected, [true, true, false]);
+    }
+}

@@ -42,20 +42,40 @@ fn a_takeover_at_any_message_boundary_keeps_every_connection() {
     }
 }
 
-#[test]
-#[should_panic(expected = "known bug seats 2")]
-fn a_channel_that_is_set_aside_leaves_its_peers_connection_to_be_resumed() {
-    let mut node = Fixture::new();
+/// The receiver has broken its channel on so many connections, and the last one stays up.
+fn with_a_channel_set_aside(connections: usize, level: picket_format::Level) -> Fixture {
+    let mut node = Fixture::configured(|it| it.level = level.into());
     let channel_id = node.channel(RECEIVER).id().into();
     let malformed = encode(&UpdateFee { channel_id, feerate_per_kw: 300 })[..36].to_vec();
     node.hang_up(RECEIVER);
-    for _ in 0..2 {
+    for _ in 0..connections {
+        seconds_until_hung_up(&mut node);
         node.connect(RECEIVER);
         node.send_raw(RECEIVER, malformed.clone());
         node.settle();
     }
     assert!(node.is_connected(RECEIVER) && node.channel(RECEIVER).is_parked());
-    assert!(node.take_over_resuming()[RECEIVER], "known bug seats 2");
+    node
+}
+
+fn seconds_until_hung_up(node: &mut Fixture) -> usize {
+    (0..1_000).take_while(|_| node.is_connected(RECEIVER) && (node.wait(1), true).1).count()
+}
+
+#[test]
+fn a_channel_that_is_set_aside_stays_so_on_a_resumed_connection_for_as_long_as_it_would_have() {
+    for connections in [2, 5] {
+        let [before, after] = [false, true].map(|takes_over| {
+            let mut node = with_a_channel_set_aside(connections, picket_format::Level::THREE);
+            assert!(!takes_over || node.take_over_resuming()[RECEIVER]);
+            node.pay(Payment::new(2));
+            node.settle();
+            assert_eq!(node.channel(RECEIVER).outgoing().len(), 0);
+            (seconds_until_hung_up(&mut node), node.refusals())
+        });
+        assert_eq!(before, after);
+    }
+    assert!(!with_a_channel_set_aside(2, picket_format::Level::TWO).take_over_resuming()[RECEIVER]);
 }
 
 /// LND reads only 6 to 23 of them a second.
