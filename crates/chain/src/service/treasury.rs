@@ -36,6 +36,13 @@ pub fn check_rate(rate: FeeRate, floor: FeeRate) -> Result<FeeRate> {
     Ok(rate.max(floor))
 }
 
+/// What a payment of `outputs` sends, if there can be one.
+fn worth(outputs: &[TxOut]) -> Result<Amount> {
+    ensure!(!outputs.is_empty(), "there is nothing to pay");
+    let sum = outputs.iter().try_fold(Amount::ZERO, |sum, it| sum.checked_add(it.value));
+    sum.filter(|sum| *sum <= Amount::MAX_MONEY).context("that is more than all bitcoin")
+}
+
 impl Running {
     /// `rate`, or the estimate, if a mempool would take it.
     fn checked_rate(&self, rate: Option<FeeRate>) -> Result<FeeRate> {
@@ -71,9 +78,7 @@ impl Running {
         rate: Option<FeeRate>,
     ) -> Result<(Attempt, Amount)> {
         let rate = self.checked_rate(rate)?;
-        ensure!(!outputs.is_empty(), "there is nothing to pay");
-        let value = outputs.iter().try_fold(Amount::ZERO, |sum, it| sum.checked_add(it.value));
-        let value = value.unwrap_or(Amount::MAX);
+        let value = worth(outputs)?;
         let (balance, sat) = (self.balance(0).0, value.to_sat());
         ensure!(
             value <= balance.confirmed,
@@ -123,6 +128,7 @@ impl Running {
         rate: Option<FeeRate>,
     ) -> Result<Estimate> {
         let rate = self.checked_rate(rate)?;
+        worth(outputs)?;
         let (coins, _, fee) = self.payment(None, outputs, rate)?.plan(self.free_coins())?;
         Ok(Estimate { rate, fee, coins: coins.iter().map(|coin| coin.outpoint).collect() })
     }
