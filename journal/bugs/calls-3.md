@@ -16,5 +16,8 @@ that a host with no other vote cannot revive it. A key that the vote calls expir
 
 **Cost.** One image of the settings in the log for each expiry.
 
-**Left.** `picket macaroon bake --expires` counts from the clock of the machine on which it runs. A `time-before` caveat is not in the log, so a host
+**`picket macaroon bake --expires`** counted from the clock of the machine on which it ran. It now also sends the span, which the active adds to the voted time.
+`a_new_macaroons_life_counts_from_the_voted_clock_and_not_from_the_commands` was seen to fail.
+
+**Left.** A `time-before` caveat is not in the log, so a host
 that has heard no other clock judges it alone.

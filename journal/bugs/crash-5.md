@@ -13,3 +13,6 @@ Rank 3. Fixed.
 **Test.** `a_strangers_thousand_features_make_a_short_list`.
 
 **Cost.** None.
+
+**Over REST** the answer still took 232 MiB for 15 MiB of text, since it was decoded whole. Its lists are now decoded one item at a time.
+`a_long_list_takes_little_more_memory_than_its_text` was seen to fail.

@@ -18,3 +18,5 @@ repeat may follow the attempt that the first copy made, and begin none.
 **Cost.** None.
 
 **Left.** Such a call of `lncli`'s still ends at the takeover, and the payment must be looked up.
+The successor could let an expired macaroon follow the attempt, but any caller can claim to be such a repeat, and would then read a preimage.
+`a_standby_follows_an_attempt_through_a_takeover_after_the_timeout_of_its_macaroon` is expected to fail.

@@ -11,3 +11,5 @@ Rank 2. Fixed. No release had it.
 **Test.** `a_bump_keeps_its_place_in_a_slow_line_while_its_caller_answers`, seen to fail.
 
 **Left.** A copy that a standby passes on is valid for seconds, so behind such a line it is refused, with nothing done. Call the active.
+Its stamp is what keeps a stray copy from undoing a later change, so it cannot last longer.
+`a_bump_that_a_standby_passed_on_keeps_its_place_in_a_slow_line` is expected to fail.

@@ -16,3 +16,5 @@ Rank 2. Fixed.
 
 **Left.** The token in a host's files can read its status until it has the log, which an operator needs when there is none. A start is not in the
 record of actions.
+The health port gives the same status to any caller that reaches it, with no token.
+`a_revoked_token_stays_revoked_from_a_restart_until_the_log_is_loaded` is expected to fail.

@@ -42,7 +42,7 @@ pub struct Holder {
     pub access: Access,
     /// The id of the token, or of the one from which the macaroon descends.
     pub token: String,
-    /// A token has no lineage. The caveats are those that bind the call to its end.
+    /// A token has no lineage.
     pub grant: Grant,
     address: Option<IpAddr>,
 }
@@ -141,9 +141,6 @@ impl Tokens {
         holder.address = self.address(headers);
         holder.grant.caveats.check(holder.address).map_err(Status::unauthenticated)?;
         let (call, needs) = methods::find(path)?;
-        if methods::outlasts_call_timeout(call, path) {
-            holder.grant.caveats = holder.grant.caveats.lasting();
-        }
         let refusal = match holder.access {
             access if (needs == SEED) != (access == Access::Keyholder) => {
                 "tokens are managed by `picket token`, with a key that allows nothing else".into()

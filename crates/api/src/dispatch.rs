@@ -34,7 +34,10 @@ use crate::consent::Consent;
 use crate::crashes;
 use crate::instance::Instance;
 use crate::links::Links;
-use crate::methods::{Call, OPEN_CHANNEL, URGENT, check_size, moves_money, spends_coins, weight};
+use crate::methods::{
+    Call, OPEN_CHANNEL, URGENT, check_size, moves_money, outlasts_call_timeout, spends_coins,
+    weight,
+};
 use crate::resend::{
     CALL_NUMBER, HAS_WAITED, fenced, is_unstarted, never_arrived, rebuild, unstarted,
 };
@@ -145,7 +148,7 @@ impl Dispatcher {
 
     async fn answer(self: Arc<Self>, request: Request) -> Result<Response, Status> {
         let (mut parts, body) = request.into_parts();
-        let (call, holder, budget) = self.admit(parts.uri.clone().path(), &mut parts).await?;
+        let (call, mut holder, budget) = self.admit(parts.uri.clone().path(), &mut parts).await?;
         let mut request = Request::from_parts(parts, body);
         let place = budget.enter(call.is_stream())?;
         let is_watched = call == Call::Duplex || spends_coins(call, request.uri().path());
@@ -158,6 +161,9 @@ impl Dispatcher {
             return Ok(Response::from_parts(parts, body));
         }
         let advice = if request.uri().path() == OPEN_CHANNEL { OPENS_ANYWAY } else { "call again" };
+        if outlasts_call_timeout(call, request.uri().path()) {
+            holder.grant.caveats = holder.grant.caveats.lasting();
+        }
         let response = self.deliver(call, holder.access, request, budget).await?;
         let epoch = self.epoch();
         let end = async move {
@@ -197,7 +203,7 @@ impl Dispatcher {
         let (body, mut stream) =
             if call == Call::Duplex { (Body::empty(), Some(body)) } else { (body, None) };
         let body = budget.receive(body, weight(call, parts.uri.path())).await?;
-        check_size(call, parts.uri.path(), body.len())?;
+        check_size(call, parts.uri.path(), &body)?;
         let passed_on = parts.headers.remove(PASSED_ON);
         if call == Call::Repeatable && passed_on.is_none() {
             parts.headers.insert(CALL_NUMBER, rand::random::<u64>().into());

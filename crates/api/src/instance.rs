@@ -1,7 +1,7 @@
 //! This instance as all the API's handlers see it, and its picture of the cluster.
 
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::{OptionFuture, join_all};
 use picket_config::{Config, HostId, Machine, MemberId, Service};
@@ -29,6 +29,8 @@ const ACTIVITY_IS_OLD_AFTER: Duration = Duration::from_secs(2);
 const ACTIVITY_COUNTS_FOR: Duration = Duration::from_secs(300);
 const PUBLIC_SURVEY_AGE: Duration = Duration::from_millis(100);
 const HOST_WITHIN: Duration = Duration::from_millis(900);
+/// A firewall may keep hosts from each other's health ports.
+const SEALED_WITHIN: Duration = Duration::from_millis(300);
 /// A caller may have to wait for another's survey, and then for its own.
 pub const CLUSTER_WITHIN: Duration = HOST_WITHIN.saturating_mul(2);
 
@@ -237,8 +239,14 @@ impl Instance {
             return self.host().await;
         }
         let address = self.config.address(host, Service::NodeMesh);
-        let answer = self.mesh.get_json(address, HOST_PATH, HOST_WITHIN).await;
-        answer.unwrap_or_else(|error| self.unreachable(host, error.to_string()))
+        let began = Instant::now();
+        let error = match self.mesh.get_json(address, HOST_PATH, HOST_WITHIN).await {
+            Ok(answer) => return answer,
+            Err(error) => error,
+        };
+        let left = HOST_WITHIN.saturating_sub(began.elapsed()).min(SEALED_WITHIN);
+        let reason = crate::watch::sealed_reason(self, host, left).await;
+        self.unreachable(host, reason.unwrap_or_else(|| error.to_string()))
     }
 
     fn unreachable(&self, host: HostId, reason: String) -> Host {

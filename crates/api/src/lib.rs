@@ -42,6 +42,7 @@ mod streams;
 mod upgrade;
 mod verdict;
 mod watch;
+mod wire;
 
 pub use crate::instance::HOST_PATH;
 pub use consent::Consent;

@@ -6,6 +6,7 @@ use prost_reflect::{DescriptorPool, MethodDescriptor};
 use tonic::Status;
 
 use self::Call::{Duplex, Local, Read, Repeatable, Set, Spend, SpendStream, Stream};
+use crate::wire::{FRAME_HEADER_BYTES, MAX_FIELDS, count_fields};
 
 /// The definitions in `proto/`.
 static PROTOS: LazyLock<DescriptorPool> = LazyLock::new(|| {
@@ -234,17 +235,23 @@ pub fn weight(call: Call, path: &str) -> usize {
 
 /// A change is decoded twice, and may grow a hundredfold. Only transactions and Picket's own lists
 /// need to be large.
-pub fn check_size(call: Call, path: &str, bytes: usize) -> Result<(), Status> {
+pub fn check_size(call: Call, path: &str, body: &[u8]) -> Result<(), Status> {
     const MOST_BYTES: usize = 64 << 10;
-    if bytes <= MOST_BYTES
-        || call.is_read()
-        || path.starts_with("/picket.")
-        || find(path)?.1.contains("onchain:write")
-        || path.ends_with("/SignMessage")
-    {
+    if body.len() <= MOST_BYTES || call.is_read() {
         return Ok(());
     }
-    Err(Status::resource_exhausted(format!("this request has at most {MOST_BYTES} bytes")))
+    let may_be_large = path.starts_with("/picket.")
+        || find(path)?.1.contains("onchain:write")
+        || path.ends_with("/SignMessage");
+    let count = |it: MethodDescriptor| count_fields(&it.input(), &body[FRAME_HEADER_BYTES..]);
+    let limit = if !may_be_large {
+        format!("{MOST_BYTES} bytes")
+    } else if descriptor(path).map(count) > Some(MAX_FIELDS) {
+        format!("{MAX_FIELDS} fields")
+    } else {
+        return Ok(());
+    };
+    Err(Status::resource_exhausted(format!("this request has at most {limit}")))
 }
 
 /// Whether `lncli` may wait on it for longer than the timeout that it gives each call's macaroon.

@@ -19,6 +19,8 @@ use crate::proto::picket::*;
 use crate::shared::{Choices, Token};
 use crate::{Consent, Node, opening, planned_stop};
 
+/// Other changes wait while a payment is being ended.
+const END_WITHIN: std::time::Duration = std::time::Duration::from_secs(5);
 pub struct Operations(pub Arc<Instance>);
 
 impl Operations {
@@ -178,7 +180,9 @@ impl Operator for Operations {
             (_, true) if preimage.is_empty() => None,
             _ => return Err(Status::invalid_argument("give a preimage of 32 bytes, or `failed`")),
         };
-        self.0.active()?.node.payments().end_unknown(hash, preimage).await?;
+        let payments = self.0.active()?.node.payments();
+        let ended = tokio::time::timeout(END_WITHIN, payments.end_unknown(hash, preimage)).await;
+        ended.map_err(|_| crate::Failure::Uncommitted)??;
         Ok(Response::new(Empty {}))
     }
 

@@ -97,6 +97,17 @@ impl Client {
         send(to, self.0.get(format!("https://{to}{path}")).timeout(within)).await
     }
 
+    /// GETs `path` from a port that has no TLS. Anyone on the way could have written the answer.
+    pub async fn get_plain(
+        &self,
+        to: impl Into<Endpoint>,
+        path: &str,
+        within: Duration,
+    ) -> Result<Bytes, Error> {
+        let to = &to.into();
+        send(to, self.0.get(format!("http://{to}{path}")).timeout(within)).await
+    }
+
     /// GETs `path` for as long as it takes, unless nothing comes for a span of `silence`.
     pub async fn get_unless_silent(
         &self,

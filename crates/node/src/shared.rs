@@ -223,4 +223,16 @@ mod tests {
         logged.choices = Some(keeper.from_files.clone());
         assert!(keeper.apply(&logged.encode()).is_err(), "known bug units 7");
     }
+
+    #[test]
+    #[should_panic(expected = "known bug stale 3")]
+    fn a_revoked_token_stays_revoked_from_a_restart_until_the_log_is_loaded() {
+        let (_folder, config) = host();
+        let (keeper, mut revoked) = (Keeper::new(&config).unwrap(), Shared::default());
+        revoked.choices = Some(Arc::default());
+        keeper.apply(&revoked.encode()).unwrap();
+        assert!(keeper.credentials().tokens.is_empty());
+        let restarted = Keeper::new(&config).unwrap();
+        assert!(restarted.credentials().tokens.is_empty(), "known bug stale 3");
+    }
 }

@@ -9,11 +9,10 @@ use tonic::{Code, Status};
 
 use crate::Node;
 use crate::methods::{PRICING, descriptor};
+use crate::wire::FRAME_HEADER_BYTES;
 
 /// Of a request, and of an error.
 const MAX_TEXT_BYTES: usize = 2_000;
-/// A flag and a length come before a gRPC message.
-const FRAME_HEADER_BYTES: usize = 5;
 /// Fields whose names hold one of these could take a payment, or vouch. Any reader sees the record.
 const SECRETS: [&str; 5] = ["preimage", "receipt", "payment_addr", "custom_records", "opaque"];
 /// With one of these, a reader could broadcast a funding before its channels have commitments.

@@ -96,6 +96,7 @@ impl Bake {
             permissions: permissions.collect(),
             name: self.name.clone(),
             expires_unix_s: self.expires.map_or(0, |time| now.saturating_add(time).as_secs()),
+            valid_for_s: self.expires.unwrap_or_default().as_secs(),
             ..Default::default()
         };
         ensure!(!self.name.is_empty(), "give the macaroon a name");

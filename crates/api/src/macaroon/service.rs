@@ -25,7 +25,10 @@ pub async fn bake(
 ) -> Result<BakeMacaroonResponse, Status> {
     instance.require_level_2("a macaroon").map_err(Status::failed_precondition)?;
     let baker = request.extensions().get::<Holder>().expect("each call has been admitted").clone();
-    let request = request.into_inner();
+    let mut request = request.into_inner();
+    if request.valid_for_s > 0 {
+        request.expires_unix_s = request.valid_for_s.saturating_add(clock::unix_ms() / 1000);
+    }
     check(&request).map_err(Status::invalid_argument)?;
     let permissions =
         Permissions::from_iter(request.permissions.iter().map(|it| (&*it.entity, &*it.action)));

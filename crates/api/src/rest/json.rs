@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use axum::body::Bytes;
 use prost::Message;
-use prost_reflect::{DynamicMessage, FieldDescriptor, Kind, MessageDescriptor, SerializeOptions};
+use prost_reflect::{DynamicMessage, FieldDescriptor, Kind, MessageDescriptor};
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 use tokio::sync::Mutex;
@@ -18,8 +18,6 @@ use super::unrepeated::Unrepeated;
 const INLINE_BYTES: usize = 16 << 10;
 /// No request nests its fields deeper.
 const MAX_DEPTH: usize = 8;
-const LNDS_STYLE: SerializeOptions =
-    SerializeOptions::new().use_proto_field_name(true).skip_default_fields(false);
 
 /// Takes large messages one at a time, as each grows manyfold while it is decoded.
 #[derive(Clone, Default)]
@@ -35,8 +33,9 @@ impl Transcoder {
     ) -> Result<Bytes, Status> {
         // Two encodings, one behind the other, are the encoding of both.
         let both = self.run(body.len(), move || {
+            let in_body = from_body(kind.clone(), &body)?;
             let named = named_in_both(&kind, &body, &parameters);
-            let parts = [from_body(kind.clone(), &body)?, from_parameters(kind, parameters)?];
+            let parts = [in_body, from_parameters(kind, parameters)?];
             for field in named {
                 let agrees =
                     !field.is_list() && parts[0].get_field(&field) == parts[1].get_field(&field);
@@ -50,12 +49,7 @@ impl Transcoder {
     }
 
     pub async fn answer(&self, kind: MessageDescriptor, message: Bytes) -> Result<String, Status> {
-        let text = self.run(message.len(), move || {
-            let mut text = serde_json::Serializer::new(Vec::new());
-            DynamicMessage::decode(kind, message)?
-                .serialize_with_options(&mut text, &LNDS_STYLE)?;
-            Ok(String::from_utf8(text.into_inner())?)
-        });
+        let text = self.run(message.len(), move || super::answer::text(kind, &message));
         text.await.map_err(|error| Status::internal(error.to_string()))
     }
 
@@ -107,7 +101,7 @@ fn from_body(kind: MessageDescriptor, body: &[u8]) -> Result<DynamicMessage> {
     let mut text = serde_json::Deserializer::from_slice(body);
     let unfit = format!("the body is not the JSON of {}", kind.full_name());
     let checked = serde_json::from_slice(body);
-    checked.and_then(|Unrepeated| DynamicMessage::deserialize(kind, &mut text)).context(unfit)
+    checked.and_then(|_: Unrepeated| DynamicMessage::deserialize(kind, &mut text)).context(unfit)
 }
 
 /// A parameter is named `field`, `field.inner` or `map[key]`. A list's is repeated.

@@ -1,6 +1,7 @@
 //! LND's REST interface. Each request becomes the gRPC call of its path, and is [dispatched](dispatch)
 //! like any other, so both have the same permissions, fencing, limits and record.
 
+mod answer;
 mod json;
 mod raw;
 mod unrepeated;

@@ -1,16 +1,31 @@
-//! Refuses JSON that has a key twice. The decoder would keep the last, and so drop a payment.
+//! Refuses JSON that has a key twice, of which the decoder would keep the last and so drop a payment,
+//! or that has too many fields to decode.
 
 use std::collections::HashSet;
 use std::fmt;
 
 use serde::de::{Deserialize, Deserializer, Error, MapAccess, SeqAccess, Visitor};
 
-/// Any JSON in which no object has two keys that differ only by case and underscores.
-pub struct Unrepeated;
+use crate::wire::MAX_FIELDS;
+
+/// Any JSON in which no object has two keys that differ only by case and underscores, and how many
+/// fields it has at any depth.
+#[derive(Default)]
+pub struct Unrepeated(usize);
+
+impl Unrepeated {
+    fn add<E: Error>(&mut self, field: Self) -> Result<(), E> {
+        self.0 += 1 + field.0;
+        match self.0 > MAX_FIELDS {
+            true => Err(E::custom(format!("it has over {MAX_FIELDS} fields"))),
+            false => Ok(()),
+        }
+    }
+}
 
 impl<'de> Deserialize<'de> for Unrepeated {
     fn deserialize<D: Deserializer<'de>>(text: D) -> Result<Self, D::Error> {
-        text.deserialize_any(Self)
+        text.deserialize_any(Self::default())
     }
 }
 
@@ -31,14 +46,17 @@ impl<'de> Visitor<'de> for Unrepeated {
 
     accept! { visit_unit() visit_bool(bool) visit_i64(i64) visit_u64(u64) visit_f64(f64) visit_str(&str) }
 
-    fn visit_seq<A: SeqAccess<'de>>(self, mut list: A) -> Result<Self, A::Error> {
-        while list.next_element::<Self>()?.is_some() {}
+    fn visit_seq<A: SeqAccess<'de>>(mut self, mut list: A) -> Result<Self, A::Error> {
+        while let Some(item) = list.next_element()? {
+            self.add(item)?;
+        }
         Ok(self)
     }
 
-    fn visit_map<A: MapAccess<'de>>(self, mut object: A) -> Result<Self, A::Error> {
+    fn visit_map<A: MapAccess<'de>>(mut self, mut object: A) -> Result<Self, A::Error> {
         let mut seen = HashSet::new();
-        while let Some((key, Self)) = object.next_entry::<String, Self>()? {
+        while let Some((key, value)) = object.next_entry::<String, Self>()? {
+            self.add(value)?;
             if !seen.insert(key.replace('_', "").to_lowercase()) {
                 return Err(A::Error::custom(format!("{key:?} is given twice")));
             }

@@ -21,7 +21,7 @@ use axum::{Json, Router};
 use picket_config::Service;
 use picket_mesh::listener::{Door, Port};
 
-pub use self::sealed::SealedHealth;
+pub use self::sealed::{SealedHealth, sealed_reason};
 use crate::dispatch::Dispatcher;
 use crate::instance::{Instance, role_name};
 use crate::verdict::Verdict;

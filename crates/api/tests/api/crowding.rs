@@ -222,3 +222,15 @@ fn a_change_far_larger_than_any_invoice_is_refused_before_it_is_decoded() {
     assert_eq!(refusal.code(), Code::ResourceExhausted);
     assert!(cluster.world.lock().accounts.entries.is_empty());
 }
+
+#[test]
+fn a_change_with_more_fields_than_any_needs_is_refused_before_it_is_decoded() {
+    let cluster = Cluster::start(&[]);
+    let channels = vec![BatchOpenChannel::default(); 100_000];
+    let request = BatchOpenChannelRequest { channels, ..Default::default() };
+    let refusal = cluster.wait(cluster.lnd(0).batch_open_channel(request)).unwrap_err();
+    assert_eq!(refusal.code(), Code::ResourceExhausted, "{refusal}");
+    let fees = format!("fees {} --rate-ppm 1", ["1x1x1"; 100_000].join(" "));
+    assert!(cluster.picket(&fees).unwrap_err().contains("at most 65536 fields"));
+    assert!(cluster.world.lock().accounts.entries.is_empty());
+}

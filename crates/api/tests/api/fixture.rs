@@ -107,6 +107,7 @@ pub struct Cluster {
     /// Where commands are run.
     pub operator_host: usize,
     apis: Mutex<[Option<Api>; 3]>,
+    meshes: Vec<tokio::task::AbortHandle>,
     _folder: tempfile::TempDir,
 }
 
@@ -183,16 +184,26 @@ impl Cluster {
         world.lock().choices = Choices::from_files(&configs[0]).into();
 
         let runtime = Runtime::new().unwrap();
+        let mut meshes = Vec::new();
         let apis = configs.each_ref().map(|config| {
             let scripted = Scripted(config.host, world.clone());
             let (address, tls) = (config.listen(Service::NodeMesh), config.tls().unwrap());
             let api = Api::start(config, scripted.clone(), picket_mesh::Client::new(&tls)).unwrap();
             api.attach(Arc::new(scripted));
             let _entered = runtime.enter();
-            runtime.spawn(picket_mesh::serve(address, &tls, api.mesh_routes()).unwrap());
+            let mesh = picket_mesh::serve(address, &tls, api.mesh_routes()).unwrap();
+            meshes.push(runtime.spawn(mesh).abort_handle());
             Some(api)
         });
-        Self { world, configs, runtime, operator_host: 1, apis: apis.into(), _folder: folder }
+        Self {
+            world,
+            configs,
+            runtime,
+            operator_host: 1,
+            apis: apis.into(),
+            meshes,
+            _folder: folder,
+        }
     }
 
     /// Waits until so many calls have reached a node.
@@ -215,6 +226,13 @@ impl Cluster {
 
     pub fn stop_api(&self, host: usize) {
         self.apis.lock()[host] = None;
+    }
+
+    /// Ends a host's instance before any other host has called it.
+    pub fn stop_host(&self, host: usize) {
+        self.meshes[host].abort();
+        eventually(|| self.meshes[host].is_finished());
+        self.stop_api(host);
     }
 
     /// Connects to a host as LND's clients do, with these bytes as the macaroon file.

@@ -328,3 +328,61 @@ fn a_bump_keeps_its_place_in_a_slow_line_while_its_caller_answers() {
     let calls = cluster.world.lock().calls.clone();
     assert_eq!(calls.iter().rfind(|it| matches!(it.0, "bump" | "set_fees")).unwrap().0, "set_fees");
 }
+
+/// Such a timeout does not end these calls once they have begun, since `lncli` waits on them.
+#[test]
+fn no_close_or_payment_starts_after_the_timeout_of_its_macaroon() {
+    let cluster = Cluster::start(&[Stage::Active]);
+    let file = named(&cluster, "tool admin").unwrap();
+    for method in ["/lnrpc.Lightning/CloseChannel", "/routerrpc.Router/SendPaymentV2"] {
+        let connection = cluster.connect(0, with(&file, &timeout(2)));
+        let delay = || std::thread::sleep(Duration::from_millis(2_100));
+        cluster.world.lock().before_effect = Some(Box::new(delay));
+        let (_, call) = calls(&connection).into_iter().find(|it| it.0 == method).unwrap();
+        let code = cluster.runtime.block_on(call).map_err(|it| it.code());
+        assert_eq!((code, cluster.world.lock().effects), (Err(Code::Unauthenticated), 0));
+    }
+}
+
+#[test]
+fn a_payment_that_will_not_end_holds_up_no_other_change_for_long() {
+    let cluster = Cluster::start(&[Stage::Active]);
+    cluster.world.lock().till.never_ends = true;
+    let end =
+        picket::EndPaymentRequest { payment_hash: vec![3; 32], failed: true, ..Default::default() };
+    let end = call(&cluster.connect(0, cluster.admin_token()), "/picket.Operator/EndPayment", end);
+    let end = cluster.runtime.spawn(end.1);
+    cluster.await_calls(1);
+    let change = set_fees(cluster.lnd(0));
+    let soon = async { tokio::time::timeout(Duration::from_secs(30), change).await };
+    cluster.runtime.block_on(soon).expect("it has waited behind that").unwrap();
+    let error = cluster.runtime.block_on(end).unwrap().unwrap_err();
+    assert!(error.message().contains("may still take effect"), "{error}");
+}
+
+#[test]
+#[should_panic(expected = "known bug mixed 2")]
+fn a_standby_follows_an_attempt_through_a_takeover_after_the_timeout_of_its_macaroon() {
+    let cluster = Cluster::start(&[Stage::Active]);
+    let file = with(&named(&cluster, "tool admin").unwrap(), &timeout(6));
+    let call = unanswered(&cluster, &cluster.connect(1, file), true);
+    std::thread::sleep(Duration::from_secs(6));
+    cluster.world.lock().take_over(HostId::ALL[2], Cause::Handover);
+    cluster.runtime.block_on(call).unwrap().expect("known bug mixed 2");
+}
+
+#[test]
+#[should_panic(expected = "known bug patron 4")]
+fn a_bump_that_a_standby_passed_on_keeps_its_place_in_a_slow_line() {
+    let cluster = Cluster::start(&[Stage::Active]);
+    cluster.world.lock().stuck = Some(HostId::ALL[0]);
+    cluster.runtime.spawn(set_fees(cluster.lnd(0)));
+    cluster.await_calls(1);
+    let bump = cluster.runtime.spawn(bump(&cluster.connect(1, cluster.admin_token())));
+    // Until then the standby would pass on another copy.
+    std::thread::sleep(Duration::from_secs(13));
+    let mut world = cluster.world.lock();
+    (world.renewed_ms, world.stuck) = (13_000, None);
+    drop(world);
+    cluster.runtime.block_on(bump).unwrap().expect("known bug patron 4");
+}

@@ -344,3 +344,19 @@ fn with_one_host_off_the_others_fast_clock_locks_no_lncli_out() {
         std::panic::catch_unwind(|| assert_eq!(code, Code::Ok)).expect_err("known bug mixed 8");
     });
 }
+
+#[test]
+fn a_new_macaroons_life_counts_from_the_voted_clock_and_not_from_the_commands() {
+    picket_testbed::isolated(|| {
+        let vote = |days: u64| {
+            (0..2).for_each(|other| clock::hear(other, clock::own_unix_ms() + days * 86_400_000));
+        };
+        let cluster = Cluster::start(&[]);
+        vote(30);
+        let file = named(&cluster, "a readonly --expires 90d").unwrap();
+        for (days, code) in [(119, Code::Ok), (121, Code::Unauthenticated)] {
+            vote(days);
+            assert_eq!(get_info(&cluster, 0, &file), code);
+        }
+    });
+}

@@ -34,7 +34,7 @@ pub struct Till {
     /// If set, the next attempt gets no answer. It says whether a successor knows of that attempt.
     pub loses_answer: Option<bool>,
     /// Whether every payment stays in flight.
-    never_ends: bool,
+    pub never_ends: bool,
     /// Keeps streams waiting for a change.
     changes: Vec<broadcast::Sender<PaymentHash>>,
     sent: Vec<(u64, Path)>,
@@ -75,6 +75,10 @@ impl Payments for Cashier {
         _: PaymentHash,
         preimage: Option<picket_channel::Preimage>,
     ) -> Result<(), PaymentError> {
+        self.note("end_unknown");
+        if self.0.lock().till.never_ends {
+            return std::future::pending().await;
+        }
         Err(Refused::Invalid(format!("with a preimage: {}", preimage.is_some())).into())
     }
 

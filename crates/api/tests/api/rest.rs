@@ -70,7 +70,9 @@ fn answers_are_in_lnds_json_and_requests_come_from_the_path_the_query_and_the_bo
 fn a_bad_request_is_refused_with_its_reason_and_changes_nothing() {
     let cluster = Cluster::start(&[Stage::Active]);
     let large = format!("POST /v1/chanpolicy {}", " ".repeat((4 << 20) + 1));
+    let hints = format!(r#"POST /v1/invoices {{"route_hints":[{}]}}"#, ["{}"; 70_000].join(","));
     for (request, status, reason) in [
+        (&*hints, 400, "over 65536 fields"),
         (r#"POST /v1/chanpolicy {"global":true,"fee_ppm":1}"#, 400, "fee_ppm"),
         (r#"POST /v1/chanpolicy {"global":true,"time_lock_delta":80}}"#, 400, "trailing"),
         ("POST /v1/chanpolicy global=true", 400, "not the JSON of lnrpc.PolicyUpdateRequest"),

@@ -184,3 +184,13 @@ fn the_page_shows_roles_and_takeovers_and_keeps_text_as_text() {
         assert!(page.contains("halt: =&lt;img src=x") && !page.contains("<img"), "{page}");
     });
 }
+
+#[test]
+fn the_status_says_which_host_cannot_unseal_its_seed() {
+    let cluster = Cluster::start(&[]);
+    cluster.stop_host(2);
+    let says_so = || cluster.get(0, "/status.json").1.contains("cannot unseal");
+    assert!(!says_so());
+    let _sealed = picket_api::SealedHealth::serve(&cluster.configs[2]).unwrap();
+    crate::fixture::eventually(says_so);
+}
