@@ -98,7 +98,9 @@ impl<'a> Claimer<'a> {
     /// Takes in a confirmed transaction. Returns whether it concerns a channel or the wallet.
     pub fn connect(&mut self, height: Height, tx: &Transaction) -> bool {
         let is_close = tx.input.iter().any(|input| self.open.contains_key(&input.previous_output));
-        let received = tx.output.iter().find(|output| *output.script_pubkey == *self.to);
+        // A cheat can add an output for the address to its own transaction. Ours have no other.
+        let received =
+            tx.output.first().filter(|it| *it.script_pubkey == *self.to && tx.output.len() == 1);
         let mut is_claim = false;
         for (index, spent) in tx.input.iter().map(|it| it.previous_output).enumerate() {
             if let Some(keys) = self.open.remove(&spent) {

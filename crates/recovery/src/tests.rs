@@ -1,3 +1,4 @@
+mod cheats;
 mod closed;
 mod copies;
 mod histories;
