@@ -227,21 +227,19 @@ impl<'a> Changer<'a> {
     /// A mistyped address must not cost the cluster a member.
     fn await_newcomers(&self, after: &MemberConfig, seats: &[Seat]) -> Result<()> {
         let client = Client::new(&after.tls()?);
-        wait(|| {
-            Ok(seats.iter().find_map(
-                |Seat { machine: Machine { id, address, .. }, generation }| match self
-                    .runtime
-                    .block_on(picket_store::report_at(after, &client, address))
-                {
-                    Ok(report) if report.generation != *generation => {
-                        Some(format!("the new {id}, in place of the old one"))
-                    }
-                    Ok(report) if report.status.is_some() => None,
-                    Ok(report) => Some(format!("the new {id}, which is {report}")),
-                    Err(error) => Some(format!("the new {id}: {error}")),
-                },
-            ))
-        })
+        let members = Vec::from_iter(self.survey().into_iter().filter_map(|(_, it)| it.ok()));
+        let obstacle = |Seat { machine: Machine { id, address, .. }, generation }: &Seat| {
+            let why = match self.runtime.block_on(picket_store::report_at(after, &client, address))
+            {
+                Ok(report) if report.generation != *generation => {
+                    ", in place of the old one".into()
+                }
+                Ok(report) => format!(", which {}", unfitness(&report, &members)?),
+                Err(error) => format!(": {error}"),
+            };
+            Some(format!("the new {id}{why}"))
+        };
+        wait(|| Ok(seats.iter().find_map(obstacle)))
     }
 
     /// Nor must a firewall, on either side, that keeps a newcomer from another, or from a member that stays.
@@ -257,8 +255,10 @@ impl<'a> Changer<'a> {
             }
         };
         wait(|| {
-            let staying =
-                self.survey().into_iter().filter(|(id, it)| it.is_ok() && !new.contains(id));
+            let staying = self
+                .survey()
+                .into_iter()
+                .filter(|(id, it)| it.as_ref().is_ok_and(may_listen) && !new.contains(id));
             let all = staying.map(|(id, _)| id).chain(new.iter().copied());
             let pairs = all.flat_map(|one| new.iter().flat_map(move |&it| [[one, it], [it, one]]));
             Ok(pairs.filter(|[from, to]| from != to).find_map(obstacle))
@@ -283,6 +283,20 @@ impl<'a> Changer<'a> {
             Ok(lagging.or(roster.unfinished().map(|change| format!("the store: {change}"))))
         })
     }
+}
+
+/// Why a newcomer could not join these `members`. Their program may have raised the format level.
+fn unfitness(newcomer: &Report, members: &[Report]) -> Option<String> {
+    let least = members.iter().filter(|it| may_listen(it)).map(|it| it.reads_level).min();
+    if Some(newcomer.reads_level) < least {
+        return Some("runs an older release than the other machines; upgrade it".into());
+    }
+    newcomer.status.is_none().then(|| format!("is {newcomer}"))
+}
+
+/// A member that has failed answers for itself, but has closed its port to the others.
+fn may_listen(member: &Report) -> bool {
+    member.problem.is_none() && member.contradicted_by.is_none()
 }
 
 fn change_for(config: &MemberConfig, seats: &[Seat]) -> Result<Change> {
@@ -321,4 +335,31 @@ fn wait(mut awaited: impl FnMut() -> Result<Option<String>>) -> Result<()> {
         sleep(LOOK_EVERY);
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use picket_format::Level;
+
+    use super::*;
+
+    fn reading(reads_level: Level) -> Report {
+        Report { reads_level, ..Report::default() }
+    }
+
+    #[test]
+    fn a_newcomer_is_awaited_until_it_reads_what_every_member_that_runs_reads() {
+        let is_too_old = |members: &[Report]| {
+            unfitness(&reading(Level::TWO), members).unwrap().contains("older release")
+        };
+        let failed = Report { problem: Some("it is too new".into()), ..reading(Level::TWO) };
+        assert!(is_too_old(&[reading(Level::NEWEST), failed]));
+        assert!(!is_too_old(&[reading(Level::NEWEST), reading(Level::TWO)]));
+    }
+
+    #[test]
+    fn no_link_is_awaited_to_a_member_that_has_failed() {
+        let full = Report { problem: Some("No space left on device".into()), ..Report::default() };
+        assert!(may_listen(&Report::default()) && !may_listen(&full));
+    }
 }
