@@ -151,10 +151,13 @@ def most_channels_forward(record: Record) -> Result:
         channels = {max(pair, key=allowed.round_trips) for pair in ends}
         # Fewer are ordinary payments that happen to have the amount.
         if len(channels) >= min(100, len(record.channels) // 4):
-            timed = ((wait(start, c), healthy_until(c, start)) for c in channels)
+            timed = [(wait(start, c), healthy_until(c, start)) for c in channels]
             # A peer that left first counts only if it had waited too long by then.
             each = [it for it, left in timed if it[1] < left or it[2] > LIMIT_S]
-            waits.append(nearly_all(each))
+            # Peers that come and go must not water down the share of the others.
+            steady = [it for it, left in timed if left == inf]
+            judged = [nearly_all(group) for group in (each, steady) if group]
+            waits.append(max(judged, key=lambda it: it[2]))
             whole.append(nearly_all([(a, b, clock.between(a, b)) for a, b, _ in each])[2])
         else:
             unsampled += 1
