@@ -231,8 +231,8 @@ mod tests {
         let (keeper, mut revoked) = (Keeper::new(&config).unwrap(), Shared::default());
         revoked.choices = Some(Arc::default());
         keeper.apply(&revoked.encode()).unwrap();
-        assert!(keeper.credentials().tokens.is_empty());
+        assert!(keeper.credentials() == Arc::default());
         let restarted = Keeper::new(&config).unwrap();
-        assert!(restarted.credentials().tokens.is_empty(), "known bug stale 3");
+        assert!(restarted.credentials() == Arc::default(), "known bug stale 3");
     }
 }

@@ -19,20 +19,25 @@ pub struct Landmark(Arc<Mutex<Option<Span>>>);
 #[derive(Clone, Copy)]
 struct Span {
     oldest: (Height, BlockHash),
-    tip: BlockHash,
+    tip: (Height, BlockHash),
 }
 
 impl Landmark {
     /// Takes the blocks of `state`, if it has any.
     pub fn set(&self, state: &State) {
-        if let Some((&oldest, (_, tip))) = state.recent.front().zip(state.tip()) {
+        if let Some((&oldest, tip)) = state.recent.front().zip(state.tip()) {
             *self.0.lock() = Some(Span { oldest, tip });
         }
     }
 
+    /// The height of the node's last block.
+    pub(super) fn tip(&self) -> Option<Height> {
+        self.0.lock().map(|span| span.tip.0)
+    }
+
     /// Fails unless the source that gave `info` has the block. It is asked only if its tip differs.
     pub(super) fn check(&self, rpc: &Rpc, info: &ChainInfo) -> Result<()> {
-        let span = self.0.lock().filter(|span| span.tip != info.bestblockhash);
+        let span = self.0.lock().filter(|span| span.tip.1 != info.bestblockhash);
         let Some(Span { oldest: (Height(height), hash), .. }) = span else { return Ok(()) };
         ensure!(
             info.blocks >= height,

@@ -3,20 +3,18 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, mpsc};
 use std::thread;
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bitcoin::Network;
+use parking_lot::Mutex;
 use picket_channel::Height;
 use picket_config::ChainEndpoint;
 use picket_suspects::blame;
 
 use super::poller::TRIAL_PERIOD;
 use super::trial::Trials;
-use super::{ChainInfo, Job, Landmark, Recency, Rpc, is_synced};
+use super::{ChainInfo, Job, Landmark, NEAR, Recency, Rpc, is_synced};
 
-/// How long a probe waits for sources that are listed before one that has passed.
-const EARLIER_SOURCES_WITHIN: Duration = Duration::from_millis(250);
 /// Probes do not wait for a slow source, and would otherwise take all the connections that it allows.
 const PROBES_AT_ONCE: usize = 2;
 
@@ -24,6 +22,8 @@ const PROBES_AT_ONCE: usize = 2;
 pub struct Scout {
     /// Each with a clone for each probe that is under way.
     sources: Vec<Arc<Rpc>>,
+    /// Of each source that passed when it last answered.
+    heights: Arc<Mutex<BTreeMap<usize, Height>>>,
     network: Network,
     landmark: Landmark,
 }
@@ -37,11 +37,11 @@ impl Scout {
     /// It makes no call yet.
     pub fn new(endpoints: &[ChainEndpoint], network: Network, landmark: Landmark) -> Scout {
         let sources = endpoints.iter().map(|it| Rpc::ungated(it.clone()).into()).collect();
-        Scout { sources, network, landmark }
+        Scout { sources, heights: Arc::default(), network, landmark }
     }
 
-    /// The height of the first source that answers, is up to date, has the landmark and gives blocks.
-    /// It asks all at once, so a dead one costs little time. The error is the last source's.
+    /// Waits for the first source that is up to date, has the landmark and gives blocks, and returns the
+    /// greatest height among those that last did. The error is the last source's.
     pub fn probe(&self) -> Result<Height> {
         let (sender, answers) = mpsc::channel();
         for (index, rpc) in self.sources.iter().enumerate() {
@@ -51,24 +51,28 @@ impl Scout {
             }
             let (sender, rpc) = (sender.clone(), rpc.clone());
             let (network, landmark) = (self.network, self.landmark.clone());
-            let ask = move || sender.send((index, probe_one(rpc, network, &landmark)));
+            let heights = self.heights.clone();
+            let ask = move || {
+                let outcome = probe_one(rpc, network, &landmark);
+                match outcome {
+                    Ok(height) => heights.lock().insert(index, height),
+                    Err(_) => heights.lock().remove(&index),
+                };
+                sender.send((index, outcome))
+            };
             thread::Builder::new().name("chain-probe".into()).spawn(ask)?;
         }
         drop(sender);
-        let (mut outcomes, mut until) = (BTreeMap::new(), None::<Instant>);
-        while let Some((index, outcome)) = match until {
-            None => answers.recv().ok(),
-            Some(until) => {
-                answers.recv_timeout(until.saturating_duration_since(Instant::now())).ok()
-            }
-        } {
-            until = until.or(outcome.is_ok().then(|| Instant::now() + EARLIER_SOURCES_WITHIN));
-            outcomes.insert(index, outcome);
-            if (0..).map_while(|index| outcomes.get(&index)).any(Result::is_ok) {
-                break;
-            }
+        let mut errors = BTreeMap::new();
+        for (index, outcome) in answers {
+            match outcome {
+                Ok(height) => {
+                    return Ok(self.heights.lock().values().copied().fold(height, Ord::max));
+                }
+                Err(error) => errors.insert(index, error),
+            };
         }
-        outcomes.into_values().reduce(Result::or).context("no `[[chain]]` is configured")?
+        Err(errors.pop_last().context("no `[[chain]]` is configured")?.1)
     }
 
     /// Keeps trying each source's calls, for as long as `goes_on`.
@@ -101,6 +105,8 @@ impl Scout {
 
 fn probe_one(rpc: Arc<Rpc>, network: Network, landmark: &Landmark) -> Result<Height> {
     let _blamed = blame(rpc.suspect());
+    // Blocks may come while the source answers.
+    let tip = landmark.tip().unwrap_or(Height(0));
     let info = rpc.chain_info(network)?;
     let is_recent = Recency::default().is_recent(&info);
     ensure!(is_synced(&info, network, true), "{} is behind the chain", rpc.url());
@@ -110,5 +116,12 @@ fn probe_one(rpc: Arc<Rpc>, network: Network, landmark: &Landmark) -> Result<Hei
         rpc.url()
     );
     landmark.check(&rpc, &info)?;
+    ensure!(
+        tip.0.saturating_sub(info.blocks) <= NEAR,
+        "{} is behind the chain: it has {} blocks, and the node has seen {}",
+        rpc.url(),
+        info.blocks,
+        tip.0
+    );
     rpc.lasting_block_fault().map_or(Ok(Height(info.blocks)), |fault| Err(anyhow!(fault)))
 }

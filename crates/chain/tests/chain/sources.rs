@@ -266,3 +266,30 @@ fn a_standby_holds_few_connections_to_a_source_that_does_not_answer() {
     silent.set_nonblocking(true).unwrap();
     assert!(silent.incoming().map_while(Result::ok).collect::<Vec<_>>().len() <= 2);
 }
+
+#[test]
+fn a_standby_has_the_height_of_its_best_source_although_the_first_lags() {
+    let mut world = World::new(false);
+    world.chain.set_service(0, Service::Crashed(world.height().0)).unwrap();
+    world.mine(5);
+    let endpoints = &world.hosts[US].options.endpoints;
+    let scout = Scout::new(endpoints, Network::Regtest, Landmark::default());
+    let height = world.height();
+    world.until("the best height", |_| scout.probe().unwrap() == height);
+    (0..20).for_each(|_| assert_eq!(scout.probe().unwrap(), height));
+}
+
+#[test]
+fn a_source_that_takes_itself_for_current_is_of_no_use_to_a_standby_behind_the_nodes_tip() {
+    let mut world = World::new(false);
+    world.mine(6);
+    world.settle();
+    let landmark = Landmark::default();
+    world.hosts[US].service().with_state(|state| landmark.set(state));
+    let probe = |lag| {
+        world.chain.set_service(0, Service::Crashed(world.height().0 - lag)).unwrap();
+        picket_chain::probe(&world.hosts[US].options.endpoints[..1], Network::Regtest, &landmark)
+    };
+    probe(2).unwrap();
+    assert!(probe(3).unwrap_err().to_string().contains("is behind the chain"));
+}

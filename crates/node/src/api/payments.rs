@@ -131,11 +131,19 @@ impl Cashier {
     }
 
     /// The ended items that `page` admits, as many as it has room for.
-    async fn ended_page<T: From<Own>>(&self, kind: OwnKind, page: Page) -> Result<Vec<T>, Failure> {
-        if page.only == Only::Open {
+    /// Those that have ended, of the `count` that had begun at the look at the shard. A later one may
+    /// be behind one that is open, and in neither place.
+    async fn ended_page<T: From<Own>>(
+        &self,
+        kind: OwnKind,
+        page: Page,
+        count: u64,
+    ) -> Result<Vec<T>, Failure> {
+        let Page { indices, created_unix_s, only, limit, from_end } = page;
+        let indices = *indices.start()..=count.min(*indices.end());
+        if only == Only::Open || indices.is_empty() {
             return Ok(Vec::new());
         }
-        let Page { indices, created_unix_s, only, limit, from_end } = page;
         let only_paid = only == Only::Paid;
         let page = OwnPage { kind, indices, created_unix_s, only_paid, limit, from_end };
         let history = self.history.clone();
@@ -296,14 +304,16 @@ impl Payments for Cashier {
     async fn invoices(&self, page: Page) -> Result<Vec<Invoice>, Failure> {
         let wanted = page.clone();
         let open = self.home(move |shard| {
-            let open = shard.state().own().invoices.values().filter(|invoice| {
+            let book = shard.state().own();
+            let open = book.invoices.values().filter(|invoice| {
                 !invoice.state.is_final()
                     && wanted.admits(invoice.index, invoice.created_unix_s, None)
             });
-            wanted.cut(open.collect(), |invoice| invoice.index).into_iter().cloned().collect()
+            let open = wanted.cut(open.collect(), |invoice| invoice.index);
+            (open.into_iter().cloned().collect::<Vec<_>>(), book.counters.invoices)
         });
-        let open: Vec<_> = open.await;
-        let all = [self.ended_page(OwnKind::Invoice, page.clone()).await?, open].concat();
+        let (open, total) = open.await;
+        let all = [self.ended_page(OwnKind::Invoice, page.clone(), total).await?, open].concat();
         self.confirmed(page.cut(all, |invoice| invoice.index)).await
     }
 
@@ -415,7 +425,7 @@ impl Payments for Cashier {
             (open.into_iter().cloned().collect::<Vec<_>>(), book.counters.payments)
         });
         let (open, total) = open.await;
-        let all = [self.ended_page(OwnKind::Payment, page.clone()).await?, open].concat();
+        let all = [self.ended_page(OwnKind::Payment, page.clone(), total).await?, open].concat();
         self.confirmed((page.cut(all, |payment| payment.index), total)).await
     }
 

@@ -6,6 +6,7 @@ mod books;
 mod client;
 mod holding;
 mod keysend;
+mod paging;
 mod searches;
 mod subscriptions;
 
