@@ -11,5 +11,6 @@ confirm, so neither can pay. Any wallet is short at some rate, and a pending HTL
 
 **Picket's own parts** are the reserve's rate, and the 1,000,000 sat that a node with no wallet may have pending. Raising the first only
 moves the rate at which this happens. Removing the second would stop every node that 0.5.0's manual let forward unfunded. Neither was changed.
+The rush cannot judge either, and was not run for them: its wallet holds what `picket wallet peak` names, so the allowance is never used.
 
 **Test.** `an_htlc_is_taken_back_in_a_spike_that_the_reserve_does_not_cover` is expected to fail.

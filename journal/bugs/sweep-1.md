@@ -20,5 +20,7 @@ satoshi each. Such a channel is now watched too. It gives up its place, and only
 For a push, `a_push_reaches_the_wallet_although_its_funding_was_given_up` and `only_the_latest_pushes_whose_fundings_were_given_up_are_kept`, both seen to fail.
 `a_channel_that_is_never_funded_is_dropped_without_a_broadcast` had required that a push be dropped, and now has none.
 
+The tester's script waits eight blocks for the sweep. Our own commitment can win the race with the peer's, and then has its delay. With 700 more blocks the wallet got 2,999,778 sat.
+
 **Cost.** A funding that [no mempool showed](listed-11.md) and that never confirms leaves a pending channel for good, which counts towards
 `channels.max_zero_conf_sat`. An own payment that was in flight over it stays so. An active of 0.7.0 forgets the channel as before.

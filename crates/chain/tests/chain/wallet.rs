@@ -240,6 +240,12 @@ fn channels_that_strangers_never_fund_do_not_lock_the_wallet() {
     let mut world = World::open(false);
     watch_unfunded(&world, 100..1_100);
     (0..2).for_each(|_| world.block());
+    // A split that began before all had come is followed by others, whose coins count for the reserve.
+    crate::world::eventually("the last split", || {
+        world.block();
+        world.settle();
+        world.hosts[US].service().purse().unwrap().unconfirmed.is_empty().then_some(())
+    });
     let to = world.hosts[PEER].service().new_address().unwrap();
     let leaving = |sat| {
         let sent = world.hosts[US].wallet() - Amount::from_sat(sat);
