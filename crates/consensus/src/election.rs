@@ -85,6 +85,11 @@ impl Election {
         self.awaited == Awaited::Heartbeat && self.waited + HEARTBEAT < self.failover
     }
 
+    /// Whether an election has most of its time left.
+    pub fn is_young(&self) -> bool {
+        self.waited < self.failover / 2
+    }
+
     pub fn lengthen(&mut self) {
         self.slack = (2 * self.slack + self.failover).min(MOST_SLACK);
     }

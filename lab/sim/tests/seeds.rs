@@ -70,13 +70,14 @@ fn members_that_keep_changing_keep_every_write() {
 
 #[test]
 fn the_seeds_that_once_failed_pass() {
-    use Workload::{Store, StoreChanging, StoreOfFive};
+    use Workload::{Store, StoreChanging, StoreLasting, StoreOfFive};
     for (workload, seed) in [
         (Store, 7_021_555),
         (StoreOfFive, 8_005_344),
         (StoreOfFive, 8_006_372),
         (StoreChanging, 7_009_714),
         (StoreChanging, 8_001_382),
+        (StoreLasting, 8_017_717),
     ] {
         picket_sim::run(workload, seed..seed + 1).unwrap();
     }

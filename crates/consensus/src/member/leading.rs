@@ -201,6 +201,14 @@ impl Member {
         }
     }
 
+    /// Whether `peer`'s vote would void one that is counted, while others may yet make a quorum with that.
+    pub(super) fn spoils_election(&self, peer: MemberId) -> bool {
+        let is_counted = |id| self.node.raft.prs().votes().get(&raft_id(id)) == Some(&true);
+        self.node.raft.state == StateRole::Candidate
+            && self.election.is_young()
+            && self.rivals_of(peer, true).iter().any(is_counted)
+    }
+
     fn is_answered_by(&self, peer: MemberId) -> bool {
         self.leading.followers_silence[peer.index()]
             <= self.settings.missing_ticks() + self.election.slack

@@ -158,6 +158,7 @@ impl Member {
         self.clients.tick();
         self.syncing.tick();
         self.tick_loading();
+        self.count_early_votes();
         self.tick_leadership();
         self.tick_leaving();
         self.tend_pact();

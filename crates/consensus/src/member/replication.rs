@@ -26,15 +26,19 @@ impl Member {
         self.syncing.finish(number);
         self.node.on_persist_ready(number.0);
         self.report_applied();
+        self.count_early_votes();
+        for (leader, part) in std::mem::take(&mut self.early_parts) {
+            self.handle_part(leader, part);
+        }
+    }
+
+    pub(super) fn count_early_votes(&mut self) {
         if self.syncing.is_idle() {
             for (voter, vote) in std::mem::take(&mut self.syncing.early_votes) {
                 if self.works_with(voter) {
                     self.step(voter, vote);
                 }
             }
-        }
-        for (leader, part) in std::mem::take(&mut self.early_parts) {
-            self.handle_part(leader, part);
         }
     }
 
@@ -53,7 +57,9 @@ impl Member {
             }
             MsgRequestPreVote => self.considers_pre_vote(peer, term, theirs),
             // A candidate asks for votes while it syncs its own, and counts none before that.
-            MsgRequestVoteResponse if is_current && !self.syncing.is_idle() => {
+            MsgRequestVoteResponse
+                if is_current && (!self.syncing.is_idle() || self.spoils_election(peer)) =>
+            {
                 self.syncing.early_votes.retain(|(voter, _)| *voter != peer);
                 return self.syncing.early_votes.push((peer, message));
             }
