@@ -78,7 +78,7 @@ checked on a later commit.
 
 ## From the work on [backs 1](backs-1.md)
 
-- Seed 15095 of `together` ends in `Flapped`, also before that fix. A standby took over from a living holder after the store had been down for 4 s. It was not traced further. That seed, and the 2,000 around it, now pass, which may only mean that its faults have changed.
+- Seed 15095 of `together` ends in `Flapped`, also before that fix. A standby took over from a living holder after the store had been down for 4 s. It is [traced and fixed](listed-37.md).
 - `a_full_store_stops_records_but_neither_the_lease_nor_a_takeover` timed out once in 22 runs, after its members' restart, on a machine loaded several times over. The cause is not known. It may be such a takeover.
 - At a load of 70 to 80 on 32 cores, `only_peers_with_an_unsigned_update_are_disconnected` failed in 6 of 80 runs, on 6cbdf33 too. More connections were reset than it allows, and no payment or channel came to harm.
   Some runs had a second takeover, and in others sessions had not come to rest in the test's second. In two they had, and why the successor reset them was not traced. It has not failed on a quiet machine.

@@ -145,7 +145,10 @@ impl Standby {
         {
             match outcome {
                 Outcome::Committed => (swap.committed, self.member) = (true, call.to),
-                Outcome::Doubted => (self.swap, self.found_doubt) = (None, true),
+                Outcome::Doubted => {
+                    (self.swap, self.found_doubt) = (None, true);
+                    self.probes.break_run();
+                }
                 Outcome::Lost(head) => self.handle_other_head(now, call, head),
             }
         } else if let Some(sent) = self.probes.take(call) {
@@ -502,6 +505,22 @@ pub(super) mod tests {
             assert!(probe.puts.contains(&pair), "a clear would miss {}", pair.0);
             assert!(probe.absent.contains(&pair.0), "a late probe would undo a clear");
         }
+    }
+
+    #[test]
+    fn probes_do_not_show_that_a_holder_is_gone_if_doubt_has_refused_its_renewals() {
+        let (mut standby, mut now) = (standby(), Time::default());
+        while !standby.probes.show_holder_gone(&standby.config.timings) {
+            now = now + standby.config.timings.resend;
+            standby.probe(now);
+            while let Some(probe) = standby.poll_call() {
+                standby.handle_answer(now, probe.id, Answer::Committed).unwrap();
+            }
+        }
+        standby.send_swap(now);
+        let swap = standby.poll_call().unwrap();
+        standby.handle_answer(now, swap.id, Answer::Occupied(keys::DOUBT.into())).unwrap();
+        assert!(!standby.probes.show_holder_gone(&standby.config.timings));
     }
 
     /// The first of a new store, whose swap was sent at time zero and answered `now`.
