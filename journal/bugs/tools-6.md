@@ -1,6 +1,6 @@
 # tools 6: newest store folders, copied over old ones, are set aside, and the advice is `store init`
 
-Rank 2. Partly fixed.
+Rank 2. Fixed, unless the old folder has run further than the new one.
 
 **Found** by an independent tester, a model.
 
@@ -9,11 +9,14 @@ Rank 2. Partly fixed.
 **Cause.** An old log file stayed beside the newest, which is a gap. The runbook did not say to move the old folder away.
 
 **Fix.** The runbook now does. Disks that are set aside are kept, and beside one `store status` warns against `store init` (books
-0). Such a mixed folder is still set aside.
+0).
 
-**Why that is left.** The old files could be ignored where the later ones lead on from the snapshot. But an old store that has run can have the higher file numbers, and a log file
-does not say which history it has. A wrong guess would serve a mixture of two, while a folder that is set aside loses nothing: the copy's source is untouched.
+`raft/synced` now also names the log's oldest and newest file, and a copy replaces it with the rest. If a disk does not open, and has files that its own log had deleted, it is tried once more without them.
+They are put back if that fails too. 0.7.0 reads the count and ignores the rest.
 
-**Test.** `a_newer_folder_that_is_copied_over_an_older_one_opens` is expected to fail. The script was not rerun.
+**What is left, and why.** An old store that has run can have the higher file numbers, and a log file does not say which history it has. A later file than `synced` names may be that store's, or this log's own from just before a crash.
+A wrong guess would serve a mixture of two histories, so no second try is made. Nor is one for a copy that 0.7.0 wrote last. A folder that is set aside loses nothing, since the copy's source is untouched.
+
+**Test.** `a_newer_folder_that_is_copied_over_an_older_one_opens`, which was expected to fail until then.
 
 **Cost.** None.

@@ -216,8 +216,19 @@ impl Log {
 
     pub fn newest_file(&self) -> PathBuf {
         let (_, newest) = self.engine.file_span(LogQueue::Append);
-        self.folder.join(format!("{newest:016}.raftlog"))
+        file_name(&self.folder, newest, KINDS[0])
     }
+
+    pub fn files(&self) -> Files {
+        [LogQueue::Append, LogQueue::Rewrite].map(|queue| self.engine.file_span(queue))
+    }
+}
+
+/// The numbers of the oldest and the newest file, of each of the [`KINDS`].
+pub(super) type Files = [(u64, u64); 2];
+
+pub(super) fn file_name(log: &Path, number: u64, kind: &str) -> PathBuf {
+    log.join(format!("{number:016}.{kind}"))
 }
 
 /// Cuts a torn write off the newest file. A log that is damaged or out of reach is left as it is.

@@ -4,7 +4,7 @@
 //! store/raft/image    all keys and values as of one entry, and whose they are
 //! store/raft/log/     the entries since, and the vote
 //! store/raft/log.names/  empty files, for a moment after a slow start
-//! store/raft/synced   how many writes the log had a moment ago
+//! store/raft/synced   how many writes the log had a moment ago, and in which files
 //! store/damaged/N/    each `raft/` that was set aside, with its `reason`
 //! ```
 
@@ -24,6 +24,7 @@ mod view;
 mod watch;
 
 use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
@@ -112,6 +113,30 @@ impl Disk {
     /// Opens the disk, or makes an empty one. All that it returns has been synced. If the disk takes
     /// longer than `patience` to read, that may be only the end of the log.
     pub fn open(folder: Folder, patience: Duration) -> Result<(Self, Stored), Trouble> {
+        let deleted = Watch::deleted_files(&folder);
+        let open = || Self::open_as_it_is(folder.clone(), patience);
+        match (open(), deleted) {
+            (Err(Trouble::Damaged(_)), Some(deleted)) => {
+                // A disk that is damaged all the same is kept whole.
+                let hidden =
+                    |file: &Path| folder.raft().join(file.file_name().expect("it is a file"));
+                let hide =
+                    |file: &PathBuf| unless_missing(fs::rename(file, hidden(file))).map(drop);
+                deleted.iter().try_for_each(hide)?;
+                let opened = open();
+                for file in &deleted {
+                    unless_missing(match opened {
+                        Ok(_) => fs::remove_file(hidden(file)),
+                        Err(_) => fs::rename(hidden(file), file),
+                    })?;
+                }
+                opened
+            }
+            (opened, _) => opened,
+        }
+    }
+
+    fn open_as_it_is(folder: Folder, patience: Duration) -> Result<(Self, Stored), Trouble> {
         fs::create_dir_all(folder.log())?;
         unless_missing(fs::remove_file(folder.draft()))?;
         folder.check_room(0)?;

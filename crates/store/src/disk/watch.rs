@@ -8,7 +8,8 @@ use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 
-use super::log::Log;
+use super::log::{Files, KINDS, Log, file_name};
+use super::scan::files_in;
 use super::{Folder, Trouble, unless_missing};
 use crate::sealed;
 
@@ -37,6 +38,7 @@ pub(super) struct Watch {
     count_path: PathBuf,
     count_file: File,
     count: u64,
+    files: Files,
     newest: Pinned,
 }
 
@@ -50,13 +52,27 @@ impl Watch {
         }
     }
 
+    /// The files that this log had deleted, and that a copy over an older folder has left beside it. It names
+    /// none if there is also a later file than it knows, which may be of another history.
+    pub fn deleted_files(folder: &Folder) -> Option<Vec<PathBuf>> {
+        let (_, files): (u64, Files) = File::open(folder.count()).and_then(sealed::read).ok()?;
+        let mut deleted = Vec::new();
+        for (kind, (oldest, newest)) in KINDS.into_iter().zip(files) {
+            let [oldest, newest] = [oldest, newest].map(|it| file_name(&folder.log(), it, kind));
+            let found =
+                files_in(&folder.log(), kind).ok().filter(|it| it.last() == Some(&newest))?;
+            deleted.extend(found.into_iter().filter(|it| *it < oldest));
+        }
+        Some(deleted).filter(|it| !it.is_empty())
+    }
+
     pub fn begin(folder: &Folder, log: &Log) -> Result<Self, Trouble> {
         let count_path = folder.count();
         let count_file =
             File::options().write(true).create(true).truncate(false).open(&count_path)?;
-        let count = log.appends();
-        count_file.write_all_at(&sealed::encode(&count), 0)?;
-        Ok(Self { count_path, count_file, count, newest: Pinned::new(log.newest_file())? })
+        let (count, files) = (log.appends(), log.files());
+        count_file.write_all_at(&sealed::encode(&(count, files)), 0)?;
+        Ok(Self { count_path, count_file, count, files, newest: Pinned::new(log.newest_file())? })
     }
 
     pub fn check(&mut self, log: &Log) -> Result<(), Trouble> {
@@ -69,9 +85,9 @@ impl Watch {
         if !is_ours || self.newest.file.is_none() || !self.newest.is_in_place()? {
             return Err(Trouble::Swapped);
         }
-        if self.count != log.appends() {
-            self.count = log.appends();
-            self.count_file.write_all_at(&sealed::encode(&self.count), 0)?;
+        if (self.count, self.files) != (log.appends(), log.files()) {
+            (self.count, self.files) = (log.appends(), log.files());
+            self.count_file.write_all_at(&sealed::encode(&(self.count, self.files)), 0)?;
         }
         Ok(())
     }

@@ -4,8 +4,6 @@ mod errors;
 mod golden;
 mod tail;
 
-use std::path::Path;
-
 use picket_consensus::{HardState, WriteNumber};
 use tempfile::TempDir;
 
@@ -163,7 +161,6 @@ fn a_log_file_that_a_full_disk_left_empty_is_no_damage() {
 }
 
 #[test]
-#[should_panic(expected = "known bug tools 6")]
 fn a_newer_folder_that_is_copied_over_an_older_one_opens() {
     let ((root, disk), old) = (filled(), tempfile::tempdir().unwrap());
     copy_folder(root.path(), old.path());
@@ -175,5 +172,19 @@ fn a_newer_folder_that_is_copied_over_an_older_one_opens() {
     drop(disk);
     let newest = reopened(&root).unwrap();
     copy_folder(root.path(), old.path());
-    assert_eq!(reopened(&old).ok(), Some(newest), "known bug tools 6");
+    let [forked, damaged] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    [&forked, &damaged].iter().for_each(|it| copy_folder(old.path(), it.path()));
+    for _ in 0..2 {
+        assert_eq!(reopened(&old).unwrap(), newest);
+    }
+
+    // An old store that has run on has later files, and a disk that fails anyway keeps all of its own.
+    let files = |root| scan::files_in(&folder(root).log(), "raftlog").unwrap();
+    let last = files(&forked).pop().unwrap();
+    let next = last.file_stem().unwrap().to_str().unwrap().parse::<u64>().unwrap() + 1;
+    fs::copy(last, log::file_name(&folder(&forked).log(), next, "raftlog")).unwrap();
+    assert_eq!(Watch::deleted_files(&folder(&forked)), None);
+    fs::write(folder(&damaged).image(), "garbage").unwrap();
+    let before = files(&damaged);
+    assert!(reopened(&damaged).is_err() && files(&damaged) == before);
 }
