@@ -9,13 +9,28 @@ pub fn lines(cluster: &Cluster) -> impl Iterator<Item = String> {
     disk(&cluster.hosts).into_iter().chain([next_machine(cluster)])
 }
 
+fn names(cluster: &Cluster, is_such: fn(&&Host) -> bool) -> Option<String> {
+    let such = cluster.hosts.iter().chain(&cluster.arbiters).filter(is_such);
+    Some(Vec::from_iter(such.map(|it| it.name.as_str())).join(", ")).filter(|it| !it.is_empty())
+}
+
+fn lacking(cluster: &Cluster) -> Option<String> {
+    names(cluster, |it| it.protects == Some(false) || it.role == "unreachable")
+}
+
+/// Whether all machines may go down together, by the `cluster` as it was before a stop.
+pub fn shutdown(cluster: &Cluster) -> String {
+    match lacking(cluster) {
+        None => "its hosts may be shut down".into(),
+        Some(names) => format!(
+            "you should mend {names} before you shut its hosts down. After a restart of all, the store \
+             waits for every machine, or for `picket store confirm`"
+        ),
+    }
+}
+
 fn next_machine(cluster: &Cluster) -> String {
-    let names = |is_such: fn(&&Host) -> bool| {
-        let such = cluster.hosts.iter().chain(&cluster.arbiters).filter(is_such);
-        Some(Vec::from_iter(such.map(|it| it.name.as_str())).join(", ")).filter(|it| !it.is_empty())
-    };
-    let lacking = names(|it| it.protects == Some(false) || it.role == "unreachable");
-    match (lacking, names(|it| it.protects.is_none())) {
+    match (lacking(cluster), names(cluster, |it| it.protects.is_none())) {
         (Some(names), _) => format!("Touch no other machine yet: wait for {names}."),
         (None, Some(names)) => {
             format!("An older release runs on {names}: ask its /health/standby.")
@@ -38,6 +53,17 @@ fn disk(hosts: &[Host]) -> Option<String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_shutdown_is_not_advised_beside_a_machine_that_is_not_whole() {
+        let said = |protects| {
+            let host = Host { name: "host-3".into(), protects: Some(protects), ..Host::default() };
+            shutdown(&Cluster { hosts: vec![host], ..Cluster::default() })
+        };
+        assert!(
+            said(true).contains("may be shut down") && said(false).contains("mend host-3 before")
+        );
+    }
 
     #[test]
     fn it_is_safe_only_on_the_word_of_every_machine_and_the_fullest_disk_is_named() {

@@ -9,6 +9,7 @@ use tokio::time::sleep;
 use tonic::Code;
 
 use super::cluster::{active_of, ask, print_takeovers};
+use super::outlook;
 use super::output::{Printer, printable, row};
 use super::receipt::{Contents, Key, ReceiptFile};
 use super::session::Session;
@@ -78,15 +79,20 @@ impl Stop {
             kept.as_ref().is_none_or(|kept| matches!(kept.key, Key::Receipt { .. })),
             "that file is left from a `picket start`; run that again first"
         );
-        let held = match stopped(&cluster).next() {
-            None => request_stop(&mut session, &file, kept).await?,
-            Some((_, stop)) => kept
-                .filter(|kept| kept.key.stop().to_string() == stop.id)
-                .context("the cluster is already stopped, with another receipt")?,
+        let (held, next) = match stopped(&cluster).next() {
+            None => (request_stop(&mut session, &file, kept).await?, outlook::shutdown(&cluster)),
+            // No host of a stopped cluster counts as whole.
+            Some((_, stop)) => {
+                let kept = kept.filter(|kept| kept.key.stop().to_string() == stop.id);
+                (
+                    kept.context("the cluster is already stopped, with another receipt")?,
+                    outlook::shutdown(&Cluster::default()),
+                )
+            }
         };
         let stop = await_stop(&mut session, &file, &held).await?;
         eprintln!(
-            "The cluster is stopped, and its hosts may be shut down. It does not watch the chain \
+            "The cluster is stopped, and {next}. It does not watch the chain \
              until you run `picket start --receipt {}`. Never copy that file. {}.",
             file.path.display(),
             stop.risks()
