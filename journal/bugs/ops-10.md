@@ -13,6 +13,9 @@ rolling restart never got past its first host.
 stop to change a port between hosts. A rolling change would need a port for each host in the file, which 0.5.0 would refuse as an unknown
 key; that was not built, and the script's `--port` case stays wrong. `a_host_whose_port_has_changed_still_reaches_the_others` is expected to fail.
 
+**Why no restart can do it.** A host that has not been changed dials only the old port. So until the last has changed, each changed host must listen on both, and dial both, for each of five services, behind firewalls that allow both.
+That is a second set of ports, and no fix of this one. `picket upgrade check` now stops such a change at the first host, before its restart. It had passed `ports.store_peer`, the one port that it did not use itself.
+
 **Test.** `a_host_whose_certificate_lacks_the_floating_address_does_not_start`, which failed first. It replaces a test that expected
 `Config::tls` to refuse: that would also have stopped the store and every command.
 

@@ -3,6 +3,7 @@
 mod access;
 mod leftovers;
 
+use std::net::{TcpStream, ToSocketAddrs};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -21,6 +22,7 @@ use self::leftovers::Leftovers;
 
 const STORE_WITHIN: Duration = Duration::from_secs(30);
 const INSTANCE_WITHIN: Duration = Duration::from_secs(5);
+const PORT_WITHIN: Duration = Duration::from_secs(2);
 const READY_WITHIN: Duration = Duration::from_secs(15);
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 
@@ -141,6 +143,15 @@ fn check_others(config: &MemberConfig) -> Result<()> {
         "`data_dir`: {} does not hold this machine's store, so a restart would begin with an empty \
          disk. If the disk is lost, start `picket-store`, and check again",
         config.data_dir.display()
+    );
+    let listens = |(id, _): &(_, _)| {
+        let address = config.address(*id, Service::StorePeer).to_string();
+        let mut places = address.to_socket_addrs().into_iter().flatten();
+        places.any(|at| TcpStream::connect_timeout(&at, PORT_WITHIN).is_ok())
+    };
+    ensure!(
+        reports.iter().all(|(_, it)| it.is_err()) || reports.iter().any(listens),
+        "`ports.store_peer`: no store member listens on that port. To change it, stop all hosts"
     );
     let ask = |host| -> Result<Host, _> {
         let instance = config.address(host, Service::NodeMesh);

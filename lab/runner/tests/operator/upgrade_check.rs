@@ -41,6 +41,11 @@ fn the_check_refuses_a_wrong_data_dir_a_dead_source_and_standbys_that_are_not_re
             fs::write(path(host), &sound).unwrap();
         }
 
+        let text = String::from_utf8(sound.clone()).unwrap();
+        fs::write(path(host), text.replace("#store_peer = 9740", "store_peer = 9770")).unwrap();
+        await_verdict("`ports.store_peer`");
+        fs::write(path(host), &sound).unwrap();
+
         let store =
             scenario.testbed.inject(&[Fault::new(Target::Member(host), Action::Kill, 600.0)]);
         set(host, ("data_dir", "/mistyped"));
