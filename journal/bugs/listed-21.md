@@ -1,6 +1,6 @@
 # listed 21: writing off a lost manifest gave up sound runs
 
-Rank 1. Partly fixed.
+Rank 1. Fixed, unless six files and a run are all lost.
 
 **Found** by a model's review of 0.7.0's design.
 
@@ -10,6 +10,9 @@ Rank 1. Partly fixed.
 Penalties and [paid hashes](packs-5.md) are still read from the runs, since a row of another history does no harm there.
 
 **Why reports cannot be.** A run has nothing that ties it to a history, and a store that was put back leaves runs of another one with the same labels. The log has one hash over all runs' roots, which cannot be checked with one missing.
+So take two clusters with the same log, that have lost the same files. In one, a remaining run is the log's. In the other, a run of an abandoned history, with the same label, lies in its place. The node can verify
+neither, and a report that takes the run is wrong in the second. Only the missing roots could part them, and a seventh copy of those, wherever it is kept, only moves the limit by one file. The log cannot hold them, since
+they grow with the history.
 
 **Cost.** One small file and two syncs for each fold.
 
