@@ -42,4 +42,4 @@ The plan logged a close in the record that forgets its channel. One step at each
 The list could have dropped whatever the state lacks, but a store that has lost its data would then empty it. It could have watched for the entry,
 but a host that was down never sees that. So each host reads the final closes once an hour.
 
-**What remains.** A channel that was never funded has no close, and stays in `channels.json`. `ClosedChannels` has no pages, so its answer takes memory for every close while it is made. So does `picket transactions` for every block.
+**What remains.** A channel that was never funded has no close, and stays in `channels.json`. `ClosedChannels` has no pages, so its answer takes memory for every close while it is made.

@@ -1,6 +1,6 @@
 //! What the API needs from the instance that it runs in.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -95,8 +95,11 @@ pub trait Node: Send + Sync {
     /// Counters and alerts, cheap enough to ask for each second. The log's own are left at zero.
     /// They alone wait for no commit, since they matter most when the store is slow or full.
     fn activity(&self) -> Result<Activity, Failure>;
-    /// Every channel that is closing or has closed. It reads the history.
-    fn closes(&self) -> Result<BTreeMap<ChannelKey, Close>, Failure>;
+    /// Every channel that is closing or has closed, or `only` these. It reads the history.
+    fn closes(
+        &self,
+        only: Option<BTreeSet<ChannelKey>>,
+    ) -> Result<BTreeMap<ChannelKey, Close>, Failure>;
     /// The closes of these channels, unless they are final.
     fn closes_of(&self, keys: Vec<ChannelKey>) -> Result<BTreeMap<ChannelKey, Close>, Failure>;
     /// The unspent HTLC outputs of these channels' confirmed closes.

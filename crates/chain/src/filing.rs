@@ -43,14 +43,17 @@ pub fn final_closes(
     archive: &Archive,
     history: &History,
     level: Level,
+    is_wanted: impl Fn(ChannelKey) -> bool,
 ) -> Result<BTreeMap<ChannelKey, Close>, Error> {
     let mut closes = BTreeMap::new();
     if level < Level::TWO {
         return Ok(closes);
     }
     archive.closes(history, |channel, close| {
-        let close = postcard::from_bytes(close).expect("a verified close decodes");
-        closes.insert(ChannelKey(channel), close);
+        if is_wanted(ChannelKey(channel)) {
+            let close = postcard::from_bytes(close).expect("a verified close decodes");
+            closes.insert(ChannelKey(channel), close);
+        }
     })?;
     Ok(closes)
 }

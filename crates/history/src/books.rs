@@ -195,17 +195,15 @@ impl Archive {
         Ok(books)
     }
 
-    /// The blocks of the best chain that concern the node, oldest first, and any that only history
-    /// that is written off had undone.
-    pub fn blocks(&self, history: &History) -> Result<Vec<Block>, Error> {
+    /// Shows `visit` the blocks of the best chain that concern the node, oldest first, and any that only
+    /// history that is written off had undone.
+    pub fn blocks(&self, history: &History, visit: impl FnMut(Block)) -> Result<(), Error> {
         let (folded, catalog) = (&self.folded(history)?, self.catalog(history)?);
         let is_about_blocks = |it: &Booking| {
             matches!(it, Booking::Connected(_) | Booking::Disconnected(..) | Booking::Undone(..))
         };
-        let mut blocks = booked::all(folded)?;
-        blocks.extend(
-            Sequel::of(folded, bookings(&catalog, history).filter(is_about_blocks))?.blocks,
-        );
-        Ok(blocks.into_values().flatten().collect())
+        let newest =
+            Sequel::of(folded, bookings(&catalog, history).filter(is_about_blocks))?.blocks;
+        itertools::process_results(booked::all(folded, newest), |blocks| blocks.for_each(visit))
     }
 }

@@ -5,16 +5,18 @@ mod explanations;
 mod failures;
 pub(crate) mod names;
 mod overview;
+mod page;
 mod service;
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use picket_chain::{Purse, Worth};
-use picket_history::{Action, Answer, Block, Books, Entry, Failed, WriteOff};
+use picket_history::{Action, Answer, Books, Entry, Failed, WriteOff};
 use picket_router::{Directory, HtlcEvent, HtlcStep, Limit, Losses};
 use tokio::sync::broadcast;
 
+pub use self::page::TransactionPage;
 pub(crate) use self::service::Bookkeeper;
 use crate::Failure;
 use crate::proto::picket::Refusals;
@@ -27,8 +29,8 @@ pub trait Accounts: Send + Sync {
     fn write_off(&self) -> Result<WriteOff, Failure>;
     /// Books deposits that were missed, if the books are short of exactly that.
     fn book_deposit(&self, amount_msat: u64) -> Result<(), Failure>;
-    /// The blocks with the wallet's transactions, oldest first.
-    fn blocks(&self) -> Result<Vec<Block>, Failure>;
+    /// Shows an `empty` page the blocks with the wallet's transactions, oldest first.
+    fn fill(&self, empty: TransactionPage) -> Result<TransactionPage, Failure>;
     /// The wallet's coins and unconfirmed transactions.
     fn purse(&self) -> Result<Purse, Failure>;
     /// Whether the store's room is needed for what is under way.

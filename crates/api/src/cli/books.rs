@@ -196,16 +196,45 @@ impl Export {
     }
 }
 
+/// More than a block can hold.
+const TRANSACTIONS_AT_ONCE: u32 = 20_000;
+
+/// Cuts a full `page` back to whole blocks, and asks for the rest. An offset would shift as transactions confirm.
+fn next_page(
+    request: GetTransactionsRequest,
+    page: &mut Vec<Transaction>,
+) -> Option<GetTransactionsRequest> {
+    let is_full = page.len() == request.max_transactions as usize;
+    let newest = page.first().filter(|_| is_full)?.block_height;
+    page.retain(|tx| tx.block_height != newest);
+    // The unconfirmed ones have height 0, and come last.
+    Some(match newest {
+        0 => {
+            let start_height = page.first().map_or(request.start_height, |tx| tx.block_height + 1);
+            GetTransactionsRequest { start_height, ..Default::default() }
+        }
+        start_height => GetTransactionsRequest { start_height, ..request },
+    })
+}
+
 pub async fn transactions(span: Span, mut session: Session, printer: Printer<'_>) -> Result<()> {
     let Period { since_unix_ms, until_unix_ms } = span.period()?;
-    let all = session.lnd.get_transactions(GetTransactionsRequest::default()).await?.into_inner();
     let unix_ms = |tx: &Transaction| tx.time_stamp as u64 * 1000;
     let period = since_unix_ms..until_unix_ms.unwrap_or(u64::MAX);
-    let rows = all.transactions.iter().rev().filter(|tx| period.contains(&unix_ms(tx))).map(|tx| {
+    let row = |tx: &Transaction| {
         let block = (tx.num_confirmations > 0).then(|| (timestamp(unix_ms(tx)), tx.block_height));
         let ((time, height), fee) = (block.unzip(), Some(tx.total_fees).filter(|fee| *fee > 0));
         row![time, height, tx.label, tx.amount, fee, tx.tx_hash]
-    });
+    };
+    let first =
+        GetTransactionsRequest { max_transactions: TRANSACTIONS_AT_ONCE, ..Default::default() };
+    let (mut rows, mut next) = (Vec::new(), Some(first));
+    while let Some(request) = next {
+        let mut page =
+            session.lnd.get_transactions(request.clone()).await?.into_inner().transactions;
+        next = next_page(request, &mut page);
+        rows.extend(page.iter().rev().filter(|tx| period.contains(&unix_ms(tx))).map(row));
+    }
     printer.print(["time", "height", "kind", "amount_sat", "fee_sat", "txid"], rows)
 }
 
@@ -349,6 +378,31 @@ impl Failures {
                 "limit",
             ];
             printer.print(columns, rows)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pages_of_any_size_list_each_transaction_once() {
+        let heights = [5, 5, 6, 8, 8, 9, 0, 0, 0];
+        for max_transactions in 3..=10 {
+            let first = GetTransactionsRequest { max_transactions, ..Default::default() };
+            let (mut listed, mut next) = (Vec::new(), Some(first));
+            while let Some(request) = next {
+                let wanted = heights.iter().filter(|it| **it == 0 || **it >= request.start_height);
+                let wanted = wanted.take(request.max_transactions.wrapping_sub(1) as usize + 1);
+                let mut page = Vec::from_iter(
+                    wanted.map(|it| Transaction { block_height: *it, ..Default::default() }),
+                );
+                page.reverse();
+                next = next_page(request, &mut page);
+                listed.extend(page.iter().rev().map(|tx| tx.block_height));
+            }
+            assert_eq!(listed, heights);
         }
     }
 }

@@ -93,7 +93,8 @@ async fn closing_txid(
     let txid = match wait_for(&instance, key, find).await? {
         Some(txid) => txid,
         None => {
-            let closes = instance.active()?.query(|node| node.closes()).await?;
+            let closes =
+                instance.active()?.query(move |node| node.closes(Some([key].into()))).await?;
             let confirmed = closes.get(&key).and_then(|close| close.confirmed);
             confirmed.ok_or_else(|| Status::aborted("the channel was never funded, and is gone"))?.0
         }

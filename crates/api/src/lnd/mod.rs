@@ -222,7 +222,7 @@ impl Lightning for Lnd {
         &self,
         request: Request<ClosedChannelsRequest>,
     ) -> Answer<ClosedChannelsResponse> {
-        let closes = self.0.active()?.query(|node| node.closes()).await?;
+        let closes = self.0.active()?.query(|node| node.closes(None)).await?;
         Ok(closing::closed(&closes, request.get_ref(), &self.0.config).into())
     }
 

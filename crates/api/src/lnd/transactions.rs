@@ -1,7 +1,5 @@
 //! The wallet's transactions and coins.
 
-use std::collections::HashSet;
-
 use bitcoin::hashes::Hash;
 use bitcoin::{Address, Network, Script, TxOut};
 use picket_chain::Purse;
@@ -10,6 +8,7 @@ use picket_history::{Block, Kind, clock};
 use tonic::Status;
 
 use super::sat;
+use crate::books::TransactionPage;
 use crate::books::names::name;
 use crate::instance::Instance;
 use crate::proto::lnrpc::*;
@@ -51,24 +50,21 @@ pub async fn list(
     check_account(&request.account)?;
     let config = instance.config.clone();
     let list = move |node: &dyn crate::Node| {
-        // One that confirms between these two reads is in both, rather than in neither.
-        let (purse, blocks) = (node.accounts().purse()?, node.accounts().blocks()?);
         let GetTransactionsRequest { start_height, end_height, index_offset, .. } = request;
         let bound = |height: i32| u32::try_from(height).unwrap_or(u32::MAX);
         let ends =
             [bound(start_height), if end_height == 0 { u32::MAX } else { bound(end_height) }];
         let heights = ends[0].min(ends[1])..=ends[0].max(ends[1]);
+        let limit = if request.max_transactions == 0 { u32::MAX } else { request.max_transactions };
 
+        // One that confirms between these two reads is in both, rather than in neither.
+        let purse = node.accounts().purse()?;
+        let page = TransactionPage::new(heights, index_offset, limit, &purse.unconfirmed);
+        let (blocks, unconfirmed) = node.accounts().fill(page)?.finish(&purse.unconfirmed);
         let confirmed = blocks
             .iter()
             .flat_map(|block| block.transactions.iter().map(move |tx| (tx, Some(block))));
-        let known: HashSet<_> = confirmed.clone().map(|(tx, _)| &tx.raw).collect();
-        let unconfirmed = purse.unconfirmed.iter().filter(|tx| !known.contains(&tx.raw));
-        let all = confirmed.chain(unconfirmed.map(|tx| (tx, None)));
-        let wanted =
-            all.filter(|(_, block)| heights.contains(&block.map_or(u32::MAX, |it| it.height)));
-        let limit = if request.max_transactions == 0 { u32::MAX } else { request.max_transactions };
-        let page = wanted.skip(index_offset as usize).take(limit as usize);
+        let page = confirmed.chain(unconfirmed.iter().map(|tx| (tx, None)));
         let mut transactions: Vec<_> =
             page.map(|(tx, block)| transaction(tx, block, &purse, &config)).collect();
         transactions.reverse();

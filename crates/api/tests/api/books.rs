@@ -4,13 +4,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use picket_api::Failure;
-use picket_api::books::{Accounts, Observed, Statement};
+use picket_api::books::{Accounts, Observed, Statement, TransactionPage};
 use picket_api::model::Stage;
 use picket_api::proto::routerrpc::SubscribeHtlcEventsRequest;
 use picket_api::proto::routerrpc::router_client::RouterClient;
 use picket_chain::{Purse, Worth};
 use picket_channel::{Height, HtlcId};
-use picket_history::{Action, Answer, Block, Booking, Books, Entry, Failed, Kind, Line, Reason};
+use picket_history::{Action, Answer, Booking, Books, Entry, Failed, Kind, Line, Reason};
 use picket_router::{HtlcEvent, HtlcStep};
 use serde_json::json;
 use tokio::sync::broadcast;
@@ -59,8 +59,8 @@ impl Accounts for Scripted {
         Ok(())
     }
 
-    fn blocks(&self) -> Result<Vec<Block>, Failure> {
-        Ok(Vec::new())
+    fn fill(&self, empty: TransactionPage) -> Result<TransactionPage, Failure> {
+        Ok(empty)
     }
 
     fn purse(&self) -> Result<Purse, Failure> {

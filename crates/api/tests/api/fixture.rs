@@ -523,12 +523,17 @@ impl Node for Scripted {
         Arc::new(crate::paying::Cashier(self.1.clone()))
     }
 
-    fn closes(&self) -> Result<BTreeMap<ChannelKey, Close>, Failure> {
-        self.call("closes", |world| world.closes.clone())
+    fn closes(
+        &self,
+        only: Option<std::collections::BTreeSet<ChannelKey>>,
+    ) -> Result<BTreeMap<ChannelKey, Close>, Failure> {
+        let mut closes = self.call("closes", |world| world.closes.clone())?;
+        closes.retain(|key, _| only.as_ref().is_none_or(|only| only.contains(key)));
+        Ok(closes)
     }
 
     fn closes_of(&self, keys: Vec<ChannelKey>) -> Result<BTreeMap<ChannelKey, Close>, Failure> {
-        Ok(self.closes()?.into_iter().filter(|(key, _)| keys.contains(key)).collect())
+        self.closes(Some(keys.into_iter().collect()))
     }
 
     fn htlc_outputs(

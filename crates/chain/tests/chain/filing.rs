@@ -96,8 +96,8 @@ fn a_lost_segment_fails_the_list_of_closes_only_if_it_could_hold_one() {
     };
     let filler = Change::Add(Entry::RetiredHtlc { channel: 0, htlc: vec![0; 1 << 20] });
     let lost = after(vec![filler, Change::Saved(1)]);
-    assert!(final_closes(&archive, &lost, Level::ONE).unwrap().is_empty());
-    assert!(matches!(final_closes(&archive, &lost, Level::TWO), Err(Error::Lost(1))));
+    assert!(final_closes(&archive, &lost, Level::ONE, |_| true).unwrap().is_empty());
+    assert!(matches!(final_closes(&archive, &lost, Level::TWO, |_| true), Err(Error::Lost(1))));
     let written_off = after(archive.write_off(&lost, 0, |_| 0).unwrap().changes(Level::TWO));
-    assert!(final_closes(&archive, &written_off, Level::TWO).unwrap().is_empty());
+    assert!(final_closes(&archive, &written_off, Level::TWO, |_| true).unwrap().is_empty());
 }

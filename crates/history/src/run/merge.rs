@@ -28,11 +28,18 @@ pub fn merge<'a, T: Table>(
     runs: impl IntoIterator<Item = &'a Run>,
     blocks: &'a dyn Blocks,
 ) -> impl Iterator<Item = Result<T::Row, Error>> {
+    merge_rows::<T>(runs.into_iter().map(move |run| run.all::<T>(blocks)))
+}
+
+/// The same for any `sources` of sorted rows.
+pub fn merge_rows<T: Table>(
+    sources: impl Iterator<Item = impl Iterator<Item = Result<T::Row, Error>>>,
+) -> impl Iterator<Item = Result<T::Row, Error>> {
     // An error has no key, and so comes out as soon as it is met.
-    let keyed = move |(age, run): (usize, &'a Run)| {
-        run.all::<T>(blocks).map(move |row| ((row.as_ref().ok().map(T::key), age), row))
-    };
-    let rows = runs.into_iter().enumerate().map(keyed).kmerge_by(|a, b| a.0 < b.0);
+    let keyed = sources
+        .enumerate()
+        .map(|(age, rows)| rows.map(move |row| ((row.as_ref().ok().map(T::key), age), row)));
+    let rows = keyed.kmerge_by(|a, b| a.0 < b.0);
     rows.map(|(_, row)| row).coalesce(|earlier, later| match (earlier, later) {
         (Ok(a), Ok(b)) => combined::<T>(a, b).map(Ok).map_err(|(a, b)| (Ok(a), Ok(b))),
         apart => Err(apart),

@@ -12,7 +12,7 @@ mod table;
 mod writer;
 
 pub use blocks::{Blocks, Cause, Gap, Memory, Verified};
-pub use merge::{fold, merge, sorted};
+pub use merge::{fold, merge, merge_rows, sorted};
 pub use reader::Rows;
 pub use stored::{Label, Place, Pointer, Run, Span, TableId};
 pub use table::{Folded, Stored, Sums, Table, Times};

@@ -169,7 +169,9 @@ fn folding_changes_no_answer_wherever_the_books_open() {
                 .closes(history, |channel, close| closes.push((channel, close.to_vec())))
                 .unwrap();
             closes.sort();
-            (closes, archive.blocks(history).unwrap())
+            let mut blocks = Vec::new();
+            archive.blocks(history, |block| blocks.push(block)).unwrap();
+            (closes, blocks)
         };
         assert_eq!(lists(&folded), lists(&plain));
     }
@@ -202,7 +204,9 @@ fn a_merge_keeps_the_opening_and_the_last_block() {
     assert_eq!(host.runs(TableId::Books).len(), 1);
     host.add(Entry::Booking(Booking::Disconnected(8, 0)));
     assert_eq!([ALL, NO_LINES].map(|period| host.export(period).2), [129, 129]);
-    assert_eq!(host.archive.blocks(&host.history).unwrap().len(), 7);
+    let mut heights = Vec::new();
+    host.archive.blocks(&host.history, |block| heights.push(block.height)).unwrap();
+    assert_eq!(heights, [1, 2, 3, 4, 5, 6, 7]);
 }
 
 #[test]

@@ -1,11 +1,12 @@
 //! The books, the record of actions and the failed forwards, as the API sees them.
 
+use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use picket_api::Failure;
-use picket_api::books::{Accounts, Observed, Statement};
+use picket_api::books::{Accounts, Observed, Statement, TransactionPage};
 use picket_chain::{Purse, Worth, missed_deposit};
 use picket_channel::Source;
 use picket_history::{Action, Answer, Block, Books, Entry, Failed, History, WriteOff, clock};
@@ -29,6 +30,22 @@ impl Ties {
             "the node is too busy to be counted, or has never reached a chain source; try again",
         ))?;
         self.committed(async { audit })
+    }
+
+    /// The hashes of the history's blocks that are on the chain, if a lost segment may have undone some.
+    fn blocks_that_stand(&self) -> Result<Option<HashSet<[u8; 32]>>, Failure> {
+        let bare = self.ledger(|archive, history| {
+            let mut bare = archive.written_off_unix_ms(history)?.map(|_| Vec::new());
+            if let Some(bare) = &mut bare {
+                archive.blocks(history, |it| {
+                    bare.push(Block { transactions: Vec::new(), lines: Vec::new(), ..it })
+                })?;
+            }
+            Ok(bare)
+        })?;
+        let standing =
+            bare.map(|it| self.active().chain.still_on_chain(it).map_err(refused)).transpose()?;
+        Ok(standing.map(|blocks| blocks.iter().map(|block| block.hash).collect()))
     }
 }
 
@@ -71,15 +88,17 @@ impl Accounts for Ties {
         self.committed(async {})
     }
 
-    fn blocks(&self) -> Result<Vec<Block>, Failure> {
-        let (blocks, written_off) = self.ledger(|archive, history| {
-            Ok((archive.blocks(history)?, archive.written_off_unix_ms(history)?))
-        })?;
-        match written_off {
-            None => Ok(blocks),
-            // A lost segment may have undone some of them.
-            Some(_) => self.active().chain.still_on_chain(blocks).map_err(refused),
-        }
+    fn fill(&self, empty: TransactionPage) -> Result<TransactionPage, Failure> {
+        let standing = self.blocks_that_stand()?;
+        self.ledger(|archive, history| {
+            let (mut page, mut standing) = (empty.clone(), standing.clone());
+            archive.blocks(history, |block| {
+                if standing.as_mut().is_none_or(|it| it.remove(&block.hash)) {
+                    page.add(block);
+                }
+            })?;
+            Ok(page)
+        })
     }
 
     fn purse(&self) -> Result<Purse, Failure> {

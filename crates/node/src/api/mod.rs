@@ -10,7 +10,7 @@ mod member;
 mod payments;
 mod snapshot;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -135,11 +135,17 @@ impl Node for Ties {
         self.1.clone()
     }
 
-    fn closes(&self) -> Result<BTreeMap<ChannelKey, Close>, Failure> {
-        let recent = self.active().chain.with_state(|chain| chain.closes().clone());
+    fn closes(
+        &self,
+        only: Option<BTreeSet<ChannelKey>>,
+    ) -> Result<BTreeMap<ChannelKey, Close>, Failure> {
+        let is_wanted = |key| only.as_ref().is_none_or(|only| only.contains(&key));
+        let mut recent = self.active().chain.with_state(|chain| chain.closes().clone());
+        recent.retain(|key, _| is_wanted(*key));
         let level = self.active().journal.log.level().get();
-        let mut closes =
-            self.ledger(|archive, history| picket_chain::final_closes(archive, history, level))?;
+        let mut closes = self.ledger(|archive, history| {
+            picket_chain::final_closes(archive, history, level, is_wanted)
+        })?;
         closes.extend(recent);
         Ok(closes)
     }

@@ -74,7 +74,11 @@ fn answers(folder: &Path, history: &History, commitments: &[(u64, u64)]) -> Vec<
         format!("{htlcs:?}"),
         format!("{:?}", archive.forwards(history, 0..u64::MAX, 0, usize::MAX).unwrap()),
         format!("{:?}", archive.books(history, 0..u64::MAX).unwrap().lines),
-        format!("{:?}", archive.blocks(history).unwrap()),
+        {
+            let mut blocks = Vec::new();
+            archive.blocks(history, |block| blocks.push(block)).unwrap();
+            format!("{blocks:?}")
+        },
         format!("{:?}", archive.actions(history, 0..u64::MAX, 999, |_| true).unwrap()),
         format!("{:?}", [OwnKind::Payment, OwnKind::Invoice].map(own)),
     ]

@@ -41,7 +41,8 @@ impl Watcher for Channels {
         let is_unresolved = |key: &ChannelKey| self.0[key].0 != Known::Resolved;
         // One that is no longer listed has its close in the history.
         let closes = if gone.iter().any(is_unresolved) {
-            active.query(|node| node.closes()).await?
+            let known = self.0.keys().copied().collect();
+            active.query(|node| node.closes(Some(known))).await?
         } else {
             match Vec::from_iter(closing::closed_keys(&view).into_iter().filter(is_unresolved)) {
                 none if none.is_empty() => BTreeMap::new(),

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use crate::run::{Table, TableId};
+use itertools::{Either, Itertools};
+
+use crate::run::{self, Table, TableId};
 use crate::{Block, Error, Folded, Standing};
 
 /// By how many such blocks precede each. A block that is undone leaves its place empty, for the next.
@@ -36,12 +38,15 @@ pub(super) fn get(folded: &Folded, place: u64) -> Result<Option<Block>, Error> {
     Ok(None)
 }
 
-pub(crate) fn all(folded: &Folded) -> Result<BTreeMap<u64, Option<Block>>, Error> {
-    let mut blocks = BTreeMap::new();
-    for part in folded.parts(Booked::ID) {
-        for row in folded.scan::<Booked>(part, false, |_| true) {
-            blocks.extend([row?]);
-        }
-    }
-    Ok(blocks)
+/// The blocks, oldest first, with one leaf of each run in memory. `newest` are the places that changed after the runs.
+pub(crate) fn all<'a>(
+    folded: &'a Folded,
+    newest: BTreeMap<u64, Option<Block>>,
+) -> impl Iterator<Item = Result<Block, Error>> + 'a {
+    let runs = folded
+        .parts(Booked::ID)
+        .iter()
+        .map(|part| Either::Left(folded.scan::<Booked>(part, false, |_| true)));
+    let sources = runs.chain([Either::Right(newest.into_iter().map(Ok))]);
+    run::merge_rows::<Booked>(sources).filter_map_ok(|(_, block)| block)
 }
