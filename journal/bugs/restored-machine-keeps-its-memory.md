@@ -14,7 +14,8 @@ That is a power loss, which the model allows at any step. No sound process does 
 No virtual machine was reverted under this fix. It costs up to 1.3 KB in a greeting, which 0.7.0 ignores.
 
 **The limit.** Let no member in reach have a frame from after the snapshot: each was cut off since, has restarted, runs 0.7.0, or went back too. Then every input of every process in reach is that of a run in which the machine
-was only paused at the snapshot, which must go on. Only the hypervisor can tell. `it_also_waits_if_nobody_in_reach_has_heard_it_since` is expected to fail. The counts also miss a member's process that dies between the revert and its first greeting.
+was only paused at the snapshot, which must go on. Only the hypervisor can tell. `it_also_waits_if_nobody_in_reach_has_heard_it_since` is expected to fail. The counts also miss a member's process that dies between the revert and its first greeting, and can miss a snapshot
+of the last three seconds, in which the process may count as many frames again into its dead connections.
 
 **What Linux offers.**
 

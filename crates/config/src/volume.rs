@@ -15,9 +15,11 @@ use crate::MemberConfig;
 use crate::learned::{folder_of_copy, replace_file};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// The folders within a service's that may have a volume of their own, and without which it must not run.
+const INNER: [&str; 3] = ["history", "raft", "deposits"];
 
 impl MemberConfig {
-    /// Returns once a service's data `folder`, and each folder in it, is on the volume that it last had, if any.
+    /// Returns once a service's data `folder`, and each of its inner ones, is on the volume that it last had, if any.
     pub fn await_volume(&self, folder: &Path) {
         let note = self.note_of(folder);
         if let Some(volume) = self.missing_volume(folder) {
@@ -31,7 +33,7 @@ impl MemberConfig {
         while self.missing_volume(folder).is_some() {
             thread::sleep(LOOK_EVERY);
         }
-        let inner = fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path());
+        let inner = INNER.iter().map(|name| folder.join(name));
         let outer = folder.ancestors().find(|it| is_mount(it)).map(PathBuf::from);
         let volumes = BTreeSet::from_iter(inner.filter(|it| is_mount(it)).chain(outer));
         let lines = volumes.iter().flat_map(|it| [it.as_os_str().as_bytes(), b"\n"].concat());
@@ -88,7 +90,9 @@ mod tests {
             (config.member(), config.node_dir(), config.node_dir().join("history"));
         fs::create_dir_all(&node).unwrap();
         std::os::unix::fs::symlink(&volume, &history).unwrap();
+        std::os::unix::fs::symlink(&volume, node.join("archive")).unwrap();
         member.await_volume(&node);
+        fs::remove_file(node.join("archive")).unwrap();
         assert_eq!(member.missing_volume(&node), None);
         fs::remove_file(&history).and_then(|()| fs::create_dir(&history)).unwrap();
         assert_eq!(member.missing_volume(&node), Some(history.clone()));
