@@ -512,7 +512,7 @@ pub(super) mod tests {
         let (mut standby, mut now) = (standby(), Time::default());
         while !standby.probes.show_holder_gone(&standby.config.timings) {
             now = now + standby.config.timings.resend;
-            standby.probe(now);
+            standby.probe(now, standby.config.timings.resend);
             while let Some(probe) = standby.poll_call() {
                 standby.handle_answer(now, probe.id, Answer::Committed).unwrap();
             }
