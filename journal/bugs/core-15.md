@@ -27,4 +27,7 @@ not kept. The waits of 17 to 50 s with takeovers 3 s apart were not traced.
 
 A trial did also end a session whose peer could not be dialled and answered nothing for 6 s. It now waits 20 s, unless the peer has shown that input is missing. `a_peer_that_cannot_be_dialled_is_waited_for_while_it_is_out_of_reach` shows it.
 
+The share jumped when [the node's own gossip had made the peers ping in step](listed-5.md). Without that, pings are under a tenth of the messages, and the rest are payments'.
+So a protocol for pongs alone, whose ciphertext a successor could work out, would keep few more.
+
 **Test.** `a_takeover_at_any_message_boundary_keeps_every_connection` is expected to fail.

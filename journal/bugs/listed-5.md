@@ -1,18 +1,28 @@
 # listed-5: `zones-proxy` misses its 2.5 s in some runs
 
-Rank 2. Open. It is [core-15](core-15.md).
+Rank 2. The jump is fixed. The usual 1% of connections that end is [core-15](core-15.md).
 
 **Found** by the benchmarks of 0.7.0, which a model ran.
 
-**Showed.** A pause of 0.5 s cost 42 s at p99, in one run of three.
+**Showed.** A pause of 0.5 s cost 21 to 42 s at p99, in one run of three. One such run ended 5% of its connections, and one of `zones` 2.9%.
 
-**Trace.** One run at half the size on a busy machine, with two crashes and two pauses. They ended 22, 12, 9 and 12 of 1,625 connections. Of those 55, 51 were not at rest in the log, and 4 were given up in a trial and dialled.
+**Trace.** A build that counted the sessions out of rest every 4 ms, in one run at full size on a busy machine. Of 3,250:
 
-**Likely cause.** Each message takes its session out of rest for at least one commit. By an estimate, that run had 1,800 such messages a second, of which 200 were pings, so 10 ms each explains the count.
-Four slow samples of 300 miss the bound, and a wallet that is reset takes up to a minute.
+| When | Out of rest, median; most | Pings in the busiest 0.1 s |
+|---|---|---|
+| An ordinary second | 22 to 35; 40 to 113 | 10 to 60 |
+| 5 s after a takeover | 120; 927 to 1,116 | |
+| Every 4 s from then on | 28 to 42; 57 to 129 | 136 to 302 |
 
-**Not changed.** Hurrying the record of a rest, since under load each commit is hurried already. That is reasoning, and was not measured. Keeping these sessions needs the protocol that core-15 describes.
+**Cause.** Five seconds after a takeover the node sent every peer its `channel_update` again, within half a second, resumed or not. Peers that ping after a silence then all pinged together, the wallets every 4.1 s.
+Those waves fall 29.6 s and 50.1 s after the takeover, and the workloads' faults are 30 s and 50 s apart. A fault that meets one resets the very peers that cannot be dialled. That the failed runs met one is inferred: they were not kept.
 
-**Not explained.** One run ended 5% of its connections. [Flapping paths](paths-flap-in-a-burst.md) could do that.
+**Fix.** From format level 3, a session's memo says that its peer has been told, and a successor then sends it nothing. The record of a rest is also hurried if the peer cannot be dialled. On a quiet node it waited up to 15 ms for company.
 
-**Test.** That of core-15.
+**Test.** `a_resumed_session_is_sent_our_update_only_if_it_may_lack_it` and `the_rest_of_a_peer_that_cannot_be_dialled_waits_for_no_other_record`.
+
+**Cost.** One more record for each connection, and up to one more commit for each message of such a peer. A resumed peer learns of a changed alias or address from gossip, and no longer also directly.
+
+**Wrong guesses.** Flapping paths, and checkpoints. Neither showed in the trace.
+
+**Left.** Below level 3 the wave remains. A change to every channel's fees makes one too.

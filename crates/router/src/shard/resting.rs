@@ -34,6 +34,8 @@ enum Postscript {
     CatchingUp,
     /// From level 3: this channel sits out the connection.
     SetAside(ChannelKey, SetAside),
+    /// From level 3: the peer has been sent our update for each of its channels.
+    Told,
 }
 
 impl Memo {
@@ -76,6 +78,9 @@ impl Shard {
         let memo = Memo { gossip_filter: reader.filter() };
         let is_catching_up = reader.is_catching_up() && self.settings.level.allows(Level::TWO);
         postscripts.extend(is_catching_up.then_some(Postscript::CatchingUp));
+        let is_told = contact.channels.values().all(|key| !self.announcing.untold.contains(key))
+            && self.settings.level.allows(Level::THREE);
+        postscripts.extend(is_told.then_some(Postscript::Told));
         (is_at_rest || sabotaged("always_at_rest"))
             .then(|| memo.encode(postscripts).expect("writing to memory succeeds"))
     }
@@ -122,7 +127,10 @@ impl Shard {
             let channel = &mut self.state.links.get_mut(&key).expect("contacts list links").channel;
             channel.carry_on();
             self.scheduler.touch((!channel.is_idle()).then_some(key));
-            self.channel_reestablished(key);
+            // Telling all peers at once would put them out of rest together, and then their pings too.
+            if !postscripts.contains(&Postscript::Told) {
+                self.channel_reestablished(key);
+            }
         }
     }
 

@@ -3,6 +3,7 @@
 use bitcoin::constants::ChainHash;
 use lightning::ln::msgs::{GossipTimestampFilter, QueryChannelRange, RevokeAndACK, UpdateFee};
 use picket_channel::{Msat, encode};
+use picket_format::Level;
 use picket_router::{Backlog, Store};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -12,6 +13,7 @@ use crate::{assert_each_ended_once, two_payments_after};
 
 const CHANNEL_READY: u16 = 36;
 const CHANNEL_REESTABLISH: u16 = 136;
+const CHANNEL_UPDATE: u16 = 258;
 
 fn assert_connected_and_open(node: &Fixture) {
     assert!(
@@ -171,6 +173,26 @@ fn a_connection_does_not_rest_while_it_closes_opens_or_answers_a_query() {
     }
 }
 
+/// Whether the payer is sent our update after a takeover that comes so long after it has reconnected.
+fn is_told_again(level: Level, after_s: u64) -> bool {
+    let mut node = Fixture::configured(|settings| settings.level = level.into());
+    node.take_over();
+    node.connect(PAYER);
+    node.settle();
+    node.wait(after_s);
+    assert!(node.take_over_resuming()[PAYER]);
+    (0..10).any(|_| {
+        node.let_pass(1_000);
+        node.coming_to(PAYER).contains(&CHANNEL_UPDATE)
+    })
+}
+
+#[test]
+fn a_resumed_session_is_sent_our_update_only_if_it_may_lack_it() {
+    assert!(!is_told_again(Level::THREE, 10));
+    assert!(is_told_again(Level::THREE, 0) && is_told_again(Level::TWO, 10));
+}
+
 #[test]
 fn a_wish_for_gossip_outlasts_the_takeover() {
     let mut node = Fixture::new();
@@ -212,9 +234,9 @@ fn a_peers_features_last_as_long_as_its_connection() {
     let mut node = Fixture::new();
     let id = node.channel(PAYER).peer();
     let known = |node: &Fixture| node.shards[PAYER].peer_features(id).cloned();
-    assert_eq!(known(&node), Some(picket_router::features(picket_format::Level::NEWEST)));
+    assert_eq!(known(&node), Some(picket_router::features(Level::NEWEST)));
     assert_eq!(node.take_over_resuming(), [true; 2]);
-    assert_eq!(known(&node), Some(picket_router::features(picket_format::Level::NEWEST)));
+    assert_eq!(known(&node), Some(picket_router::features(Level::NEWEST)));
     node.hang_up(PAYER);
     assert_eq!(known(&node), None);
 }
