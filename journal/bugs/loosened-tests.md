@@ -19,4 +19,5 @@ Bugs of the tests. The [stale `channel_reestablish`](loose-reestablish-check.md)
 
 **Left.** Two failures of the move's set-up had led to its shrinking: an ldk-node found no route through LND, and the load drained small channels. Neither came in two runs, and neither was mended.
 
-In c92b08de the tests of `resuming` lost their peers' pings, which is looser. A form with pings passed ten runs of ten, but could fail whenever a reset peer returns late, so it was not kept. This is open.
+In c92b08de the tests of `resuming` lost their peers' pings, which is looser. They have them again, and still demand that every session is resumed. A ping that falls due in the 3 s before a takeover waits until just after it, when every peer sends one.
+Another likely cause of their flakes is gone too: [the node's own gossip](listed-5.md), 5 s after the takeover before.

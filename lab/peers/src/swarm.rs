@@ -236,6 +236,11 @@ impl Swarm {
         self.tell(peer, Peer::disconnect);
     }
 
+    /// Has a peer send no pings, or send one at once and then go on as usual.
+    pub fn hold_pings(&self, peer: PeerIndex, holds: bool) {
+        self.tell(peer, move |peer| peer.hold_pings(holds));
+    }
+
     /// Limits how fast a peer reads from the node, or lifts the limit.
     pub fn set_read_limit(&self, peer: PeerIndex, bytes_per_s: Option<u64>) {
         self.tell(peer, move |peer| peer.set_read_limit(bytes_per_s));

@@ -334,6 +334,11 @@ impl Testbed {
         self.view.committed_revocations()
     }
 
+    /// How many sessions the committed log shows at rest.
+    pub fn resting_sessions(&self) -> usize {
+        self.view.resting_sessions()
+    }
+
     /// What the report should mention, such as a service that exited by itself.
     pub fn notes(&self) -> Vec<String> {
         self.hosts().map(Hosts::notes).unwrap_or_default()

@@ -323,6 +323,17 @@ impl Peer {
         self.spec.silence_timeout / PINGS_PER_TIMEOUT
     }
 
+    fn ping(&mut self) {
+        if !self.holds_pings {
+            self.transmit(Ping { ponglen: 0, byteslen: 0 }.into());
+        }
+    }
+
+    pub fn hold_pings(&mut self, holds: bool) {
+        self.holds_pings = holds;
+        self.ping();
+    }
+
     pub(super) fn check_silence(&mut self, serial: u32) {
         let Some(&Connection { state, last_heard, .. }) = self.connections.get(&serial) else {
             return;
@@ -348,7 +359,7 @@ impl Peer {
         if now >= next {
             next = now + self.ping_interval();
             if state == State::Current {
-                self.transmit(Ping { ponglen: 0, byteslen: 0 }.into());
+                self.ping();
             }
         }
         self.set_timer(next.min(last_heard + timeout), Timer::Silence(serial));

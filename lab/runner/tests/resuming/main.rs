@@ -7,7 +7,7 @@ use std::time::Duration;
 use picket_lab::{
     Measure, Node, Options, Report, Scenario, Setup, Workload, executable, run, run_beside,
 };
-use picket_peers::{Event, Outcome};
+use picket_peers::{Event, Outcome, PeerIndex};
 use picket_testbed::{Action, Fault, Host, Service, Target, isolated};
 
 const KILLS: &str = "floating_address = true
@@ -23,13 +23,25 @@ fn takeovers() -> [Fault; 4] {
     ]
 }
 
-/// They send no pings. A session is not at rest while it answers one, so a takeover then resets it.
-fn quiet_peers(count: usize, dialable: bool) -> Setup {
+fn peers(count: usize, dialable: bool) -> Setup {
     let mut setup = Setup::with_peers(count);
-    for peer in &mut setup.peers {
-        (peer.dialable, peer.silence_timeout) = (dialable, Duration::from_secs(3_600));
-    }
+    setup.peers.iter_mut().for_each(|peer| peer.dialable = dialable);
     setup
+}
+
+/// A session is not at rest while it answers a ping. So those that fall due around the `strike` wait,
+/// and every peer sends one just after it, into the outage or its trial.
+fn between_pings<T>(scenario: &Scenario, peers: usize, strike: impl FnOnce() -> T) -> T {
+    let hold = |holds| (0..peers).for_each(|it| scenario.swarm.hold_pings(PeerIndex(it), holds));
+    hold(true);
+    // Time for the last revocations, and for a new standby to load.
+    std::thread::sleep(Duration::from_secs(3));
+    scenario.eventually("every session to rest", || {
+        (scenario.testbed.resting_sessions() == peers).then_some(())
+    });
+    let struck = strike();
+    hold(false);
+    struck
 }
 
 /// The peer of each connection that has ended.
@@ -41,9 +53,7 @@ fn disconnected(scenario: &Scenario) -> Vec<usize> {
 fn assert_resumed(scenario: &Scenario, faults: &[Fault], peers: usize) {
     for &fault in faults {
         let held = scenario.hold(0, 1, 10_000);
-        // Time for the last revocations to be logged, and for a new standby to load.
-        std::thread::sleep(Duration::from_secs(3));
-        scenario.take_over_by(fault);
+        between_pings(scenario, peers, || scenario.take_over_by(fault));
         scenario.swarm.release(held);
         assert_eq!(scenario.outcome(held), Outcome::Settled);
         scenario.pay(2, 3, 10_000);
@@ -61,7 +71,7 @@ fn peers_that_cannot_be_dialled_keep_their_connections_through_every_kind_of_tak
     isolated(|| {
         const PEERS: usize = 4;
         let faults = takeovers();
-        let mut setup = quiet_peers(PEERS, false);
+        let mut setup = peers(PEERS, false);
         (setup.floating_address, setup.faults) = (true, faults.to_vec());
         assert_resumed(&Scenario::start(setup), &faults, PEERS);
     });

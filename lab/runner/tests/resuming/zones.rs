@@ -8,7 +8,7 @@ use super::*;
 const PEERS: usize = 12;
 
 fn start(hosts: &str, faults: &[Fault], dialable: bool) -> Scenario {
-    let mut setup = quiet_peers(PEERS, dialable);
+    let mut setup = peers(PEERS, dialable);
     (setup.layout, setup.faults) = (toml::from_str(hosts).unwrap(), faults.to_vec());
     Scenario::start(setup)
 }
@@ -42,7 +42,7 @@ fn the_loss_of_a_standby_at_which_packets_enter_ends_no_connection() {
     isolated(|| {
         let loss = Fault::new(Target::EntryHost, Action::PowerLoss, 60.0);
         let scenario = start("entry = 'routed'\nmove_s = 1", &[loss], false);
-        let epoch = scenario.take_over_by(takeovers()[0]);
+        let epoch = between_pings(&scenario, PEERS, || scenario.take_over_by(takeovers()[0]));
         scenario.pay(0, 1, 10_000);
         assert_ne!(scenario.testbed.inject(&[loss])[0].hosts, [epoch.host]);
         scenario.pay(2, 3, 10_000);
@@ -67,10 +67,12 @@ fn lose_a_host_with_its_own_address(is_at_rest: bool) {
         let scenario = start("entry = 'own'", &[loss], true);
         let pay_all = || (0..PEERS).step_by(2).for_each(|it| scenario.pay(it, it + 1, 10_000));
         pay_all();
-        // Time for the last revocations to be logged: a takeover resets a connection that is not at rest.
-        std::thread::sleep(Duration::from_secs(if is_at_rest { 3 } else { 0 }));
-        let (entries, earlier) = (scenario.testbed.entries(), disconnected(&scenario).len());
-        let lost = scenario.testbed.inject(&[loss])[0].hosts[0];
+        let strike = || {
+            let (entries, earlier) = (scenario.testbed.entries(), disconnected(&scenario).len());
+            (entries, earlier, scenario.testbed.inject(&[loss])[0].hosts[0])
+        };
+        let (entries, earlier, lost) =
+            if is_at_rest { between_pings(&scenario, PEERS, strike) } else { strike() };
         let there =
             Vec::from_iter((0..PEERS).filter(|it| entries[&peer_address(*it).ip()] == lost));
         pay_all();

@@ -215,6 +215,10 @@ impl View {
         self.auditor.lock().replica.revocations()
     }
 
+    pub(crate) fn resting_sessions(&self) -> usize {
+        self.catch_up(Instant::now()).0.replica.routes.resting().count()
+    }
+
     pub(crate) fn committed_channels(&self) -> Result<Vec<CommittedChannel>> {
         let (auditor, caught_up) = self.catch_up(Instant::now());
         ensure!(caught_up, "the store has not served its latest state for {PATIENCE:?}");
