@@ -24,14 +24,16 @@ const TARGETS: [&str; 8] = [
 /// Their targets are for hosts of [`BACKLOG_CORES`].
 const BACKLOGS: [&str; 3] = ["freeze-16000", "freeze-even", "backlog"];
 const BACKLOG_CORES: u16 = 4;
-const ZONES: [&str; 8] = [
+const ZONES: [&str; 10] = [
     "zones",
     "zones-slow-move",
     "zones-no-move",
     "zones-entry-loss",
     "zones-proxy",
     "zones-proxy-loss",
+    "zones-proxy-standby-loss",
     "zones-own-loss",
+    "zones-own-standby-loss",
     "two-at-once",
 ];
 const OTHERS: [&str; 8] =
