@@ -16,9 +16,4 @@ Placement and the verdicts are the production code. TCP and the store are not th
 
 ## What passes 10 s and the move
 
-The simulation allows these by name.
-
-| Case | Time | Why |
-|---|---|---|
-| The move to the chosen host fails | 20 s more | It looks like a slow network, which a shorter patience would never let finish |
-| Two fixed entries lose the active together | 12 s | They cannot tell that from a slow takeover, and a proxy cuts the connections of a host that withdraws |
+The simulation allows 20 s more for [a move that fails in silence](bugs/silent-move.md). It once also did for a command that fails, and allowed 12 s for [two fixed entries that lose the active together](bugs/pair-outwaits-a-takeover.md).

@@ -47,5 +47,8 @@ handover that cannot help, and may end connections that would have outlived it.
 
 **Third fix.** An idle node noticed only at its ping, after 30 s. It now pings its largest dialable peers as soon as its own test reaches a tenth to a half fewer of them than a standby's. A first version compared with its own earlier tests, of which a new instance has none. It also pinged into a whole cut, which would have had the successor reset those sessions. `so_does_one_that_has_nothing_to_send_them` shows it.
 
+**Fourth fix.** Those pings missed peers that cannot be dialled, for 30 s. [Keepalives](lost-address-goes-unnoticed.md) have replaced them, and leave the sessions at rest.
+`so_does_an_idle_one_whose_peers_cannot_be_dialled_and_they_keep_their_connections` shows it.
+
 **Left.** A cut from one peer, or under a tenth. A cut from under half, within an hour of another yield. As the attempt shows, the hosts cannot tell those from peers that shut out whichever host is active.
-`a_cut_from_one_peer_moves_the_lease` is expected to fail. Idle peers that cannot be dialled are still missed for 30 s.
+`a_cut_from_one_peer_moves_the_lease` is expected to fail.

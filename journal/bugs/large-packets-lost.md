@@ -17,4 +17,9 @@ The tester's case passes on the real programs.
 
 **Test.** `a_narrow_connection_passes_large_messages_both_ways_once_it_has_shrunk` and `one_peer_whose_path_loses_large_packets_is_paid_with_no_handover`.
 
-**Left.** Linux forgets the limit after ten minutes, so the stall recurs. A peer that gets no ICMP goes on sending large packets. Over IPv6, or at the hosts' own addresses on one segment, the node has no raw socket to send it from.
+**Third fix.** Linux forgets that limit after ten minutes, a peer may get no ICMP, and over IPv6 or at the hosts' own addresses on one segment the node cannot send any.
+In each case it now ends the connection, and dials with a segment size of 536, which both ends keep to. `one_that_cannot_shrink_is_dialled_again_with_small_packets` shows it, over IPv4 with no floating address.
+It costs that peer one reconnection for each instance, also if its path was only very lossy.
+
+**Left.** The same cases for a peer that cannot be dialled. A caller's segment size is the listener's, and is fixed before the node knows who calls. A small one for all would triple the packets of every HTLC.
+`known_bug_a_caller_that_can_be_neither_shrunk_nor_dialled_stays_narrow` shows it.

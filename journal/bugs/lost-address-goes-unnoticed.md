@@ -19,4 +19,10 @@ A first version made a path dark that still worked: with translation, a relay th
 
 **Second fix.** Where no knock passes, the address counts as gone once most connections are dark while another host reaches the peers, and nothing has arrived for 3 s. `an_address_that_is_lost_for_good_is_shown_as_dark_even_without_knocks` shows it, in virtual time.
 
-**Left.** Only a connection that has something to send can be dark. So without knocks an idle node notices at its next ping, within 30 s. `picket entry check` fails such a network.
+**Third fix.** Only a connection with something to send could be dark, so without knocks an idle node noticed at its next ping, within 30 s.
+The 16 largest peers at each entry now get a TCP keepalive after each second of silence, and two that go unanswered make a connection dark.
+That also ends [porter-3](porter-3.md), the idle case of [fence-3](fence-3.md) and the wait of [relay-8](relay-8.md). `so_is_one_with_nothing_to_send_if_it_is_watched` shows it.
+
+**Cost.** Up to 48 small packets a second each way. Every active now chooses those peers every 5 s or sooner, where it did so only during a stall.
+If someone else takes a translated address away, the keepalives of the next 3 s may leave from another, and draw resets that end those connections.
+With no peer that has an IP address, an idle node now makes its trial handover or moves in a shared outage of about 6 s, as a busy one did.

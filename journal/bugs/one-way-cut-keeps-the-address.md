@@ -51,5 +51,7 @@ The peers of `zones-slow-move` at a tenth of the size, and a cut of 25 s. One ru
 That keeps connections. Its cost is two needless moves when all hosts share the outage, and more, ever more rarely, if knocks do not pass either.
 `with_nobody_to_try_dark_peers_give_each_host_one_turn` and the [simulation](../lasting-faults.md) show it.
 
-**Left.** At the hosts' own addresses, with no peer that has an IP address, such a host stays an entry. Giving it up on trial would end connections that only their peers can renew.
-`with_nobody_to_try_a_fixed_entry_that_cannot_send_is_given_up` is expected to fail.
+**Left.** At the hosts' own addresses, with no peer that has an IP address, such a host stays an entry. `with_nobody_to_try_a_fixed_entry_that_cannot_send_is_given_up` is expected to fail.
+
+Giving it up would not bring a caller back sooner. Its connection is at that host's address, from which no reset gets out, so it calls again at its own timeout either way. It would only end the connections that outlive a shorter cut.
+Nor could the node tell that host from one whose few wallets have gone to sleep. Only peers that are dialled by a DNS name would gain.

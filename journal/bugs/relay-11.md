@@ -1,6 +1,6 @@
 # relay-11: a program on the active's host cannot call the node there
 
-Rank 3. Fixed, for calls from a host's own address or the routed one.
+Rank 3. Fixed.
 
 **Found** by an independent tester, a model, on 0.7.0.
 
@@ -16,4 +16,5 @@ Rank 3. Fixed, for calls from a host's own address or the routed one.
 
 **A slip.** At first a packet for a program on a lost host waited for that host's relay, ahead of all others. `a_packet_for_a_program_on_a_lost_host_holds_up_no_other` shows it.
 
-**Left.** A program that calls from some further address of the active's host. The other hosts do not know that address, so a successor could not undo its alias. `known_bug_a_program_that_calls_from_a_further_address_of_the_actives_host_gets_no_answer` shows it.
+**Second fix.** A program that calls from some further address of the active's host gets an alias that only this instance knows, so its connection ends at a takeover.
+An instance has 40 of those. `a_program_can_call_from_a_further_address_of_the_actives_host` shows it.

@@ -12,7 +12,7 @@ Rank 2. Fixed.
 
 For a firewall, the tunnel watches whether its own kernel acknowledges input. If nothing is for 0.3 s, it calls the node through the device, and after three unanswered calls the active is unhealthy, shows no host as carrying, and hands over.
 
-**Test.** `a_device_that_is_set_down_comes_back_and_one_that_is_deleted_is_reported`, `a_firewall_that_drops_the_devices_packets_is_found_and_so_is_its_repair` and `an_active_whose_firewall_drops_the_tunnels_packets_gives_way`. The exit was shown only by the tester's script.
+**Test.** `a_device_that_is_set_down_comes_back_and_one_that_is_deleted_is_reported`, `a_firewall_that_drops_the_devices_packets_is_found_and_so_is_its_repair` and `an_active_whose_firewall_drops_the_tunnels_packets_gives_way`. On a whole cluster, `an_active_whose_firewall_drops_the_tunnels_packets_hands_over` and `one_whose_tunnels_device_is_deleted_gives_way_too`.
 
 **Cost.** A look-up in a table for each packet, not measured. A standby with such a firewall still looks well, so a takeover there costs a second one, about 2 s later.
 

@@ -14,4 +14,11 @@ Rank 2. Fixed.
 
 **Cost.** None.
 
-**Left.** With no knock, the node's own payment still waits until some channel peer speaks, or for 60 s. Sending sooner could reset every connection.
+**Second fix.** With no knock, the node's own payment still waited until some channel peer spoke, or for 60 s. If no knock can come, [keepalives](lost-address-goes-unnoticed.md)
+now leave before the proof. From a wrong address they draw resets, which are ignored until 1.5 s after the last. From the right one they draw the proof.
+`with_nobody_to_knock_a_keepalive_proves_that_a_translated_address_has_come` shows it.
+
+**A false proof.** A channel peer that called the host's own address during a move proved that move, and the node would then send from the wrong address. This was found by reading.
+Such a new caller now proves nothing while a knock can: `a_new_caller_proves_no_move_that_a_knock_can_prove`. Without knocks it must, since it may be the only peer.
+
+**Left.** With no knock, no connection that survived and no caller, there is nobody to ask, and dials wait for 60 s.

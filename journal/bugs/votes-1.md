@@ -25,6 +25,10 @@ stuck thread does, then moved the lease six times in about a minute of virtual t
 that twelfth into the active's, at the chain's tip. `a_third_fault_early_in_a_turn_waits_for_no_back_off` failed before and passes unchanged, and
 `a_thread_that_hangs_with_the_lease_is_no_new_fault_for_showing_late` is the case that defeated the attempt. This was run only in virtual time.
 
-**Left.** A third fault in the first 5 s of a turn, or 17 s for a lack of CPU, stalled connections and flapping. Without some such time there is no back-off.
-`a_third_fault_in_the_first_seconds_of_a_turn_waits_for_no_back_off` is expected to fail. A cap on the hold would not do: until the lease has moved, that fault looks to every host like one that follows the lease,
+**Third fix.** A host that had the same fault as a standby shows that it does not come with the lease. If that host has recovered, a third loss of the peers or the source is now handed to it at once.
+It may only have been slow to recover, so this skips the first hold and no later one. `a_third_fault_in_the_first_seconds_of_a_turn_waits_for_no_back_off`, which was expected to fail, passes with the same faults.
+The cost is one more needless handover: `a_fault_that_follows_the_lease_and_lingers_gets_one_more_handover`.
+
+**Left.** A third fault in the first 5 s of a turn, or 17 s for a lack of CPU, stalled connections and flapping, if no standby has had it. Without some such time there is no back-off.
+`nor_does_it_if_the_first_two_ended_with_their_turns` is expected to fail. A cap on the hold would not do: until the lease has moved, that fault looks to every host like one that follows the lease,
 which would then pass it round at the cap for ever.

@@ -1,16 +1,19 @@
 # A lost host ends over 40% of the connections, and a workload stopped saying so
 
-The workloads are restored. The miss is open.
+Rank 3. Fixed for one loss. Two in a row end half.
 
 **Found** by a model that read the history of the tests.
 
-**Showed.** `864f605a` took `connections_ended_share = 0.4` out of `zones-own-loss`, which then passed with 67%. It also cut the outage from 20 s to 10 s, there and in `zones-proxy-loss`.
+**Showed.** `864f605a` took `connections_ended_share = 0.4` out of `zones-own-loss`, which then passed with 67%. It also cut the outage from 20 s to 10 s, there and in `zones-proxy-loss`, and added a second loss, which ended 49% behind the proxy.
 
-**Cause of the miss.** A peer that knows every host's address keeps the connection that answers first. That is mostly the active's, which needs no hop between zones.
-Behind a proxy the first loss leaves half of the peers at each other host, so the second ends 49%.
+**Cause.** A peer that knows every host's address keeps the connection that is greeted first. That was mostly the active's, which needs no hop between zones.
 
-**Fix.** The limit and both outages are back. The standby's loss stays, still 15 s after the first outage ends, so each run is 10 s longer.
+**Fix.** A call at an entry that has more than its share waits 0.1 to 0.2 s, so that its twin elsewhere wins. At half size on a busy machine, the loss of the active's host ended 63.7% before and 33.7% after, in one run each.
+A first version held back only channel peers, and changed nothing: a peer is a stranger when it calls to open its channel.
 
-**Why it stays.** After the first loss every connection is at one of two hosts, so one of them has at least half, and the workload may strike that one. Only ending sound connections could spread them again, and a caller chooses its own entry.
+**Test.** `peers_that_call_every_host_at_once_are_spread_over_them`, which had all 36 at one host.
 
-**Test.** The two workloads, which `make bench` runs and CI does not. Both are expected to fail on that limit. The shares are from [the release's runs](../release-timings.md), with outages of 10 s.
+**Cost.** That wait, also for a caller that has no twin. A peer that keeps the first TCP connection to open, and greets on no other, is not moved.
+
+**The second loss was a wrong test.** After one loss every connection is at one of two hosts, so one has at least half, and the workload may strike that one. Only ending sound connections could spread them again.
+Both workloads are back to what they were before `864f605a`. The standby's loss has a workload of its own for each layout, with the same limit of 40% and an outage of 20 s.

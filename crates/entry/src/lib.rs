@@ -20,7 +20,7 @@ mod routed;
 mod uplink;
 
 pub use link::Defect;
-pub use links::{GREET_EVERY, Layout, Links, Options, PathState, View};
+pub use links::{GREET_EVERY, Layout, Lease, Links, Options, PathState, View};
 pub use messages::{Answer, Greeting, Proof};
 pub use permit::{Permit, RelayId};
 pub use relay::{Relay, Request};

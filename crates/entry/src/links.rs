@@ -56,6 +56,18 @@ pub enum PathState {
     Lost,
 }
 
+/// What a standby's store shows of the lease.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Lease {
+    /// A takeover may be on its way.
+    #[default]
+    MayPass,
+    /// This host is renewing it.
+    RenewedBy(usize),
+    /// No quorum is in reach, and the arbiters and one host could make one elsewhere.
+    Beyond,
+}
+
 /// What an instance can tell an operator.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct View {
@@ -82,6 +94,7 @@ pub struct Links {
     greet_at: Time,
     /// Whether the relays should be greeted ahead of that.
     has_news: bool,
+    lease: Lease,
     tenure: Option<Tenure>,
 }
 
@@ -97,8 +110,8 @@ struct Tenure {
 impl Links {
     /// The links of a standby.
     pub fn new(options: Options) -> Self {
-        let (links, greet_at) = Default::default();
-        Self { options, links, number: 0, greet_at, has_news: false, tenure: None }
+        let (links, greet_at, lease) = Default::default();
+        Self { options, links, number: 0, greet_at, has_news: false, lease, tenure: None }
     }
 
     /// The instance has won `epoch`.
@@ -135,13 +148,37 @@ impl Links {
         proof: Option<Proof>,
     ) -> Option<usize> {
         let Layout::Routed { is_translated } = self.options.layout else { return Some(host) };
+        // With translation, a packet may have been for the host's own address.
+        let is_sure = match sender {
+            Sender::Stranger => false,
+            Sender::EarlyCaller => !self.expects_knock(),
+            Sender::Caller | Sender::Dialled => true,
+        };
         let routed = self.tenure.as_mut()?.routed.as_mut()?;
         let is_knock = proof == Some(Proof::Knock);
-        // With translation, a stranger's packet may have been for the host's own address.
-        if !is_translated || is_knock || sender != Sender::Stranger {
+        if !is_translated || is_knock || is_sure {
             routed.handle_arrival(now, host, proof);
         }
         (!is_knock && (!is_translated || routed.carrier == Some(host))).then_some(0)
+    }
+
+    /// Whether a knock would prove a move at once.
+    fn expects_knock(&self) -> bool {
+        self.routed().is_some_and(|routed| {
+            let can_knock = |host| routed.wanted != Some(host) && !self.is_silent(host);
+            routed.passes_knocks() && (0..HOSTS).any(can_knock)
+        })
+    }
+
+    /// The host through which a keepalive may leave, though the translated address is not known to
+    /// have come. If no knock can, its answer proves the move. It carries no data, and so loses none.
+    pub fn exit_for_keepalive(&mut self, now: Time) -> Option<usize> {
+        let host = self.routed()?.wanted.filter(|&it| self.takes_early_calls(it))?;
+        if self.expects_knock() || self.permit(now, 0).is_some() {
+            return None;
+        }
+        self.tenure.as_mut()?.routed.as_mut()?.spoke_first = Some(now);
+        Some(host)
     }
 
     /// Whether a call that enters at `host` is answered there, though the translated address is not
@@ -153,9 +190,9 @@ impl Links {
 
     /// Whether packets may be leaving from a host's own address, since the translated one is on the
     /// move. Peers answer those with resets, which say nothing of their real connections.
-    pub fn may_draw_false_resets(&self) -> bool {
+    pub fn may_draw_false_resets(&self, now: Time) -> bool {
         self.options.layout == Layout::Routed { is_translated: true }
-            && self.routed().is_some_and(|it| it.moving_since.is_some())
+            && self.routed().is_some_and(|it| it.may_have_spoken_early(now))
     }
 
     /// A peer has acknowledged something new that left through `host`. Its other packets prove
@@ -172,6 +209,11 @@ impl Links {
         for (link, is_lacking) in self.links.iter_mut().zip(lacking) {
             link.uplink.handle_tests(now, is_lacking);
         }
+    }
+
+    /// Says what this standby's store shows.
+    pub fn handle_lease(&mut self, lease: Lease) {
+        self.lease = lease;
     }
 
     /// Says at which hosts most connections have lately passed no large packets.
@@ -240,6 +282,12 @@ impl Links {
             knock: self.number.is_multiple_of(KNOCK_EVERY)
                 && routed.is_some_and(|it| it.needs_knock(now) && it.wanted != Some(host)),
             recall: self.tenure.as_ref().is_some_and(|it| it.is_leaving),
+            expects_no_takeover: match self.lease {
+                _ if self.tenure.is_some() => false,
+                Lease::MayPass => false,
+                Lease::RenewedBy(holder) => self.is_silent(holder),
+                Lease::Beyond => true,
+            },
         }
     }
 
@@ -259,6 +307,7 @@ impl Links {
         let known = self.placement().or(has_heard_all.then(Placement::default));
         let kept = from_fn(|host| !self.is_lost(now, host));
         let stalled = self.links.each_ref().map(|link| link.has_stalled);
+        let failing = self.links.each_ref().map(|link| link.says(|it| it.is_move_failing));
 
         let Some(tenure) = &mut self.tenure else { return };
         if !tenure.is_leaving && tenure.gate.is_leaving() {
@@ -274,7 +323,7 @@ impl Links {
         let mut placement = Placement { version, asking: kept, ..Placement::default() };
         if self.options.layout != Layout::Fixed {
             let routed = tenure.routed.get_or_insert_with(|| Routed::inherit(now, known));
-            routed.decide(now, &fit, stalled);
+            routed.decide(now, &fit, [stalled, failing]);
             placement.asking = from_fn(|host| routed.wanted == Some(host));
             (placement.carrier, placement.is_moving) =
                 (routed.carrier, routed.moving_since.is_some());

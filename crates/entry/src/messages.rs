@@ -1,7 +1,7 @@
 //! What instances and relays tell each other. A later release may add fields only at the end.
 
 use picket_log::Epoch;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{HOSTS, Permit, RelayId};
 
@@ -36,6 +36,9 @@ pub struct Greeting {
     pub knock: bool,
     /// Whether the sender's permits end now.
     pub(crate) recall: bool,
+    /// Whether the sender is a standby that has no takeover to wait for: see [`Lease`](crate::Lease).
+    #[serde(deserialize_with = "false_if_missing")]
+    pub(crate) expects_no_takeover: bool,
 }
 
 /// A relay's answer to a [`Greeting`].
@@ -52,6 +55,14 @@ pub struct Answer {
     pub(crate) is_recalled: bool,
     pub(crate) is_stopping: bool,
     pub(crate) placement: Option<Placement>,
+    /// Whether its host asks for the routed address, and knows that to be in vain.
+    #[serde(deserialize_with = "false_if_missing")]
+    pub(crate) is_move_failing: bool,
+}
+
+/// An earlier release's message ends before the field.
+fn false_if_missing<'de, D: Deserializer<'de>>(rest: D) -> Result<bool, D::Error> {
+    Ok(bool::deserialize(rest).unwrap_or(false))
 }
 
 /// Why a packet shows that the routed address is where it arrived.

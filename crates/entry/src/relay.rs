@@ -12,9 +12,10 @@ use crate::{Answer, Greeting, HOSTS, Permit, RelayId};
 /// With no word from an active for this long, a relay takes a standby's.
 const HEARSAY_AFTER: Duration = Duration::from_millis(200);
 /// While a host is unheard, a placement lapses after so many times the wait of a relay that is alone.
-const ROUTED_LAPSE: u32 = 2;
-/// A proxy cuts the connections of a host that withdraws, so this outlasts any takeover that is in time.
-const FIXED_LAPSE: u32 = 4;
+const LAPSE: u32 = 2;
+/// A proxy cuts the connections of a host that withdraws. So while a takeover may be coming, a fixed
+/// entry outwaits any that is in time.
+const TAKEOVER_LAPSE: u32 = 4;
 
 /// What a host asks of the network.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,13 +41,28 @@ pub struct Relay {
     served: Option<Time>,
     placement: Option<Placement>,
     is_stopping: bool,
+    /// The last word of this host's instance.
+    expects_no_takeover: bool,
+    is_move_failing: bool,
 }
 
 impl Relay {
     /// The relay of host `own`. Alone for `cut_off_after`, it withdraws.
     pub fn new(id: RelayId, own: usize, cut_off_after: Duration) -> Self {
         let (fence, (active, heard, served, placement)) = (Fence::new(id), Default::default());
-        Self { own, cut_off_after, fence, active, heard, served, placement, is_stopping: false }
+        let [is_stopping, expects_no_takeover, is_move_failing] = [false; 3];
+        Self {
+            own,
+            cut_off_after,
+            fence,
+            active,
+            heard,
+            served,
+            placement,
+            is_stopping,
+            expects_no_takeover,
+            is_move_failing,
+        }
     }
 
     /// Takes in a greeting from `sender`, an instance of `host`.
@@ -73,6 +89,10 @@ impl Relay {
             self.served = Some(now);
         }
         self.heard[host] = Some(now);
+        if host == self.own {
+            self.expects_no_takeover = greeting.expects_no_takeover;
+        }
+        self.is_move_failing &= self.request(now) == Request::Move;
         Answer {
             number: greeting.number,
             sent_ns: greeting.sent_ns,
@@ -83,7 +103,13 @@ impl Relay {
             is_recalled: self.fence.is_recalled(sender),
             is_stopping: self.is_stopping,
             placement: self.placement,
+            is_move_failing: self.is_move_failing,
         }
+    }
+
+    /// The command that should move the routed address here keeps failing.
+    pub fn handle_failing_move(&mut self) {
+        self.is_move_failing = true;
     }
 
     fn has_heard_active(&self, now: Time, within: Duration) -> bool {
@@ -127,7 +153,7 @@ impl Relay {
         let others = (0..HOSTS).filter(|&host| host != self.own);
         let heard = others.filter(|&host| is_recent(self.heard[host], 1)).count();
         let is_routed = placement.carrier.is_some() || placement.is_moving;
-        let lapse = if is_routed { ROUTED_LAPSE } else { FIXED_LAPSE };
+        let lapse = if is_routed || self.expects_no_takeover { LAPSE } else { TAKEOVER_LAPSE };
         self.has_heard_active(now, self.cut_off_after)
             || heard == HOSTS - 1
             || heard > 0 && is_recent(self.served, lapse)

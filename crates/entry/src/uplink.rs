@@ -14,6 +14,8 @@ pub enum Sender {
     Stranger,
     /// A channel peer that called, or the proxy that it called.
     Caller,
+    /// One that called while a translated address was on the move, and so perhaps called another.
+    EarlyCaller,
     /// A channel peer that the node dialled.
     Dialled,
 }
@@ -36,7 +38,7 @@ impl Uplink {
     pub fn handle_receipt(&mut self, now: Time, sender: Sender) {
         match sender {
             Sender::Stranger => {}
-            Sender::Caller => self.receipt = now,
+            Sender::Caller | Sender::EarlyCaller => self.receipt = now,
             Sender::Dialled => (self.receipt, self.dialled_receipt) = (now, now),
         }
     }

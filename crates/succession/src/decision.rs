@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::hold::FIRST_HOLD;
 use crate::seen::Run;
 use crate::stalls::SOME_PEERS;
 use crate::{LinkTrial, Other, Seen, Test};
@@ -139,13 +140,14 @@ pub fn decide(now: &Situation) -> Option<Yield> {
                     is_better(now, other, count) == Some(true)
                         && is_no_worse(&now.own, other) == Some(true)
                 };
-                let best = (0..2).filter(is_fit).min_by_key(|&index| shortcomings(now, index))?;
-                let may_go = match count {
+                let may_go = |index: &usize| match count {
                     Peers | Source | Flapping if waits_for_entry(now) => false,
                     SomePeers => now.held_for >= now.long_hold,
-                    _ => is_free || is_new(now, count),
+                    _ => is_free || is_new(now, count) || had_it_as_standby(now, *index, count),
                 };
-                may_go.then_some(Yield { count, to: Some(best) })
+                let fit = (0..2).filter(is_fit).filter(may_go);
+                let best = fit.min_by_key(|&index| shortcomings(now, index))?;
+                Some(Yield { count, to: Some(best) })
             });
     to_better.or_else(|| alone(now).filter(|_| is_free))
 }
@@ -171,6 +173,18 @@ fn is_new(now: &Situation, count: Count) -> bool {
     };
     let is_late = |age: Duration| now.held_for >= age + enough;
     now.own.best.iter().any(|(age, test)| is_late(*age) && was_better(test))
+}
+
+/// Whether the other host of this `index` has lately failed on `count` without the lease. It may only
+/// have been slow to get over a fault that came with the lease, so that ends only the first hold.
+fn had_it_as_standby(now: &Situation, index: usize, count: Count) -> bool {
+    let has_failed = |(_, test): &&(Duration, Test)| match count {
+        Count::Peers => test.peers == Some(0.0),
+        Count::Source => !test.has_source,
+        _ => false,
+    };
+    let tests = now.others[index].answer().into_iter().flat_map(|seen| &seen.tests);
+    now.hold <= FIRST_HOLD && tests.filter(has_failed).count() >= CONVINCING_TESTS
 }
 
 /// `None` if the active is not at fault, or too little is known.

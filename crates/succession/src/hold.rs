@@ -6,7 +6,7 @@ use std::time::Duration;
 use picket_log::{Cause, Takeover};
 
 /// Once every host has had its turn, each keeps the lease for twice as long as the one before.
-const FIRST_HOLD: Duration = Duration::from_secs(60);
+pub(crate) const FIRST_HOLD: Duration = Duration::from_secs(60);
 const MOST_DOUBLINGS: usize = 4;
 /// Yields that are further apart have different causes. It is over three of the longest holds.
 pub(crate) const APART: Duration = Duration::from_secs(3_600);

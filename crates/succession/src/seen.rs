@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::decision::{PEERS_ADVANTAGE, SLOW_MS, lasting};
-use crate::stalls::SOME_PEERS;
+use crate::decision::{SLOW_MS, lasting};
 use crate::{Reach, Test};
 
 /// So many failures among so many tests, and not all in a row, are an uplink that flaps.
@@ -64,15 +63,6 @@ impl Seen {
             // Without a source, a host reports its tests before it has loaded its peers.
             None => Reach::Unknown,
         }
-    }
-
-    /// Whether its latest test reached notably fewer of the peers than that of one of the `others`,
-    /// but too many for the tests alone to move the lease.
-    pub fn has_lost_peers(&self, others: &[Other]) -> bool {
-        let ours = self.tests.first().and_then(|(_, test)| test.peers);
-        let best = others.iter().filter_map(|other| other.latest()?.peers).reduce(f32::max);
-        ours.zip(best)
-            .is_some_and(|(ours, best)| best > ours + SOME_PEERS && best <= PEERS_ADVANTAGE * ours)
     }
 
     /// Whether commits were slow in the last two tests, which calls for a [`LinkTrial`](crate::LinkTrial).

@@ -58,7 +58,10 @@ struct Kept {
     /// The same among the addresses of a name, and how many that had.
     place_in_name: usize,
     found_for_name: usize,
+    /// Whole rounds of its addresses that have failed, and connections that did not last.
     failures: i32,
+    /// Whether large packets have been lost on the way to or from it.
+    is_narrow: bool,
     slot: Option<Slot>,
     dial: Option<ConnId>,
 }
@@ -101,6 +104,23 @@ impl DialPlan {
 
     pub fn can_dial(&self, peer: &PublicKey) -> bool {
         self.peers.get(peer).is_some_and(|kept| !kept.addresses.is_empty())
+    }
+
+    /// Whether `peer` has several addresses, and has yet to fail at all of them.
+    pub fn has_choice(&self, peer: &PublicKey) -> bool {
+        self.peers.get(peer).is_some_and(|kept| {
+            kept.rotation < kept.addresses.len()
+                && kept.addresses.len().max(kept.found_for_name) > 1
+        })
+    }
+
+    /// Has the dials of `peer` ask for small packets from now on.
+    pub fn set_narrow(&mut self, peer: &PublicKey) {
+        self.peers.get_mut(peer).into_iter().for_each(|kept| kept.is_narrow = true);
+    }
+
+    pub fn is_narrow(&self, peer: &PublicKey) -> bool {
+        self.peers.get(peer).is_some_and(|kept| kept.is_narrow)
     }
 
     /// Whether `peer` is kept, and no dial of it is planned or under way.
@@ -160,7 +180,7 @@ impl DialPlan {
                 kept.next_address();
                 // The wait is between rounds, so that a peer which returns is found at its first address.
                 if kept.is_within_round() {
-                    ceiling = Duration::ZERO;
+                    return self.dial_at(peer, now);
                 }
             }
             Outcome::Refused if kept.failures < REFUSED_RETRIES => ceiling = REFUSED_RETRY,
@@ -264,6 +284,20 @@ mod tests {
             use SocketAddress::{TcpIpV4, TcpIpV6};
             assert!(matches!(dialled[..], [.., TcpIpV6 { .. }, TcpIpV4 { .. }]), "{away_s} s");
         }
+    }
+
+    #[test]
+    fn more_addresses_do_not_make_a_peer_wait_longer() {
+        let (mut plan, peer, now) = keeping(&["192.0.2.1:9735"; 5]);
+        let back = now + Duration::from_secs(10);
+        plan.dial_at(peer, now);
+        while let Some(due) = plan.next_due().filter(|due| *due < back) {
+            plan.take_due(due).unwrap();
+            plan.retry(peer, Outcome::Unanswered, due);
+        }
+        // No wait is longer than all before it together, but for the first few.
+        assert!(plan.next_due().unwrap() <= back + Duration::from_millis(10_020));
+        assert!((13..=16).contains(&(plan.peers[&peer].rotation / 5)));
     }
 
     #[test]

@@ -60,6 +60,8 @@ pub(crate) struct Worker {
     pub waker: Arc<Waker>,
     /// How many connections it has.
     pub sockets: AtomicUsize,
+    /// About how many peers it has at each entry.
+    pub entered: [AtomicUsize; picket_entry::HOSTS],
 }
 
 /// Prepares one endpoint for each of `workers` threads, in the order of `options.shard_of`.
@@ -70,7 +72,12 @@ pub fn endpoints(options: Options, workers: usize) -> io::Result<Vec<Prepared>> 
         let poll = Poll::new()?;
         let (arrivals, receiver) = bounded(options.limits.handshakes);
         let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
-        handles.push(Worker { arrivals, waker, sockets: AtomicUsize::new(0) });
+        handles.push(Worker {
+            arrivals,
+            waker,
+            sockets: AtomicUsize::new(0),
+            entered: Default::default(),
+        });
         parts.push((poll, receiver));
     }
 

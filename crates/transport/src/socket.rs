@@ -12,12 +12,15 @@ use mio::{Interest, Registry, Token};
 use nix::sys::socket::{setsockopt, sockopt};
 use picket_log::{Gate, Pass, Registration};
 use serde::{Deserialize, Serialize};
-use socket2::{Domain, SockRef, Socket, Type};
+use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
 /// The kernel caps this at `net.core.somaxconn`.
 const BACKLOG: i32 = 65_535;
 /// A slow reader's backlog beyond this stays in our queue, where it is seen and bounded.
 const KERNEL_UNSENT_BYTES: u32 = 64 << 10;
+
+/// It fits the least packet that every path must pass.
+const SMALL_SEGMENT_BYTES: u32 = 536;
 
 /// A peer's socket. Writing to it takes a [`Pass`].
 pub struct GatedSocket(Stream, Cell<Offsets>);
@@ -129,6 +132,13 @@ fn outgoing(from: Option<IpAddr>, to: SocketAddr) -> io::Result<Socket> {
     Ok(socket)
 }
 
+fn narrowed(socket: Socket, is_narrow: bool) -> io::Result<Socket> {
+    if is_narrow {
+        socket.set_tcp_mss(SMALL_SEGMENT_BYTES)?;
+    }
+    Ok(socket)
+}
+
 impl GatedSocket {
     /// `inner` is the listener's address, if that is behind the tunnel.
     pub fn accept(
@@ -140,13 +150,22 @@ impl GatedSocket {
         Ok((Self(Stream::new(stream, inner, gate)?, Cell::default()), address))
     }
 
-    pub fn dial(from: Option<IpAddr>, to: SocketAddr, gate: &Gate) -> io::Result<Self> {
-        Self::connect(outgoing(from, to)?, None, to, gate)
+    /// If the path `is_narrow`, both ends send only small packets.
+    pub fn dial(
+        from: Option<IpAddr>,
+        (to, is_narrow): (SocketAddr, bool),
+        gate: &Gate,
+    ) -> io::Result<Self> {
+        Self::connect(narrowed(outgoing(from, to)?, is_narrow)?, None, to, gate)
     }
 
     /// Dials to different peers share the few ports of an inner address.
-    pub fn dial_in_tunnel(from: SocketAddrV4, to: SocketAddr, gate: &Gate) -> io::Result<Self> {
-        let socket = configured(to)?;
+    pub fn dial_in_tunnel(
+        from: SocketAddrV4,
+        (to, is_narrow): (SocketAddr, bool),
+        gate: &Gate,
+    ) -> io::Result<Self> {
+        let socket = narrowed(configured(to)?, is_narrow)?;
         socket.set_reuse_address(true)?;
         socket.bind(&from.into())?;
         Self::connect(socket, Some(*from.ip()), to, gate)
@@ -240,10 +259,22 @@ impl GatedSocket {
     }
 
     /// How often in a row output has gone unacknowledged, and whether the peer has reported later
-    /// output. A reader's closed window does not count.
-    pub fn timeouts(&self) -> io::Result<(u8, bool)> {
+    /// output. Then the keepalives since its last ACK. A reader's closed window does not count.
+    pub fn timeouts(&self) -> io::Result<(u8, bool, u8)> {
         let info: libc::tcp_info = crate::tcp_options::get(self.descriptor(), libc::TCP_INFO)?;
-        Ok((info.tcpi_retransmits, info.tcpi_sacked > 0))
+        Ok((info.tcpi_retransmits, info.tcpi_sacked > 0, info.tcpi_probes))
+    }
+
+    /// Has the kernel ask the peer's for an ACK after each second of silence, or no longer.
+    pub fn keep_alive(&self, is_on: bool) -> io::Result<()> {
+        /// The most that Linux allows. The endpoint's own limit on silence comes first.
+        const UNANSWERED: u32 = 127;
+        let (socket, second) = (SockRef::from(&*self.0), Duration::from_secs(1));
+        let times = TcpKeepalive::new().with_time(second).with_interval(second);
+        match is_on {
+            true => socket.set_tcp_keepalive(&times.with_retries(UNANSWERED)),
+            false => socket.set_keepalive(false),
+        }
     }
 
     /// Whether the kernel holds input that cannot be read, because a packet before it is missing.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use picket_config::Config;
 use picket_lab::{Scenario, Setup};
-use picket_peers::{Outcome, SecondConnection};
+use picket_peers::{Event, Outcome, SecondConnection};
 use picket_testbed::{
     Action, Direction, FLOATING_ADDRESS, Fault, Host, Service, Side, Target, isolated, peer_address,
 };
@@ -239,6 +239,57 @@ fn so_does_one_that_has_nothing_to_send_them() {
         lose_packets(held.host, 1..3, 0);
         scenario.testbed.wait_for_epoch_after(held.epoch, Duration::from_secs(28)).unwrap();
         scenario.pay(1, 2, 10_000);
+    });
+}
+
+/// They cannot be dialled, ping once in 12 minutes, and get the node's first ping after 30 s.
+fn with_quiet_callers(hosts: &str, peers: usize) -> Scenario {
+    let mut setup = Setup::with_peers(peers);
+    setup.channels.iter_mut().for_each(|channel| channel.announced = false);
+    for peer in &mut setup.peers {
+        (peer.dialable, peer.silence_timeout) = (false, Duration::from_secs(3_600));
+    }
+    let scenario = with_layout(hosts, setup);
+    scenario.pay(0, 1, 10_000);
+    // Time for the last revocations.
+    std::thread::sleep(Duration::from_secs(1));
+    scenario
+}
+
+#[test]
+fn so_does_an_idle_one_whose_peers_cannot_be_dialled_and_they_keep_their_connections() {
+    isolated(|| {
+        let scenario = with_quiet_callers("entry = 'segment'", 2);
+        let held = scenario.testbed.epoch();
+        lose_packets(held.host, 0..2, 0);
+        scenario.testbed.wait_for_epoch_after(held.epoch, Duration::from_secs(25)).unwrap();
+        scenario.pay(0, 1, 10_000);
+        assert!(
+            !scenario.history().iter().any(|it| matches!(it.event, Event::Disconnected { .. }))
+        );
+    });
+}
+
+#[test]
+fn an_active_whose_firewall_drops_the_tunnels_packets_hands_over() {
+    isolated(|| {
+        let scenario = with_layout("entry = 'routed'\nmove_s = 1", Setup::with_peers(2));
+        let node = scenario.testbed.worker(scenario.testbed.active(), Service::Node).unwrap();
+        let chain = "type filter hook input priority 0; iifname picket-tun0 drop";
+        let block = format!(
+            "nsenter -n -t {node} nft 'table ip block {{ chain blocking {{ {chain}; }}; }}'"
+        );
+        assert_paid_after(&scenario, 1, || shell(&block));
+    });
+}
+
+#[test]
+fn one_whose_tunnels_device_is_deleted_gives_way_too() {
+    isolated(|| {
+        let scenario = with_layout("entry = 'routed'\nmove_s = 1", Setup::with_peers(2));
+        let node = scenario.testbed.worker(scenario.testbed.active(), Service::Node).unwrap();
+        let delete = format!("nsenter -n -t {node} ip link delete picket-tun0");
+        assert_paid_after(&scenario, 1, || shell(&delete));
     });
 }
 

@@ -20,10 +20,8 @@ const TICK_MS: u64 = 250;
 const SHOWS_AFTER: Duration = Duration::from_millis(1_250);
 const PROMISED_MS: u64 = 10_000;
 const MOVE_MS: u64 = 1_000;
-/// A host whose move fails gives way after this long.
-const FAILED_MOVE_MS: u64 = 20_000;
-/// Two fixed entries that lose the active together outwait a takeover before they withdraw.
-const PAIR_WITHDRAWS_MS: u64 = 12_250;
+/// A host whose move fails in silence gives way after this long.
+const SILENT_MOVE_MS: u64 = 20_000;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Fault {
@@ -37,7 +35,10 @@ enum Fault {
     SourceCheck(usize),
     /// Its firewall drops the packets of the tunnel's device.
     DeadTunnel(usize),
+    /// Its command fails,
     FailingMove(usize),
+    /// or the network ignores its request.
+    SilentMove(usize),
     PowerLoss(usize),
     LostAddress,
 }
@@ -85,7 +86,10 @@ impl Cluster {
         self.faults.push((fault, self.zones.now));
         match fault {
             Fault::Link(from, to) => self.zones.is_cut[from][to] = true,
-            Fault::FailingMove(host) => self.zones.hosts[host].move_ms = NEVER,
+            Fault::FailingMove(host) | Fault::SilentMove(host) => {
+                self.zones.hosts[host].move_ms = NEVER;
+                self.zones.hosts[host].reports_failure |= fault == Fault::FailingMove(host);
+            }
             Fault::LostAddress => self.zones.address_at = None,
             Fault::PowerLoss(host) => {
                 if host == self.zones.active {
@@ -165,17 +169,14 @@ impl Cluster {
     }
 
     fn due_ms(&self) -> u64 {
-        // Without tests, only a move shows that nothing arrives at a host.
-        let fails_to_move = |host| {
-            self.has(Fault::FailingMove(host))
+        // See `one_whose_move_fails_in_silence_gives_way_in_time`. Without tests, only such a move
+        // shows that nothing arrives at a host.
+        let fails_in_silence = |host| {
+            self.has(Fault::SilentMove(host))
                 || self.has(Fault::WayIn(host)) && !self.network.has_targets
         };
-        match self.faults[..] {
-            _ if (0..HOSTS).any(fails_to_move) => PROMISED_MS + FAILED_MOVE_MS + MOVE_MS,
-            _ if self.is_routed() => PROMISED_MS + MOVE_MS,
-            [(Fault::Link(..), _), (Fault::Link(..), _)] => PAIR_WITHDRAWS_MS,
-            _ => PROMISED_MS,
-        }
+        let silent_ms = if (0..HOSTS).any(fails_in_silence) { SILENT_MOVE_MS } else { 0 };
+        PROMISED_MS + silent_ms + if self.is_routed() { MOVE_MS } else { 0 }
     }
 
     fn run(&mut self, ms: u64) {
@@ -275,7 +276,7 @@ fn fault(rng: &mut impl Rng, layout: Layout) -> Fault {
     let mut all =
         vec![Link(host, other), WayOut(host), WayIn(host), DeadTunnel(host), PowerLoss(host)];
     if layout != Layout::Fixed {
-        all.extend([SourceCheck(host), FailingMove(host), LostAddress]);
+        all.extend([SourceCheck(host), FailingMove(host), SilentMove(host), LostAddress]);
     }
     *all.choose(rng).unwrap()
 }

@@ -4,7 +4,8 @@ use std::array::from_fn;
 use std::time::Duration;
 
 use picket_entry::{
-    Answer, HOSTS, Layout, Links, Options, PathState, Proof, Relay, RelayId, Request, Sender, View,
+    Answer, HOSTS, Layout, Lease, Links, Options, PathState, Proof, Relay, RelayId, Request,
+    Sender, View,
 };
 use picket_log::{Epoch, Gate, Gatekeeper, HolderId, Time};
 
@@ -12,6 +13,7 @@ pub const ROUTED: Layout = Layout::Routed { is_translated: false };
 pub const TRANSLATED: Layout = Layout::Routed { is_translated: true };
 pub const NEVER: u64 = 1 << 30;
 const STEP_MS: u64 = 5;
+const FAILS_TWICE_MS: u64 = 1_000;
 const CUT_OFF_AFTER: Duration = Duration::from_secs(3);
 
 pub struct Zones {
@@ -24,6 +26,8 @@ pub struct Zones {
     pub is_cut: [[bool; HOSTS]; HOSTS],
     pub passes_knocks: bool,
     pub peers_speak: bool,
+    /// What standbys see once the active is lost.
+    pub without_active: Lease,
     layout: Layout,
     pub active: usize,
     /// Counts processes and epochs.
@@ -37,6 +41,8 @@ pub struct Host {
     pub keeper: Option<Gatekeeper>,
     /// How long it must ask before it gets the address.
     pub move_ms: u64,
+    /// Whether it has a command for that, which says that it has failed.
+    pub reports_failure: bool,
     pub is_narrow: bool,
     /// Whether what it sends to peers is lost.
     pub is_mute: bool,
@@ -58,6 +64,7 @@ impl Zones {
             is_cut: Default::default(),
             passes_knocks: true,
             peers_speak: false,
+            without_active: Lease::MayPass,
             layout,
             active: 0,
             count: 0,
@@ -156,6 +163,9 @@ impl Zones {
         for (index, (request, host)) in self.requests().into_iter().zip(&mut self.hosts).enumerate()
         {
             host.asked_ms = if request == Request::Move { host.asked_ms + STEP_MS } else { 0 };
+            if host.reports_failure && host.asked_ms >= FAILS_TWICE_MS {
+                host.relay.iter_mut().for_each(Relay::handle_failing_move);
+            }
             if host.asked_ms == host.move_ms {
                 self.moves += usize::from(self.address_at.replace(index) != Some(index));
             }
@@ -166,9 +176,15 @@ impl Zones {
     }
 
     fn greet_from(&mut self, from: usize) {
+        let is_renewed = self.hosts[self.active].instance.is_some();
         let (now, Some((holder, links))) = (self.now, &mut self.hosts[from].instance) else {
             return;
         };
+        links.handle_lease(if is_renewed {
+            Lease::RenewedBy(self.active)
+        } else {
+            self.without_active
+        });
         let (holder, greetings) = (*holder, links.poll_greetings(now));
         for (to, greeting) in greetings.into_iter().flatten().enumerate() {
             let is_lost = self.is_cut[from][to] || greeting.is_padded && self.hosts[to].is_narrow;

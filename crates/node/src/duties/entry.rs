@@ -1,25 +1,32 @@
-//! Keeps the tunnel's routes in place, and tells it which hosts have lost their uplink.
+//! Keeps the tunnel's routes in place, and tells it who has the lease and which hosts have lost their uplink.
 
 use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use nix::errno::Errno;
-use picket_log::Time;
+use picket_config::HostId;
+use picket_entry::Lease;
+use picket_log::{Head, Offline, Status, Time};
 use picket_succession::{Seen, Uplinks};
 
 use crate::instance::Instance;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// A holder renews more often, even on a slow store.
+const RENEWED_WITHIN: Duration = Duration::from_secs(2);
 
 /// Returns only if the cluster has no `[entry]`, may not have one yet, or has lost the tunnel's device.
 pub fn keep(instance: &Instance) -> Result<()> {
     let Some(tunnel) = &instance.entry.tunnel else { return Ok(()) };
-    let mut uplinks = Uplinks::default();
+    let (mut uplinks, mut renewals) = (Uplinks::default(), Renewals::default());
     loop {
-        if let Some(head) = instance.member.status().head {
+        let status = instance.member.status();
+        if let Some(head) = &status.head {
             crate::entry::check_level(&head.level.into())?;
         }
+        let has_arbiters = !instance.config.cluster.arbiters.is_empty();
+        tunnel.set_lease(renewals.judge(Time::now(), status, has_arbiters));
         if let Err(error) = tunnel.restore_routes() {
             if error.raw_os_error() == Some(Errno::ENODEV as i32) {
                 bail!(
@@ -31,6 +38,30 @@ pub fn keep(instance: &Instance) -> Result<()> {
         let seen = seen_by_host(instance);
         tunnel.set_uplinks(uplinks.judge(Time::now(), seen.each_ref().map(Option::as_ref)));
         sleep(LOOK_EVERY);
+    }
+}
+
+/// The last head, and when one last renewed the lease of the one before.
+#[derive(Default)]
+struct Renewals(Option<Head>, Option<Time>);
+
+impl Renewals {
+    fn judge(&mut self, now: Time, status: Status, has_arbiters: bool) -> Lease {
+        let before = std::mem::replace(&mut self.0, status.head);
+        match before.zip(self.0.as_ref()) {
+            Some((old, new)) if old.epoch != new.epoch => self.1 = None,
+            Some((old, new)) if old.renewed_ms != new.renewed_ms => self.1 = Some(now),
+            _ => {}
+        }
+        let renewed =
+            self.0.as_ref().filter(|_| self.1.is_some_and(|at| now < at + RENEWED_WITHIN));
+        let holder =
+            renewed.and_then(|head| HostId::ALL.iter().position(|it| it.to_string() == head.host));
+        match holder {
+            Some(host) => Lease::RenewedBy(host),
+            None if has_arbiters && status.offline == Some(Offline::NoQuorum) => Lease::Beyond,
+            None => Lease::MayPass,
+        }
     }
 }
 

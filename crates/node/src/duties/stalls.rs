@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use bitcoin::secp256k1::PublicKey;
 use picket_channel::NodeId;
 use picket_log::{GateState, Time};
 use picket_succession::{Connection, Entries, Reach, Stalls};
@@ -19,8 +20,9 @@ use crate::workers::Workers;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
-/// Choosing them goes through all channels.
-const CHOSEN_FOR: Duration = Duration::from_secs(5);
+/// Choosing them goes through all channels, so a choice lasts so long for each peer, up to a limit.
+const CHOSEN_PER_PEER: Duration = Duration::from_millis(2);
+const LONGEST_CHOSEN: Duration = Duration::from_secs(5);
 /// About the longest that it takes to find a narrow entry and move the address.
 const MOVED_WITHIN: Duration = Duration::from_secs(15);
 /// By then the large pings have shown whether a narrow connection is one of most.
@@ -31,12 +33,19 @@ const MOST_SHRUNK_AFTER: Duration = Duration::from_secs(25);
 /// A peer, and its capacity in satoshis. The largest sorts first.
 type Peer = (Reverse<u64>, NodeId);
 
+/// The largest connected peers of each entry, each with its capacity.
+#[derive(Default)]
+struct Chosen {
+    peers: Vec<(u64, PublicKey)>,
+    until: Option<Instant>,
+}
+
 /// Runs on a thread of its own.
 pub(super) fn watch(instance: &Arc<Instance>) {
     let (workers, tunnel) = (&instance.active.wait().workers, instance.entry.tunnel.as_ref());
     let (inner, gate) =
         (inner_addresses(&instance.config), instance.active.wait().journal.log.gate());
-    let (mut entries, mut chosen, mut last_carrier) = (Entries::default(), None, None);
+    let (mut entries, mut chosen, mut last_carrier) = (Entries::default(), Chosen::default(), None);
     let mut mostly_narrow_at = None::<Instant>;
     loop {
         sleep(LOOK_EVERY);
@@ -51,14 +60,14 @@ pub(super) fn watch(instance: &Arc<Instance>) {
                 capacity_sat,
                 entry: if routed.is_some() { path.and(carrier) } else { path },
                 is_narrow: progress.stall == Some(Stall::Narrow),
-                is_dark: progress.stall == Some(Stall::Dark),
+                is_dark: matches!(progress.stall, Some(Stall::Dark | Stall::DarkAndIdle)),
                 has_address: progress.has_address,
             }
         };
-        let record = instance.health.reach.lock();
-        let has_lost_peers = tunnel.is_none() && record.own().has_lost_peers(&record.others());
-        drop(record);
-        let looked = look(workers, &mut chosen, has_lost_peers);
+        if chosen.until < Some(Instant::now()) {
+            chosen = choose(workers).unwrap_or(chosen);
+        }
+        let looked = look(workers, &chosen.peers);
         let connections = Vec::from_iter(looked.into_iter().flatten().map(connection));
         let stalls = Stalls::of(&connections);
         *instance.health.stalls.lock() = stalls;
@@ -78,57 +87,51 @@ pub(super) fn watch(instance: &Arc<Instance>) {
     }
 }
 
-/// The capacity and the progress of the largest peers. `None` while no connection is stalled, unless
-/// this host `has_lost_peers` in its tests: idle connections would show nothing until their next ping.
-fn look(
-    workers: &Workers,
-    chosen: &mut Option<(Instant, Vec<Peer>)>,
-    has_lost_peers: bool,
-) -> Option<Vec<(u64, Progress)>> {
+/// The capacity and the progress of these `peers`. `None` while no connection is stalled.
+fn look(workers: &Workers, peers: &[(u64, PublicKey)]) -> Option<Vec<(u64, Progress)>> {
     let found = workers.visit_each(ANSWER_WITHIN, |_, endpoint| {
-        [Stall::Narrow, Stall::Dark].into_iter().find(|&stall| endpoint.has_stall(stall))
+        let stalls = [Stall::Narrow, Stall::Dark, Stall::DarkAndIdle];
+        stalls.into_iter().find(|&stall| endpoint.has_stall(stall))
     })?;
-    if !has_lost_peers && found.iter().all(Option::is_none) {
+    if found.iter().all(Option::is_none) {
         return None;
     }
-    if chosen.as_ref().is_none_or(|(at, _)| at.elapsed() >= CHOSEN_FOR) {
-        *chosen = Some((Instant::now(), choose(workers)?));
-    }
-    let peers = Vec::from_iter(chosen.as_ref()?.1.iter().map(|(sat, id)| (sat.0, id.key())));
-    let asked = peers.clone();
+    let (asked, probed) = (peers.to_vec(), peers.to_vec());
     let progress = workers.visit_each(ANSWER_WITHIN, move |_, endpoint| {
         Vec::from_iter(asked.iter().filter_map(|(sat, id)| Some((*sat, endpoint.progress(id)?))))
     });
     let progress = progress?.concat();
     // Among thousands of peers some small one is always dark, which is no reason to trouble the rest.
-    let has_stall =
-        found.contains(&Some(Stall::Narrow)) || progress.iter().any(|(_, it)| it.stall.is_some());
-    if has_stall || has_lost_peers {
+    // Nor is a lost keepalive: a successor resets a connection whose ping was lost.
+    let may_be_narrow = |it: &Progress| matches!(it.stall, Some(Stall::Narrow | Stall::Dark));
+    if found.contains(&Some(Stall::Narrow)) || progress.iter().any(|(_, it)| may_be_narrow(it)) {
         workers.visit_each(ANSWER_WITHIN, move |_, endpoint| {
-            for (_, id) in &peers {
-                // A successor resets a connection whose ping was lost.
-                if has_stall || endpoint.progress(id).is_some_and(|it| it.has_address) {
-                    endpoint.probe(id);
-                }
-            }
+            probed.iter().for_each(|(_, id)| endpoint.probe(id));
         });
     }
     Some(progress)
 }
 
-/// The largest connected peers of each entry.
-fn choose(workers: &Workers) -> Option<Vec<Peer>> {
-    let connected = workers.visit_each(ANSWER_WITHIN, |shard, endpoint| {
+/// Also has the workers watch them, since an idle connection would show nothing until its next ping.
+fn choose(workers: &Workers) -> Option<Chosen> {
+    let shards = workers.visit_each(ANSWER_WITHIN, |shard, endpoint| {
         let weigh = |id: &_| (Reverse(shard.directory().capacity_with(id).to_sat()), *id);
         let peers = shard.state().peers().keys().map(weigh);
         let mut peers = Vec::from_iter(peers.filter(|(Reverse(sat), _)| *sat > 0));
         peers.sort();
-        let with_entry = |peer: Peer| Some((endpoint.progress(&peer.1.key())?.inner, peer));
-        let connected = peers.into_iter().filter_map(with_entry);
-        Vec::from_iter(connected.take(picket_entry::HOSTS * TARGET_PEERS))
-    });
-    let mut connected: Vec<(Option<Ipv4Addr>, Peer)> = connected?.concat();
+        let with_entry = |peer: &Peer| Some((endpoint.entry_of(&peer.1.key())?, *peer));
+        let connected = peers.iter().filter_map(with_entry);
+        (peers.len(), Vec::from_iter(connected.take(picket_entry::HOSTS * TARGET_PEERS)))
+    })?;
+    let count: usize = shards.iter().map(|(count, _)| count).sum();
+    let mut connected: Vec<(Option<Ipv4Addr>, Peer)> =
+        shards.into_iter().flat_map(|(_, connected)| connected).collect();
     connected.sort();
     let by_entry = connected.chunk_by(|one, other| one.0 == other.0);
-    Some(by_entry.flat_map(|peers| peers.iter().take(TARGET_PEERS).map(|it| it.1)).collect())
+    let largest = by_entry.flat_map(|peers| peers.iter().take(TARGET_PEERS));
+    let peers = Vec::from_iter(largest.map(|(_, (Reverse(sat), id))| (*sat, id.key())));
+    let ids = Vec::from_iter(peers.iter().map(|(_, id)| *id));
+    workers.visit_each(ANSWER_WITHIN, move |_, endpoint| endpoint.watch(&ids))?;
+    let lasts = LONGEST_CHOSEN.min(CHOSEN_PER_PEER.mul_f64(count as f64));
+    Some(Chosen { peers, until: Some(Instant::now() + lasts) })
 }

@@ -4,7 +4,7 @@ mod cluster;
 mod progress;
 
 use picket_log::{Cause, Time};
-use picket_succession::{Complaints, Other, Record, Stalls, Test, hold};
+use picket_succession::{Complaints, Record, Stalls, Test, hold};
 
 use crate::cluster::{At, Fate, WELL, takeover, yields};
 use crate::progress::{cut_from, stalling};
@@ -284,19 +284,6 @@ fn only_failures_that_keep_coming_back_are_flapping() {
     assert!(!flaps("xx..xx......"));
 }
 
-/// Pings into a whole cut would only keep a successor from resuming those sessions.
-#[test]
-fn only_a_loss_that_the_tests_cannot_judge_calls_for_pings() {
-    let seen = |share| {
-        let mut record = Record::default();
-        record.add(Time::default(), reaching(share).test, true, false);
-        record.seen(Time::default(), false)
-    };
-    let others = [Other { seen: Some(seen(1.0)), ..Other::default() }];
-    let has_lost_peers = |share| seen(share).has_lost_peers(&others);
-    assert_eq!([0.95, 0.7, 0.5, 0.0].map(has_lost_peers), [false, true, true, false]);
-}
-
 #[test]
 fn a_cut_from_peers_that_cannot_be_dialled_moves_the_lease() {
     let fate = |at: At| {
@@ -388,14 +375,38 @@ fn a_cut_from_one_peer_moves_the_lease() {
     assert_ne!(yields(60, |at| cut_from(at, usize::from(at.host == 0))), [], "known bug fence-3");
 }
 
-#[test]
-#[should_panic(expected = "known bug votes-1")]
-fn a_third_fault_in_the_first_seconds_of_a_turn_waits_for_no_back_off() {
+/// Hosts 0 and 1 have handed over for a cut, and host 2 is cut off 2 s into its turn.
+fn third_cut_yields(first_lasts_s: u64) -> usize {
     let fate = |at: At| match (at.ms / 1_000, at.host) {
-        (0..14, 0) | (10..14, 1) | (16.., 2) => CUT_OFF,
+        (second, 0) if second < first_lasts_s => CUT_OFF,
+        (10..14, 1) | (16.., 2) => CUT_OFF,
         _ => WELL,
     };
     let yields = yields(25, fate);
     assert!(matches!(yields[..], [(_, 1), (_, 2), ..]), "{yields:?}");
-    assert_eq!(yields.len(), 3, "known bug votes-1");
+    yields.len()
+}
+
+#[test]
+fn a_third_fault_in_the_first_seconds_of_a_turn_waits_for_no_back_off() {
+    assert_eq!(third_cut_yields(14), 3);
+}
+
+#[test]
+#[should_panic(expected = "known bug votes-1")]
+fn nor_does_it_if_the_first_two_ended_with_their_turns() {
+    assert_eq!(third_cut_yields(4), 3, "known bug votes-1");
+}
+
+#[test]
+fn a_fault_that_follows_the_lease_and_lingers_gets_one_more_handover() {
+    let led_until = std::cell::Cell::new([None; 3]);
+    let fate = |at: At| {
+        let mut until = led_until.get();
+        until[at.host] = if at.is_active { Some(at.ms) } else { until[at.host] };
+        led_until.set(until);
+        if until[at.host].is_some_and(|ms| at.ms < ms + 4_000) { NO_SOURCE } else { WELL }
+    };
+    let minutes = Vec::from_iter(yields(600, fate).iter().map(|(ms, _)| ms / 60_000));
+    assert_eq!(minutes, [0, 0, 0, 2, 6]);
 }

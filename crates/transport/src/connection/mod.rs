@@ -45,6 +45,8 @@ pub struct Connection {
     pub our_init: Vec<u8>,
     /// The session was inherited and may have lost input, so it is not to be passed on.
     pub is_suspect: bool,
+    /// It was dialled with a limit on the size of packets.
+    pub is_small: bool,
     cipher: Cipher,
     /// For an inherited session, the first byte that this instance had to read from the socket.
     resumed_at: Option<u32>,
@@ -92,6 +94,8 @@ pub struct Vitals {
     pub stall: Option<crate::Stall>,
     /// Since when it has been narrow, with nothing done about that.
     pub narrow_since: Option<Instant>,
+    /// Whether ICMP errors have been sent for that.
+    pub is_shrunk: bool,
     /// Where input waits for a missing packet, and since when.
     pub gap: Option<(u32, Instant)>,
     /// When the last large ping was queued.
@@ -142,6 +146,8 @@ pub enum Ended {
     Unresumed,
     #[error("the host at which it entered is silent")]
     EntryLost,
+    #[error("its path loses large packets")]
+    Narrow,
     #[error("the node closed it")]
     ByUs,
 }
@@ -182,6 +188,7 @@ impl Connection {
             our_init: Vec::new(),
             resumed_at: None,
             is_suspect: false,
+            is_small: false,
             cipher: Cipher::Handshake(Box::new(Handshake { awaiting, received: Vec::new() })),
         }
     }

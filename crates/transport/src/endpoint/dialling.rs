@@ -85,14 +85,16 @@ impl Endpoint {
             floating.free_peer_at(address, &self.gate);
             in_tunnel = floating.source_for(address);
         }
+        let is_narrow = self.plan.is_narrow(&peer);
         let socket = match in_tunnel {
-            Some(from) => GatedSocket::dial_in_tunnel(from, address, &self.gate),
-            None => GatedSocket::dial(from, address, &self.gate),
+            Some(from) => GatedSocket::dial_in_tunnel(from, (address, is_narrow), &self.gate),
+            None => GatedSocket::dial(from, (address, is_narrow), &self.gate),
         };
         match socket {
             Ok(socket) => {
                 let mut connection = Connection::new(socket, address, Some(peer));
                 connection.dialled = Some(target);
+                connection.is_small = is_narrow;
                 let dial = self.insert(connection);
                 self.plan.set_dial(&peer, dial);
             }

@@ -6,13 +6,14 @@ mod lifecycle;
 mod opening;
 mod reading;
 mod resuming;
+mod spreading;
 mod stalls;
 mod upkeep;
 mod uplink;
 mod writing;
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, HashMap};
+use std::collections::{BinaryHeap, HashMap, HashSet};
 use std::io;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
@@ -66,11 +67,14 @@ pub struct Endpoint {
     /// When to try `accept` next, if callers may be waiting.
     accept_at: Option<Instant>,
     arrivals: Receiver<Connection>,
+    deferred: spreading::Deferred,
 
     connections: SlotMap<ConnId, Connection>,
     live: HashMap<PublicKey, ConnId>,
     /// Connections on which the peer may have our `init`, and whose own has not come.
     greeted: HashMap<PublicKey, Vec<ConnId>>,
+    /// Those that send keepalives.
+    watched: HashSet<ConnId>,
     callers: Crowd,
     strangers: Crowd,
     plan: DialPlan,
@@ -115,9 +119,11 @@ impl Endpoint {
             listeners: Vec::new(),
             accept_at: None,
             arrivals,
+            deferred: Default::default(),
             connections: SlotMap::with_key(),
             live: HashMap::new(),
             greeted: HashMap::new(),
+            watched: HashSet::new(),
             callers: Crowd::default(),
             strangers: Crowd::default(),
             turns: Turns::default(),

@@ -91,7 +91,9 @@ impl Endpoint {
     }
 
     pub(super) fn count_sockets(&self) {
-        self.shared.workers[self.index].sockets.store(self.connections.len(), Relaxed);
+        self.shared.workers[self.index]
+            .sockets
+            .store(self.connections.len() + self.deferred.len(), Relaxed);
     }
 
     pub(super) fn caller_room(&self) -> usize {
@@ -106,19 +108,24 @@ impl Endpoint {
         if owner == self.index {
             return self.recognise_caller(conn);
         }
-        let mut connection = self.connections.remove(conn).expect("it was just read");
-        self.count_sockets();
-        self.callers.remove(connection.since, conn);
-        (connection.input, connection.output) = (Input::Drained, Output::Idle);
+        let Some(connection) = self.detach(conn) else { return };
         let owner = &self.shared.workers[owner];
-        if connection.socket.unwatch(self.poll.registry()).is_ok()
-            && owner.arrivals.try_send(connection).is_ok()
-        {
+        if owner.arrivals.try_send(connection).is_ok() {
             drop(owner.waker.wake());
         }
     }
 
+    /// Takes a caller out, to be [inserted](Self::insert) elsewhere or later.
+    pub(super) fn detach(&mut self, conn: ConnId) -> Option<Connection> {
+        let mut connection = self.connections.remove(conn).expect("it was just read");
+        self.count_sockets();
+        self.callers.remove(connection.since, conn);
+        (connection.input, connection.output) = (Input::Drained, Output::Idle);
+        connection.socket.unwatch(self.poll.registry()).is_ok().then_some(connection)
+    }
+
     pub(super) fn adopt_arrivals(&mut self) {
+        self.greet_deferred();
         while let Ok(connection) = self.arrivals.try_recv() {
             // Our own view of the gate may be older than the call.
             if self.gate.state() == GateState::Offline {
@@ -140,9 +147,17 @@ impl Endpoint {
         let connection = &mut self.connections[conn];
         let peer = connection.peer.expect("the caller is authenticated");
         connection.kept = self.plan.keeps(&peer);
+        if self.has_twin(conn, &peer) || !self.defer(conn) {
+            self.greet_caller(conn);
+        }
+    }
+
+    pub(super) fn greet_caller(&mut self, conn: ConnId) {
+        let peer = self.connections[conn].peer.expect("the caller is authenticated");
         if self.has_twin(conn, &peer) {
             return self.end(conn, Ended::Replaced);
         }
+        self.note_entered(conn);
         self.note_greeted(conn);
         self.withdraw_dial(&peer);
         self.plan_flush(conn);

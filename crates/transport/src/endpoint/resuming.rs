@@ -168,6 +168,7 @@ impl Endpoint {
         if stage == Stage::Gone && before != stage {
             resuming.restless.extend(self.connections.keys());
         }
+        let mut is_urgent = false;
         for conn in resuming.restless.drain() {
             let Some(connection) = self.connections.get_mut(conn).filter(|it| it.is_quiet()) else {
                 continue;
@@ -181,6 +182,12 @@ impl Endpoint {
                 Some((memo, unread)) => connection.rest(memo, unread),
                 None => connection.stir(),
             }
+            is_urgent |= connection.is_resting()
+                && connection.peer.is_some_and(|it| !self.plan.can_dial(&it));
+        }
+        // Until that commits a takeover resets the session, and only its peer could renew it.
+        if is_urgent {
+            resuming.floating.hurry_log();
         }
         if stage == Stage::Gone && before != stage {
             for connection in self.connections.values().filter(|it| it.kept && !it.is_resting()) {

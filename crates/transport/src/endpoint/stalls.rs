@@ -5,14 +5,17 @@ use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};
 
 use bitcoin::secp256k1::PublicKey;
+use picket_log::Gate;
 
 use super::Endpoint;
-use crate::connection::{Connection, Phase};
+use crate::connection::{Connection, Ended, Phase};
 use crate::control;
 use crate::socket::{Offsets, unread_bytes};
 
 /// One timeout is an ordinary loss.
 const STALLED_TIMEOUTS: u8 = 2;
+/// The same, and the last may still be on its way.
+const STALLED_KEEPALIVES: u8 = 3;
 /// By then a near peer has sent a missing packet again.
 const STALLED_GAP: Duration = Duration::from_millis(400);
 /// Peers may hang up on a node that pings much more often.
@@ -23,6 +26,8 @@ const PROBES_APART: Duration = Duration::from_secs(10);
 pub enum Stall {
     /// Nothing is acknowledged.
     Dark,
+    /// It has nothing to send, and its [keepalives](Endpoint::watch) get no answer.
+    DarkAndIdle,
     /// In one direction the small end of a message has arrived, and its start keeps being lost.
     Narrow,
 }
@@ -44,6 +49,24 @@ impl Endpoint {
         self.connections.values().any(|connection| connection.vitals.stall == Some(stall))
     }
 
+    /// Keeps the connections of these `peers`, and no others, from being idle. TCP's keepalives show
+    /// whether a path works and, unlike pings, leave a session at rest.
+    pub fn watch(&mut self, peers: &[PublicKey]) {
+        let live = peers.iter().filter_map(|peer| self.live.get(peer).copied());
+        let before = std::mem::replace(&mut self.watched, live.collect());
+        for &conn in before.symmetric_difference(&self.watched) {
+            if let Some(connection) = self.connections.get(conn) {
+                _ = connection.socket.keep_alive(self.watched.contains(&conn));
+            }
+        }
+    }
+
+    /// The address behind the tunnel, if any, of a connection that is worth [watching](Self::watch).
+    pub fn entry_of(&self, peer: &PublicKey) -> Option<Option<Ipv4Addr>> {
+        let connection = &self.connections[*self.live.get(peer)?];
+        (!connection.is_proxied()).then(|| connection.socket.inner())
+    }
+
     /// `None` without a connection, through a proxy of ours, and while its entry passes no packets.
     pub fn progress(&mut self, peer: &PublicKey) -> Option<Progress> {
         let connection = &mut self.connections[*self.live.get(peer)?];
@@ -56,7 +79,7 @@ impl Endpoint {
         })
     }
 
-    /// An idle connection shows no stall, so now and then this gives it a large ping and pong to carry.
+    /// An idle connection is never narrow, so now and then this gives it a large ping and pong to carry.
     pub fn probe(&mut self, peer: &PublicKey) {
         let Some(&conn) = self.live.get(peer) else { return };
         let connection = &mut self.connections[conn];
@@ -76,19 +99,26 @@ impl Endpoint {
         }
     }
 
-    /// Has both ends of each connection that has been narrow for `so_long` send small packets.
+    /// Has both ends of each connection that has been narrow for `so_long` send small packets. ICMP
+    /// keeps the connection. Where that is not to be had or did not last, a new dial agrees on them.
     pub fn shrink_narrow(&mut self, so_long: Duration) {
-        for Connection { vitals, socket, route, address, .. } in self.connections.values_mut() {
-            if vitals.narrow_since.take_if(|since| since.elapsed() >= so_long).is_some()
-                && let (Some(route), Ok(sent)) = (route, socket.first_unacknowledged())
-                && let Ok(unread) = unread_bytes(socket.descriptor())
-            {
-                tracing::warn!(%address, "large packets are lost on the way to or from a peer");
-                let received = socket.offsets().received.wrapping_add(unread);
-                if let Some(pass) = self.gate.enter() {
-                    route.shrink(pass, Offsets { sent, received });
-                }
+        let mut to_redial = Vec::new();
+        for (conn, connection) in &mut self.connections {
+            if connection.vitals.narrow_since.take_if(|it| it.elapsed() >= so_long).is_none() {
+                continue;
             }
+            let address = connection.address;
+            tracing::warn!(%address, "large packets are lost on the way to or from a peer");
+            let may_shrink = connection.route.is_some() && !connection.vitals.is_shrunk;
+            let is_direct = !connection.is_small && !connection.is_proxied();
+            match connection.peer.filter(|it| !may_shrink && is_direct && self.plan.can_dial(it)) {
+                Some(peer) => to_redial.push((conn, peer)),
+                None => _ = connection.shrink(&self.gate),
+            }
+        }
+        for (conn, peer) in to_redial {
+            self.plan.set_narrow(&peer);
+            self.end(conn, Ended::Narrow);
         }
     }
 }
@@ -101,13 +131,25 @@ impl Connection {
         self.vitals.narrow_since = (self.vitals.stall == Some(Stall::Narrow)).then(since);
     }
 
+    fn shrink(&mut self, gate: &Gate) -> Option<()> {
+        let sent = self.socket.first_unacknowledged().ok()?;
+        let unread = unread_bytes(self.socket.descriptor()).ok()?;
+        let received = self.socket.offsets().received.wrapping_add(unread);
+        self.route.as_ref()?.shrink(gate.enter()?, Offsets { sent, received });
+        self.vitals.is_shrunk = true;
+        Some(())
+    }
+
     fn find_stall(&mut self) -> Option<Stall> {
         if self.has_lasting_gap() {
             return Some(Stall::Narrow);
         }
-        let (timeouts, has_later_arrived) = self.socket.timeouts().ok()?;
+        let (timeouts, has_later_arrived, keepalives) = self.socket.timeouts().ok()?;
         let stall = if has_later_arrived { Stall::Narrow } else { Stall::Dark };
-        (timeouts >= STALLED_TIMEOUTS).then_some(stall)
+        if timeouts >= STALLED_TIMEOUTS {
+            return Some(stall);
+        }
+        (keepalives >= STALLED_KEEPALIVES).then_some(Stall::DarkAndIdle)
     }
 
     fn has_lasting_gap(&mut self) -> bool {

@@ -16,6 +16,8 @@ const TICKS_PER_SWEEP: u32 = 10;
 const HANDSHAKE_STEPS: u32 = 3;
 /// Tor may take this many times as long to build its circuit.
 const PROXY_PATIENCE: u32 = 12;
+/// While a peer has other addresses to try, one gets only the time for a second SYN and its answer.
+const HASTY_CONNECT: Duration = Duration::from_millis(1_500);
 const LONGEST_TICK: Duration = Duration::from_millis(100);
 
 pub(super) struct Sweep {
@@ -67,6 +69,7 @@ impl Endpoint {
         for conn in self.connections.keys().collect::<Vec<_>>() {
             self.end(conn, Ended::ByUs);
         }
+        self.deferred.clear();
         self.held.clear();
         self.to_flush.clear();
         self.adopt_arrivals();
@@ -117,6 +120,7 @@ impl Endpoint {
         {
             self.end(surplus.conn, Ended::Crowded);
         }
+        self.count_entered();
         self.sweep.remaining = self.connections.keys().collect();
         self.sweep.flood = Flood::default();
         self.sweep.ticks_left = TICKS_PER_SWEEP;
@@ -139,6 +143,14 @@ impl Endpoint {
         let limits = &self.shared.options.limits;
         connection.look_for_stall();
         let is_proxied = connection.is_proxied();
+        let has_choice = || connection.peer.is_some_and(|peer| self.plan.has_choice(&peer));
+        if connection.is_connecting()
+            && connection.since.elapsed() > HASTY_CONNECT
+            && has_choice()
+            && !connection.socket.is_connected()
+        {
+            return Err(Ended::Silent);
+        }
         let vitals = &mut connection.vitals;
         vitals.pong_bytes = 0;
         if connection.phase != Phase::Live {

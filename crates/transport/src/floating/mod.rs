@@ -291,6 +291,10 @@ impl Floating {
         self.0.shared.resumes
     }
 
+    pub(crate) fn hurry_log(&self) {
+        self.0.shared.log.hurry();
+    }
+
     pub(crate) fn count_resumed(&self) {
         self.0.shared.resumed.fetch_add(1, Ordering::SeqCst);
     }

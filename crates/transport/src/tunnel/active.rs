@@ -8,17 +8,18 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket};
 use std::os::fd::AsFd;
 use std::sync::{Arc, OnceLock};
 
-use picket_entry::{Defect, HOSTS, Layout, Links, Options, PathState, Proof, Sender, View};
+use picket_entry::{Defect, HOSTS, Layout, Lease, Links, Options, PathState, Proof, Sender, View};
 use picket_log::priority::Mutex;
 use picket_log::{Callback, Epoch, Gate, GateState, Time};
 
+use super::aliases::{self, Aliases};
 use super::last_leg::LastLeg;
 use super::packets::{self, Ends, Way};
 use super::receipts::Receipts;
 use super::seal::{Key, Message};
 use super::senders::{ChannelPeers, Voucher};
 use super::waiting::{MOST_PACKETS, Waiting};
-use super::{MTU, PACKETS_PER_TURN, Pump, aliases, open_udp, routing, wait_for_any};
+use super::{MTU, PACKETS_PER_TURN, Pump, open_udp, routing, wait_for_any};
 use crate::tun::Tun;
 
 /// The addresses of the active's sockets, one for each path. The log's routes name them.
@@ -69,6 +70,7 @@ struct Shared {
 struct State {
     links: Links,
     access: [Option<Access>; HOSTS],
+    aliases: Aliases,
     paths: Vec<Path>,
     /// For each path.
     outbound: [Waiting; HOSTS],
@@ -94,6 +96,7 @@ impl Tunnel {
         let state = Mutex::new(State {
             links: Links::new(options),
             access: Default::default(),
+            aliases: Aliases::new(options.own),
             outbound: Default::default(),
             receipts: from_fn(|_| Receipts::new(Way::Outbound)),
             inbound: VecDeque::new(),
@@ -131,9 +134,14 @@ impl Tunnel {
     }
 
     /// A network manager may remove the routing rules that it does not know, or set the device down.
+    /// It may also give this host further addresses.
     pub fn restore_routes(&self) -> io::Result<()> {
-        let inner = self.paths().into_iter().map(|path| path.inner);
-        self.shared.device.get().map_or(Ok(()), |device| routing::add_routes(device.index, inner))
+        let Some(device) = self.shared.device.get() else { return Ok(()) };
+        routing::add_routes(device.index, self.paths().into_iter().map(|path| path.inner))?;
+        if let Ok(local) = aliases::local_addresses() {
+            self.shared.state.lock().aliases.local = local;
+        }
+        Ok(())
     }
 
     /// Sends what the kernel has ready, without waiting for the tunnel's thread.
@@ -154,6 +162,11 @@ impl Tunnel {
     /// As [`Links::handle_uplinks`].
     pub fn set_uplinks(&self, lacking: [bool; HOSTS]) {
         self.shared.state.lock().links.handle_uplinks(Time::now(), lacking);
+    }
+
+    /// As [`Links::handle_lease`].
+    pub fn set_lease(&self, lease: Lease) {
+        self.shared.state.lock().links.handle_lease(lease);
     }
 
     /// As [`Links::handle_stalls`].
@@ -257,12 +270,16 @@ impl Shared {
         let (is_receipt, mut packet) =
             (state.receipts[host].handle_answer(packet), packet.to_vec());
         if packets::our_end(&packet, Way::Inbound)?.port() == self.port {
-            aliases::hide(&mut packet, host, &state.access);
+            state.aliases.hide(&mut packet, host, &state.access);
         }
         let (path, segment) = (host % state.paths.len(), packets::ends(&packet, Way::Inbound));
         let sender = match segment {
             Some((ends, _)) if self.channel_peers.has(state.paths[path].inner, ends) => {
-                if ends.0 == self.port { Sender::Caller } else { Sender::Dialled }
+                match state.early_host(ends) {
+                    Some(_) => Sender::EarlyCaller,
+                    None if ends.0 == self.port => Sender::Caller,
+                    None => Sender::Dialled,
+                }
             }
             _ => Sender::Stranger,
         };
@@ -278,7 +295,7 @@ impl Shared {
                 }
                 state.early_calls.insert(ends, host);
             }
-            may_pass &= !(tcp.rst() && state.links.may_draw_false_resets());
+            may_pass &= !(tcp.rst() && state.links.may_draw_false_resets(now));
             may_pass |= state.early_host(ends) == Some(host);
         }
         packets::translate(&mut packet, Way::Inbound, state.paths[path].inner)?;
@@ -317,7 +334,9 @@ impl Shared {
         state.outbound[path].push(packet);
         if state.paths[path].state != PathState::Carrying {
             // An answer would show that the address has moved.
-            self.send(state, (path, None), packet, now);
+            let is_keepalive = packets::is_bare_ack(packet);
+            let exit = is_keepalive.then(|| state.links.exit_for_keepalive(now)).flatten();
+            self.send(state, (path, exit), packet, now);
         }
         Some(())
     }
@@ -330,7 +349,7 @@ impl Shared {
         packet: &mut [u8],
         now: Time,
     ) -> Option<()> {
-        let mut revealed = aliases::reveal(packet, &state.access);
+        let mut revealed = state.aliases.reveal(packet, &state.access);
         let (packet, host) = match &mut revealed {
             Some((packet, only_at)) => (&mut packet[..], only_at.or(host)),
             None => (packet, host),

@@ -75,6 +75,13 @@ pub(super) fn has_data(packet: &[u8], tcp: &TcpHeaderSlice) -> bool {
     header(packet).is_some_and(|(_, length)| packet.len() > length + tcp.slice().len())
 }
 
+/// Whether it is a segment that only acknowledges, as a keepalive and its answer do.
+pub(super) fn is_bare_ack(packet: &[u8]) -> bool {
+    segment(packet).is_some_and(|(_, tcp)| {
+        tcp.ack() && !(tcp.syn() || tcp.fin() || tcp.rst() || has_data(packet, &tcp))
+    })
+}
+
 fn end_of_segment(packet: &[u8], way: Way) -> Option<SocketAddrV4> {
     let (IpNumber::TCP, length) = header(packet)? else { return None };
     let port = u16::from_be_bytes(*packet.get(length + way.offsets().1..)?.first_chunk()?);

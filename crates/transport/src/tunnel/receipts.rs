@@ -1,10 +1,11 @@
 //! Whether the segments that go one way get anywhere.
 //!
 //! Peers' packets go on arriving at a host that cannot send. Only one that acknowledges a segment
-//! which left there shows that the way out works. The same holds for the way into our own kernel.
+//! which left there, or answers a keepalive, shows that the way out works. The same holds for the way into our own kernel.
 
 use std::collections::HashMap;
 
+use etherparse::TcpHeaderSlice;
 use picket_log::Time;
 
 use super::packets::{self, Ends, Way};
@@ -15,6 +16,8 @@ pub(super) struct Receipts {
     way: Way,
     /// The first of each connection.
     awaited: HashMap<Ends, Sent>,
+    /// Each connection's last bare ACK to a peer, which may be a keepalive.
+    asked: HashMap<Ends, Asked>,
     /// When the last one that was acknowledged had been sent.
     proven: Time,
     awaited_since: Option<Time>,
@@ -26,10 +29,25 @@ struct Sent {
     is_call: bool,
 }
 
+struct Asked {
+    sequence: u32,
+    acknowledged: u32,
+    at: Time,
+}
+
+impl Asked {
+    /// A keepalive starts one byte early. So does the peer's own, which answers nothing.
+    fn is_answered_by(&self, tcp: &TcpHeaderSlice) -> bool {
+        tcp.acknowledgment_number() == self.sequence.wrapping_add(1)
+            && tcp.sequence_number().wrapping_sub(self.acknowledged).cast_signed() >= 0
+    }
+}
+
 impl Receipts {
     /// For the segments that go this `way`.
     pub fn new(way: Way) -> Self {
-        Self { way, awaited: HashMap::new(), proven: Time::default(), awaited_since: None }
+        let (awaited, asked, proven, awaited_since) = Default::default();
+        Self { way, awaited, asked, proven, awaited_since }
     }
 
     pub fn handle_sent(&mut self, packet: &[u8], now: Time) -> Option<()> {
@@ -42,6 +60,12 @@ impl Receipts {
             self.awaited.insert(ends, sent);
         } else if packets::has_data(packet, &tcp) {
             self.awaited.entry(ends).or_insert(sent);
+        } else if matches!(self.way, Way::Outbound) {
+            if self.asked.len() >= MOST_PACKETS {
+                self.asked.clear();
+            }
+            let acknowledged = tcp.acknowledgment_number();
+            self.asked.insert(ends, Asked { sequence: sent.sequence, acknowledged, at: now });
         }
         if !self.awaited.is_empty() {
             self.awaited_since.get_or_insert(now);
@@ -52,19 +76,29 @@ impl Receipts {
     /// Says whether `packet`, which goes the other way, is a receipt.
     pub fn handle_answer(&mut self, packet: &[u8]) -> bool {
         let Some((ends, tcp)) = packets::ends(packet, self.way.reversed()) else { return false };
+        if packets::is_bare_ack(packet)
+            && let Some(asked) = self.asked.get(&ends).filter(|it| it.is_answered_by(&tcp))
+        {
+            self.prove(asked.at);
+            return self.asked.remove(&ends).is_some();
+        }
         let Some(sent) = self.awaited.get(&ends) else { return false };
         let is_beyond = tcp.acknowledgment_number().wrapping_sub(sent.sequence).cast_signed() > 0;
         // A firewall may send a reset in the peer's name.
         let is_receipt = tcp.ack() && !tcp.rst() && is_beyond;
         if is_receipt {
-            (self.proven, self.awaited_since) = (sent.at, None);
-            self.awaited.clear();
+            self.prove(sent.at);
         } else if tcp.rst() && !sent.is_call && matches!(self.way, Way::Inbound) {
             // Our kernel has no other answer to data for a socket that was closed.
             self.awaited.remove(&ends);
             self.awaited_since.take_if(|_| self.awaited.is_empty());
         }
         is_receipt
+    }
+
+    fn prove(&mut self, sent: Time) {
+        (self.proven, self.awaited_since) = (sent, None);
+        self.awaited.clear();
     }
 
     /// From when on nothing is known to have arrived, if a receipt is awaited.
@@ -108,6 +142,21 @@ mod tests {
         let answers = [from(1, u32::MAX), from(2, 2), from(1, 2).rst(), from(1, 2), from(1, 2)];
         let are_receipts = answers.map(|it| receipts.handle_answer(&packet(it, b"new data")));
         assert_eq!(are_receipts, [false, false, false, true, false]);
+    }
+
+    /// The peer's packets start at 7.
+    #[test]
+    fn the_answer_to_a_keepalive_is_a_receipt_and_nothing_that_the_peer_sends_unasked() {
+        let is_receipt = |ours: PacketBuilderStep<TcpHeader>, data: &[u8]| {
+            let mut receipts = Receipts::new(Way::Outbound);
+            receipts.handle_sent(&packet(ours, b""), Time { ns: 1 });
+            assert_eq!(receipts.doubted_since(), None);
+            [(); 2].map(|()| receipts.handle_answer(&packet(from(1, 5), data)))
+        };
+        assert_eq!(is_receipt(to(1, 4).ack(7), b""), [true, false]);
+        assert_eq!(is_receipt(to(1, 4).ack(7), b"ping"), [false; 2]);
+        assert_eq!(is_receipt(to(1, 4).ack(8), b""), [false; 2], "the peer's own keepalive");
+        assert_eq!(is_receipt(to(1, 5).ack(7), b""), [false; 2], "ours was an ordinary ACK");
     }
 
     #[test]

@@ -86,6 +86,15 @@ mod tests {
     }
 
     #[test]
+    fn a_greeting_and_an_answer_of_0_7_0_lack_their_last_field_and_still_open() {
+        for (variant, fields) in [(0, 7), (1, 16)] {
+            let old = [vec![variant], vec![0; fields]].concat();
+            let message: Message = postcard::from_bytes(&old).unwrap();
+            assert_eq!(postcard::to_stdvec(&message).unwrap(), [old, vec![0]].concat());
+        }
+    }
+
+    #[test]
     fn no_datagram_is_longer_than_a_padded_greeting() {
         let permit = Permit { epoch: Epoch(!0), relay: RelayId([0; 8]), until_ns: u64::MAX };
         assert!(key(0, 0).seal(&Message::Outbound { permit, packet: &[0; MTU] }).len() <= LONGEST);

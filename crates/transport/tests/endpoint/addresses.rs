@@ -7,10 +7,12 @@ use std::{io, thread};
 use bitcoin::secp256k1::PublicKey;
 use lightning::ln::msgs::SocketAddress;
 use picket_log::Gate;
+use picket_testbed::isolated;
 use picket_transport::noise::KeyPair;
 use picket_transport::{Event, Limits, Options};
 
 use crate::fixture::*;
+use crate::hosts::drop_on_loopback;
 
 const ONION: &str = "pg6mmjiyjmcrsslvykfwnntlaru7p5svn6y2ymmju6nubxndf4pscryd.onion";
 
@@ -77,4 +79,16 @@ fn with_no_proxy_an_onion_address_is_passed_over() {
     keep(&node, key.public(), &[&format!("{ONION}:9735"), &address.to_string()]);
     let _peer = Peer::accept(&listener, &key).greet();
     assert_eq!(dialled(&node), address.to_string());
+}
+
+#[test]
+fn dead_addresses_do_not_each_take_a_handshakes_time() {
+    isolated(|| {
+        let node = Node::with(1, Limits { handshake_timeout: 10 * PATIENCE, ..Limits::default() });
+        let (key, (listener, address)) = (KeyPair::random(), listener());
+        drop_on_loopback("tcp dport 9");
+        keep(&node, key.public(), &["127.0.0.2:9", "127.0.0.3:9", &address.to_string()]);
+        let _peer = Peer::accept(&listener, &key).greet();
+        assert_eq!(dialled(&node), address.to_string());
+    });
 }

@@ -19,7 +19,7 @@ pub const ADDRESS: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 100);
 pub const PEERS_ADDRESS: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 254);
 
 #[derive(Clone, Default)]
-pub struct MemoryLog(Arc<Mutex<Vec<Vec<u8>>>>);
+pub struct MemoryLog(Arc<Mutex<Vec<Vec<u8>>>>, Arc<Mutex<Position>>);
 
 impl RouteLog for MemoryLog {
     fn append(&self, record: &[u8]) -> Position {
@@ -28,7 +28,9 @@ impl RouteLog for MemoryLog {
         Position(records.len() as u64)
     }
 
-    fn hurry(&self) {}
+    fn hurry(&self) {
+        *self.1.lock() = self.tail();
+    }
 }
 
 impl MemoryLog {
@@ -42,9 +44,17 @@ impl MemoryLog {
         Position(self.0.lock().len() as u64)
     }
 
+    /// The tail when it was last hurried.
+    pub fn hurried(&self) -> Position {
+        *self.1.lock()
+    }
+
     /// A copy of the records after `from` and up to `to`, which their writer cannot add to.
     pub fn between(&self, from: Position, to: Position) -> Self {
-        Self(Arc::new(Mutex::new(self.0.lock()[from.0 as usize..to.0 as usize].to_vec())))
+        Self(
+            Arc::new(Mutex::new(self.0.lock()[from.0 as usize..to.0 as usize].to_vec())),
+            Arc::default(),
+        )
     }
 
     pub fn so_far(&self) -> Self {

@@ -163,6 +163,17 @@ fn neither_a_message_nor_a_pong_leaves_until_the_end_of_the_rest_is_committed() 
 }
 
 #[test]
+fn the_rest_of_a_peer_that_cannot_be_dialled_waits_for_no_other_record() {
+    isolated(|| {
+        let (log, node, mut peer, _) = resting();
+        peer.send(&PING).unwrap();
+        assert_eq!(peer.receive().unwrap(), PONG);
+        wait_for_rest(&node, &log, &peer);
+        wait_until("the rest is hurried", || log.hurried() == log.tail());
+    });
+}
+
+#[test]
 fn an_old_log_that_is_wrongly_trusted_sends_nothing() {
     isolated(|| {
         let (log, first, mut peer, conn) = resting();

@@ -11,7 +11,7 @@ use picket_entry::{Defect, Layout, Options, Request};
 use picket_log::{Epoch, Filter, Gate, Gatekeeper, HolderId, Time};
 use picket_testbed::isolated;
 use picket_transport::tunnel::{Access, Key, Relay, RelayOptions, Tunnel, Voucher};
-use socket2::{Domain, Protocol, SockRef, Socket, Type};
+use socket2::{Domain, Protocol, SockRef, Socket, TcpKeepalive, Type};
 
 use crate::filter::{leaves_after_waiting, nft, plug_in_peer};
 use crate::fixture::{PATIENCE, QUIET, expect_silence, wait_until};
@@ -267,6 +267,44 @@ fn a_host_that_cannot_send_loses_the_address_and_what_it_dropped_goes_again() {
     });
 }
 
+fn keep_alive(ours: &TcpStream) {
+    let second = Duration::from_secs(1);
+    let times = TcpKeepalive::new().with_time(second).with_interval(second).with_retries(127);
+    SockRef::from(ours).set_tcp_keepalive(&times).unwrap();
+}
+
+/// As behind a proxy, where the host's own tests fail.
+#[test]
+fn a_quiet_caller_that_answers_keepalives_excuses_a_host_that_reaches_no_peer() {
+    on_a_host(|| {
+        let relay = start_relay(0);
+        let (active, connection) = (Instance::behind(&relay, 0), Connection::open());
+        let (_voucher, defect) =
+            (active.vouch_for(&connection), || active.tunnel.view().defects[0]);
+        active.tunnel.set_uplinks([true, false, false]);
+        wait_until("it counts as cut off", || defect() == Some(Defect::NoUplink));
+        keep_alive(&connection.ours);
+        wait_until("it is excused", || defect().is_none());
+    });
+}
+
+#[test]
+fn with_nobody_to_knock_a_keepalive_proves_that_a_translated_address_has_come() {
+    on_a_host(|| {
+        let first = start_relay(0);
+        let (active, connection) = (translated(&first), Connection::open());
+        let _voucher = active.vouch_for(&connection);
+        connection.echoes_a_megabyte();
+        sleep(2 * QUIET);
+        drop(first);
+        let second = start_relay(1);
+        active.join(&second, 1, 1);
+        wait_until("the relay asks for the address", || second.request() != Request::Withdraw);
+        keep_alive(&connection.ours);
+        wait_until("the address counts as moved", || active.tunnel.view().carrying[1]);
+    });
+}
+
 fn translated(relay: &Relay) -> Instance {
     let active = Instance::start_in(Layout::Routed { is_translated: true }, 1);
     active.join(relay, 0, 0);
@@ -356,14 +394,13 @@ fn a_packet_for_a_program_on_a_lost_host_holds_up_no_other() {
 }
 
 #[test]
-fn known_bug_a_program_that_calls_from_a_further_address_of_the_actives_host_gets_no_answer() {
+fn a_program_can_call_from_a_further_address_of_the_actives_host() {
     on_a_host(|| {
         nft("flush ruleset");
         ip("address add 198.51.100.9 dev lo");
         let relay = start_relay(0);
         let _active = Instance::behind(&relay, 0);
-        let is_answered = is_answered([198, 51, 100, 9].into(), 10 * QUIET);
-        assert!(!is_answered, "known bug relay-11 no longer shows");
+        assert!(is_answered([198, 51, 100, 9].into(), PATIENCE));
     });
 }
 

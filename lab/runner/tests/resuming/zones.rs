@@ -84,6 +84,19 @@ fn lose_a_host_with_its_own_address(is_at_rest: bool) {
     });
 }
 
+/// The way in at the active's host is the quickest, by two of these round trips or more.
+#[test]
+fn peers_that_call_every_host_at_once_are_spread_over_them() {
+    isolated(|| {
+        let mut setup = peers(36, false);
+        setup.layout = toml::from_str("entry = 'own'\nrtt_ms = 6").unwrap();
+        let scenario = Scenario::start(setup);
+        let entries = scenario.testbed.entries();
+        let counts = Host::ALL.map(|host| entries.values().filter(|it| **it == host).count());
+        assert!(counts.iter().all(|count| *count <= 24), "{counts:?}");
+    });
+}
+
 #[test]
 fn a_send_that_the_log_does_not_know_is_caught_at_a_relay() {
     let words = "under nonces that the log calls unused";
