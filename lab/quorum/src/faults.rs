@@ -208,7 +208,12 @@ impl Quorum {
 
     /// Lets each link pass only so many bytes a second, each way.
     pub fn limit_links(&mut self, bytes_a_second: u32) {
-        self.network.byte_time = Duration::from_secs(1) / bytes_a_second;
+        Members::FIVE.iter().for_each(|id| self.limit_sending(id, bytes_a_second));
+    }
+
+    /// The same for what one member sends.
+    pub fn limit_sending(&mut self, id: MemberId, bytes_a_second: u32) {
+        self.network.byte_times[id.index()] = Duration::from_secs(1) / bytes_a_second;
     }
 
     /// Delays all that a member sends and receives.

@@ -56,8 +56,8 @@ pub(crate) struct Network {
     pub jitter: Duration,
     /// What each member's place adds to the delay of all its links.
     pub distances: PerMember<Duration>,
-    /// How long a link takes for each byte.
-    pub byte_time: Duration,
+    /// How long each member's links take for each byte that it sends.
+    pub byte_times: PerMember<Duration>,
 }
 
 impl Quorum {
@@ -189,10 +189,11 @@ impl Quorum {
 
     fn send(&mut self, from: ProcessId, connection: usize, content: Content) {
         let sent = self.now + Duration::from_micros(100) + self.draw(self.network.jitter);
+        let byte_time = self.network.byte_times[from.member.index()];
         let passing = match &content {
-            Content::Frame(frame) if !self.network.byte_time.is_zero() => {
+            Content::Frame(frame) if !byte_time.is_zero() => {
                 let bytes = postcard::to_stdvec(frame).expect("a frame can be encoded").len();
-                self.network.byte_time * bytes as u32
+                byte_time * bytes as u32
             }
             _ => Duration::ZERO,
         };

@@ -124,6 +124,18 @@ fn a_write_that_takes_long_to_pass_a_slow_link_causes_no_election() {
     });
 }
 
+/// Its host sends 1 Mbit/s in all, and a slow store's largest batch is on its way.
+#[test]
+#[should_panic(expected = "known bug votes-4")]
+fn a_leader_with_a_thin_link_holds_the_others_up_for_less_than_a_takeover_may_take() {
+    let mut store = Store::new(0, |_| {});
+    let thin = store.leader();
+    store.quorum.limit_sending(thin, 62_500);
+    store.send(thin, Request::Write(put("batch", &"x".repeat(1_500_000))));
+    store.wait(ms(100));
+    assert!(store.time_to_commit(thin.others()[0], ms(8_000)).is_some(), "known bug votes-4");
+}
+
 #[test]
 fn a_member_whose_disk_takes_long_over_an_image_is_sent_no_other() {
     let [slow, other, _] = MemberId::ALL;
