@@ -41,7 +41,26 @@ So a parked active yields too. Then it named no successor, and two of six runs h
 
 The load average was about 100. In two runs, of 3 and 5 s, the lease expired first.
 
-**Left.** The active decides within a few seconds, but its release and the takeover must commit through the store's leader, which is on the thin host. That is the likely cause of the
-long runs. To try: have a leader whose followers wait for its bytes step down.
-
 **Test.** `a_link_that_is_too_thin_for_the_load_moves_the_lease` and `a_parked_active_lets_go_only_if_its_own_link_is_thin`, in virtual time.
+
+## The store's lead
+
+**Cause.** The active's release, and the standbys' probes, must commit through the store's leader, which is on the thin host. They wait behind the batch that is on its way, of up to 1.44 MiB.
+At 1 Mbit/s that takes 24 s to reach two followers, and each piece of it counted as a heartbeat.
+
+**Fix.** A follower stops counting the pieces once a frame has taken 2 s, if the rest could commit without that leader. They then elect another, and the lease expires.
+Where all links are as thin, the write must begin again, so a member does this at most once in ten minutes. Votes follow the same rules as after any lost heartbeat.
+
+| Rejected, without being built | Why |
+|---|---|
+| Passing the lead on | The successor must first have the whole log, and so that batch |
+| Smaller batches once commits take seconds | Slow disks need the large ones, and the link is known to be thin only as the active yields |
+
+In the simulation the others commit after 2 s, where they did not within 8. The real programs did not show the bug this time, with or without the fix:
+on the default settings, at 60 payments a second and cut in steps to 1 Mbit/s, no gap in nine runs passed 1.9 s. `store.failover_ms = 500` was not run again.
+
+**Cost.** A cluster whose links all need over 2 s for one write has an election, and sends that write again, every ten minutes at most.
+
+**Left.** The lease that is waited out can be [8 s](stack-2.md). A second thin leader within ten minutes is not given up.
+
+**Test.** `a_leader_with_a_thin_link_holds_the_others_up_for_under_three_seconds` in `lab/quorum`, whose case was seen to fail. `a_second_leader_with_a_thin_link_is_given_up_as_soon` is expected to fail.

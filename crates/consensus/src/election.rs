@@ -8,6 +8,10 @@ use picket_kv::{MemberId, PerMember};
 use crate::settings::{HEARTBEAT, SECOND, Ticks};
 
 const MOST_SLACK: Ticks = 2 * SECOND;
+/// Nothing commits while a leader's frame is on its way. One that takes longer calls for another leader,
+const LONGEST_FRAME: Ticks = 2 * SECOND;
+/// but only so often, since that one's links may be no better, and the write must then begin again.
+const GIVING_UP_APART: Ticks = 600 * SECOND;
 
 /// What the member has been waiting for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -38,6 +42,10 @@ pub(crate) struct Election {
     /// Added to the wait for answers, which may have far to come. It grows with each election that runs out
     /// of time, and wears off under a leader that has committed.
     pub slack: Ticks,
+    /// Since when each member's present frame has been coming in.
+    trickles_since: PerMember<Option<Ticks>>,
+    /// When this member last gave up on a leader for that.
+    gave_up_at: Option<Ticks>,
 }
 
 impl Election {
@@ -49,6 +57,8 @@ impl Election {
             waited: HEARTBEAT,
             backed: Default::default(),
             slack: 0,
+            trickles_since: Default::default(),
+            gave_up_at: None,
         }
     }
 
@@ -74,6 +84,18 @@ impl Election {
         if self.awaited == Awaited::Heartbeat {
             self.waited = self.waited.max(self.failover);
         }
+    }
+
+    /// More of a frame of the `leader`'s has come. Returns whether that has ceased to count as a heartbeat.
+    pub fn gives_up_on(&mut self, leader: MemberId, now: Ticks) -> bool {
+        let since = *self.trickles_since[leader.index()].get_or_insert(now);
+        self.gave_up_at.take_if(|at| now.wrapping_sub(*at) > GIVING_UP_APART);
+        now.wrapping_sub(since) >= LONGEST_FRAME
+            && now.wrapping_sub(*self.gave_up_at.get_or_insert(now)) < SECOND + self.failover
+    }
+
+    pub fn note_whole_frame(&mut self, peer: MemberId) {
+        self.trickles_since[peer.index()] = None;
     }
 
     pub fn hears_leader(&self) -> bool {

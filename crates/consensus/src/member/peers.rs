@@ -55,11 +55,18 @@ impl Member {
         }
     }
 
-    /// More of a long frame has come. A leader's heartbeats wait behind it, so this stands for one.
+    /// More of a long frame has come. A leader's heartbeats wait behind it, so this stands for one,
+    /// unless the frame takes seconds and the rest could commit without that leader.
     pub fn handle_progress(&mut self, peer: MemberId, session: SessionId) {
         let is_heard = self.sessions.is_greeted(peer) && self.sessions.hear(peer, session);
         let raft = &self.node.raft;
         if is_heard && raft.leader_id == raft_id(peer) && self.works_with(peer) {
+            let rest = self.heard().without(peer);
+            if self.pace_of(self.id(), self.voters(), rest).is_some()
+                && self.election.gives_up_on(peer, self.now)
+            {
+                return;
+            }
             let (msg_type, from, to, term) = (MsgHeartbeat, raft.leader_id, raft.id, raft.term);
             self.step(peer, Message { msg_type, from, to, term, ..Message::default() });
         }
@@ -68,6 +75,7 @@ impl Member {
     /// A frame has come. Those of one session must come in order, with none left out.
     pub fn handle_frame(&mut self, peer: MemberId, session: SessionId, frame: Frame) {
         let Frame(body, sender, origin) = frame;
+        self.election.note_whole_frame(peer);
         let (word, vector) = match sender {
             _ if self.is_of_other_founding(&sender) => return,
             Sender::Unknown => return,

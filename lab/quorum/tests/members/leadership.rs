@@ -126,14 +126,58 @@ fn a_write_that_takes_long_to_pass_a_slow_link_causes_no_election() {
 
 /// Its host sends 1 Mbit/s in all, and a slow store's largest batch is on its way.
 #[test]
+fn a_leader_with_a_thin_link_holds_the_others_up_for_under_three_seconds() {
+    in_every_order(|store, _| {
+        let thin = store.leader();
+        store.quorum.limit_sending(thin, 62_500);
+        store.send(thin, Request::Write(put("batch", &"x".repeat(1_500_000))));
+        store.wait(ms(100));
+        store.commits_within(thin.others()[0], ms(2_900));
+        store.send(thin, Request::Lead);
+        store.wait(ms(1_000));
+        store.commits_within(thin.others()[1], ms(50));
+    });
+}
+
+#[test]
 #[should_panic(expected = "known bug votes-4")]
-fn a_leader_with_a_thin_link_holds_the_others_up_for_less_than_a_takeover_may_take() {
+fn a_second_leader_with_a_thin_link_is_given_up_as_soon() {
     let mut store = Store::new(0, |_| {});
-    let thin = store.leader();
-    store.quorum.limit_sending(thin, 62_500);
-    store.send(thin, Request::Write(put("batch", &"x".repeat(1_500_000))));
-    store.wait(ms(100));
-    assert!(store.time_to_commit(thin.others()[0], ms(8_000)).is_some(), "known bug votes-4");
+    let times = [(); 2].map(|()| {
+        store.wait(ms(30_000));
+        let thin = store.leader();
+        store.quorum.limit_sending(thin, 62_500);
+        store.send(thin, Request::Write(put("batch", &"x".repeat(1_500_000))));
+        store.wait(ms(100));
+        let time = store.time_to_commit(thin.others()[0], ms(8_000));
+        store.quorum.limit_sending(thin, 100_000_000);
+        time
+    });
+    assert!(times[0].is_some());
+    assert!(times[1].is_some(), "known bug votes-4");
+}
+
+/// Each takes 3 s to pass.
+#[test]
+fn where_all_links_are_thin_large_writes_cost_one_election_and_none_without_a_spare_member() {
+    for has_spare in [true, false] {
+        in_every_order(|store, _| {
+            let first = store.leader();
+            if !has_spare {
+                store.quorum.stop(first.others()[0], Stop::PowerLoss, Disk::Sound, FOR_GOOD);
+                store.wait(ms(1_000));
+            }
+            store.quorum.limit_links(100_000);
+            let commits = |_: &u8| {
+                let call =
+                    store.send(store.leader(), Request::Write(put("a", &"x".repeat(300_000))));
+                store.wait(ms(8_000));
+                store.responses(call).contains(&Response::Committed)
+            };
+            let committed = Vec::from_iter((0..4).filter(commits));
+            assert_eq!(committed, Vec::from_iter(u8::from(has_spare)..4));
+        });
+    }
 }
 
 #[test]
