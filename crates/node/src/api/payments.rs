@@ -65,9 +65,16 @@ impl Cashier {
         loop {
             for hash in self.home(|shard| shard.waiting_keysends()).await {
                 let _turn = self.turn(hash).await;
-                let is_new = matches!(self.find_invoice(hash).await, Ok(None))
-                    && matches!(self.forgotten_unix_ms(OwnKind::Invoice, hash).await, Ok(None));
-                self.home(move |shard| shard.decide_keysend(hash, is_new)).await;
+                let is_new = match self.find_invoice(hash).await {
+                    Ok(None) => {
+                        self.forgotten_unix_ms(OwnKind::Invoice, hash).await.map(|it| it.is_none())
+                    }
+                    found => found.map(|_| false),
+                };
+                match is_new {
+                    Ok(is_new) => self.home(move |shard| shard.decide_keysend(hash, is_new)).await,
+                    Err(_) => self.home(move |shard| shard.drop_keysend(hash)).await,
+                }
             }
             changes.any().await;
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use picket_channel::{FailureCode, PaymentHash, Preimage};
 
 use super::Shard;
-use crate::own::{Invoice, Part};
+use crate::own::{Invoice, Part, Refused};
 
 /// A keysend is failed once none has been decided for so long.
 const WAIT_FOR_HISTORY: Duration = Duration::from_secs(30);
@@ -46,21 +46,29 @@ impl Shard {
         let Some((_, preimage, part)) = self.keysends.all.remove(&hash) else { return };
         self.keysends.decided_at = self.now.online;
         let invoice = Invoice::for_keysend(preimage, part.meant, self.now.unix_ms / 1000);
-        let is_good = is_new && self.may_count(&invoice, &part);
-        if is_good && self.add_invoice(invoice).is_ok() {
-            self.take_payment(hash, vec![part]);
-        } else {
-            self.refuse_part(&part);
+        match (is_new && self.may_count(&invoice, &part)).then(|| self.add_invoice(invoice)) {
+            Some(Ok(_)) => self.take_payment(hash, vec![part]),
+            Some(Err(Refused::NoRoom(_))) => {
+                self.fail_part(&part, FailureCode::TemporaryNodeFailure)
+            }
+            _ => self.refuse_part(&part),
+        }
+    }
+
+    /// Fails a keysend for the node's own trouble, so that its payer may try again.
+    pub fn drop_keysend(&mut self, hash: PaymentHash) {
+        if let Some((.., part)) = self.keysends.all.remove(&hash) {
+            self.fail_part(&part, FailureCode::TemporaryNodeFailure);
         }
     }
 
     pub(super) fn review_keysends(&mut self) {
-        let Waiting { all, decided_at } = &mut self.keysends;
+        let Waiting { all, decided_at } = &self.keysends;
         let is_late =
             |since: Duration| since.max(*decided_at) + WAIT_FOR_HISTORY <= self.now.online;
-        for (_, (.., part)) in Vec::from_iter(all.extract_if(.., |_, it| is_late(it.0))) {
-            self.fail_part(&part, FailureCode::TemporaryNodeFailure);
-        }
+        let late =
+            Vec::from_iter(all.iter().filter(|(_, it)| is_late(it.0)).map(|(hash, _)| *hash));
+        late.into_iter().for_each(|hash| self.drop_keysend(hash));
         self.turn.output.payments.extend(self.keysends.all.keys().next());
     }
 }

@@ -8,7 +8,7 @@ use bitcoin::FeeRate;
 use picket_channel::*;
 use picket_onchain::{Feerates, Finding, Standing, View};
 use picket_router::own::{Invoice, NewInvoice};
-use picket_router::{Bounds, Intercepted, Policy, PolicyChange, Ruling};
+use picket_router::{Bounds, Intercepted, Item, Policy, PolicyChange, Ruling};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -17,7 +17,8 @@ use crate::doubt::restart_in_doubt;
 use crate::fixture::*;
 use crate::interceptor::seat_tool;
 
-const ACTIONS: usize = 60;
+const SEEDS: u64 = 80;
+const ACTIONS: usize = 150;
 /// The peers know the even ones.
 const PREIMAGES: u8 = 12;
 
@@ -233,6 +234,10 @@ impl Run {
                 *is_confirmed = false;
                 self.node.turn(peer, |shard| shard.handle_finding(key, Finding::Closed(None)));
             }
+            (6, Some((close, true))) => {
+                let preimage = Preimage([self.rng.random_range(0..PREIMAGES); 32]);
+                close.sweep(self.rng.random::<bool>().then_some(preimage), self.tip);
+            }
             (5, _) if self.wildness > 0.0 => {
                 let all = [Standing::Sound, Standing::Missing, Standing::Shallow, Standing::Moved];
                 let standing = self.pick(&all);
@@ -294,22 +299,36 @@ impl Run {
     }
 }
 
-fn run(seed: u64) {
+/// Returns how often it saw a forward, a payment or invoice that ended, a close, and a swept channel.
+fn run(seed: u64) -> [usize; 4] {
     let mut run = Run::new(seed);
     (0..ACTIONS).for_each(|_| run.act());
-    run.node.take_over_at(run.tip);
-    run.node.checkpoint();
-    run.node.take_over_at(run.tip);
+    let (items, node) = (run.node.items(), &mut run.node);
+    let count = |is_it: fn(&Item) -> bool| items.iter().filter(|item| is_it(item)).count();
+    node.take_over_at(run.tip);
+    node.checkpoint();
+    node.take_over_at(run.tip);
+    [
+        node.ledger().len(),
+        node.ended().len(),
+        count(|item| matches!(item, Item::Channel(_, Event::Closed(_)))),
+        count(|item| matches!(item, Item::Swept(_))),
+    ]
 }
 
 #[test]
 fn no_sequence_of_inputs_panics_a_shard_or_spoils_its_log() {
     let number = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
-    let first = number("PICKET_SEED", 0);
-    let seeds = first..first + number("PICKET_SEEDS", 150);
-    let failed = Vec::from_iter(seeds.filter(|seed| {
+    let (first, seeds) = (number("PICKET_SEED", 0), number("PICKET_SEEDS", SEEDS));
+    let (mut failed, mut reached) = (Vec::new(), [0; 4]);
+    for seed in first..first + seeds {
         let thread = std::thread::Builder::new().name(format!("seed {seed}"));
-        std::thread::scope(|all| thread.spawn_scoped(all, || run(*seed)).unwrap().join().is_err())
-    }));
+        match std::thread::scope(|all| thread.spawn_scoped(all, || run(seed)).unwrap().join()) {
+            Ok(counts) => reached = std::array::from_fn(|at| reached[at] + counts[at]),
+            Err(_) => failed.push(seed),
+        }
+    }
+    println!("reached {reached:?}");
     assert_eq!(failed, [0_u64; 0]);
+    assert!(seeds < SEEDS || !reached.contains(&0));
 }

@@ -96,6 +96,26 @@ fn a_keysend_that_cannot_be_taken_leaves_no_invoice() {
 }
 
 #[test]
+fn a_keysend_that_the_node_has_no_room_or_history_for_may_be_tried_again() {
+    let troubles: [fn(&mut Fixture); 3] = [
+        |node| {
+            node.at_home(|shard| shard.reconfigure(|it| it.state_bytes = 0));
+            vet(node);
+        },
+        |node| node.at_home(|shard| shard.drop_keysend(PREIMAGE.hash())),
+        |node| node.wait(32),
+    ];
+    for trouble in troubles {
+        let mut node = accepting();
+        offer(&mut node, |_| ());
+        node.settle();
+        trouble(&mut node);
+        node.settle();
+        assert_eq!(node.refusals(), [picket_channel::FailureCode::TemporaryNodeFailure]);
+    }
+}
+
+#[test]
 fn a_keysend_waits_for_a_tip_that_is_trusted() {
     let mut node = accepting();
     offer(&mut node, |_| ());
