@@ -6,10 +6,10 @@ Rank 3. Fixed.
 
 **Cause.** The update that now has the fee of zero bears its old timestamp, so LND drops it. Any change of that channel's fees ends this, and so does the weekly renewal.
 
-**Fix.** Below format level 3 an active cannot tell which release sent an update. So it renews, once, that of each channel whose inbound fee has ended.
+**Fix.** `picket upgrade finish` renews the update of every channel that has no inbound fee, 256 a second on each shard. A takeover in those seconds leaves the rest to the weekly renewal.
 
-**Rejected.** Renewing when the level rises, which would leave the payments failing until `picket upgrade finish`.
+**Failed attempt.** Each active below level 3 renewed the channels whose inbound fee had ended. That passed its test, but a checkpoint forgets an ended fee after ten minutes.
 
-**Test.** `an_upgrade_renews_once_the_update_that_ended_a_discount`, seen to fail. Today's code at level 2 stands in for 0.7.0.
+**Test.** `finishing_the_upgrade_renews_once_each_update_that_may_have_ended_a_discount`, which failed with that attempt. Today's code at level 2 stands in for 0.7.0.
 
-**Cost.** Below level 3, one more update of such a channel at each takeover.
+**Cost.** One more update of each such channel. Until the upgrade is finished, those payments fail as they did under 0.7.0.

@@ -147,11 +147,6 @@ impl InboundFees {
         self.current = fee;
     }
 
-    /// Whether the channel has had one, and has none now.
-    pub(crate) fn has_ended(&self) -> bool {
-        self.current == (0, 0) && !self.earlier.is_empty()
-    }
-
     /// Those of which a payer may meet any. Empty if the channel has never had one.
     pub(crate) fn honoured(&self, unix_s: u32) -> Vec<InboundFee> {
         let earlier = self.earlier.iter().filter(|(_, at)| is_in_grace(*at, unix_s));
