@@ -9,5 +9,6 @@ Rank 2. Fixed. Models found them by reading, and each was reproduced in a test t
 | The search took a dearer route, though an inbound discount made another cheaper | It ranked a node by its fee before the discount, and ended first | A node with a discount is also ranked as if that applied | `a_dear_node_is_chosen_where_its_inbound_discount_makes_it_the_cheapest` |
 
 **Cost.** Such a payment takes about 25 searches for each part. A search reads the channels of each node that it touches, for their discounts. Neither was timed.
+For 90 s after an outage, a query that needs a peer which is really gone waits before it fails.
 
 **Rejected.** The largest parts after a failure too, which would try the same route with a satoshi less until the timeout.

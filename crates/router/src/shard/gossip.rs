@@ -112,7 +112,7 @@ impl Shard {
     /// no announcement of it to pass on. We may be the only node that it tells.
     pub fn seek_profile(&mut self, peer: NodeId) {
         let sessions = self.peers.contacts.values().filter_map(|it| it.session.as_ref());
-        if sessions.filter(|it| it.is_sought).count() < MAX_SOUGHT
+        if sessions.filter(|it| it.is_sought).take(MAX_SOUGHT).count() < MAX_SOUGHT
             && !self.audience.sources.contains_key(&peer)
             && self.session_mut(peer).is_some_and(|it| !mem::replace(&mut it.is_sought, true))
         {

@@ -119,12 +119,12 @@ impl Run {
         let (mut hash, mut path) = (preimage.hash(), Path::default());
         let fee = Msat(20_000);
         path.hops.push(self.hop(self.node.node_id(), peer, amount + fee, 190));
-        path.total = self.amount(amount + fee);
         match (self.rng.random_range(0..5), self.invoices.choose(&mut self.rng)) {
             (0 | 1, Some(invoice)) => (hash, path.secret) = (invoice.hash, Some(invoice.secret)),
             (2, _) => path.records.push((5_482_373_484, preimage.0.into())),
             _ => path.hops.push(self.hop(self.ids[1 - peer], 1 - peer, amount, 100)),
         }
+        path.total = self.amount(path.amount());
         let (amount, expiry) = (self.amount(amount + fee), self.expiry(190));
         if path.seal(hash, [1; 32]).is_ok() {
             self.node.offer(peer, hash, &path, |it| (it.amount, it.expiry) = (amount, expiry));
