@@ -16,6 +16,7 @@ In the simulation, the first payment after a host's loss took 51 to 59 s, and in
 **Cost.** A holder that is lost just after two such commits is waited for up to 8 s, where it was 5. That holds for a [thin link](votes-4.md) too. A single stall changes nothing.
 
 **Left.** With syncs of 3 s the holder still parks between commits, and the simulation's first payment takes over a minute. A longer lease would miss 10 s on disks that have just been mended.
+`a_payment_settles_within_sixteen_syncs_of_3_s` is expected to fail.
 
 **Test.** `the_gate_opens_although_each_commit_takes_three_syncs_of_2_s` in `crates/log` was expected to fail, and passes. `a_payment_settles_within_sixteen_syncs_of_2_s` in `lab/sim` is new, and its runs were seen to take over 25 without the fix.
 

@@ -57,7 +57,7 @@ Where all links are as thin, the write must begin again, so a member does this a
 | Smaller batches once commits take seconds | Slow disks need the large ones, and the link is known to be thin only as the active yields |
 
 In the simulation the others commit after 2 s, where they did not within 8. The real programs did not show the bug this time, with or without the fix:
-on the default settings, at 60 payments a second and cut in steps to 1 Mbit/s, no gap in nine runs passed 1.9 s. `store.failover_ms = 500` was not run again.
+on the default settings, at 60 payments a second and cut in steps to 1 Mbit/s, no gap in seven runs passed 1.9 s. `store.failover_ms = 500` was not run again.
 
 **Cost.** A cluster whose links all need over 2 s for one write has an election, and sends that write again, every ten minutes at most.
 

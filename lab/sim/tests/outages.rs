@@ -53,3 +53,11 @@ fn a_cold_start_fits_on_disks_of_22_operations_a_second() {
     let took = worst(280, Some(7_600));
     assert!(took <= PROMISED, "known bug core 2: {took:?}");
 }
+
+#[test]
+#[should_panic(expected = "known bug stack 2")]
+fn a_payment_settles_within_sixteen_syncs_of_3_s() {
+    let sync = Duration::from_secs(3);
+    let took = Outage { sync, cold_start: None, skips_checkpoints: true }.time(SEEDS[1]);
+    assert!(matches!(took, Ok(took) if took <= 16 * sync), "known bug stack 2: {took:?}");
+}
