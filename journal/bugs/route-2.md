@@ -19,7 +19,8 @@ Rank 1. Fixed.
 **Sources that fall silent after the question** still cost the settlement, if they stayed away for 22 blocks. We first left that, as a fix would rest money on a clock. But a fresh tip is
 itself a source's word of up to 10 s ago, and a settlement is collected on it with 19 blocks left. A question needs 41. So the tip at the question now counts for 120 s, parked time included,
 unless a source has named a block more than 12 ahead, or a reorganisation is under way. A payer that can silence every source gains nothing: it could do so a second after the settlement.
-The test is `a_timely_settlement_is_collected_although_every_source_has_fallen_silent_since_the_question`. It replaces one that was expected to fail.
+The test is `a_timely_settlement_is_collected_although_every_source_has_fallen_silent_since_the_question`. It failed without the fix.
 
-**What stays** takes a takeover between question and answer, and a successor that reaches no source until 18 blocks before the expiry. It has never had a fresh tip, and its log is the
-same whether no block or every block has come since. In the second case, settling gives away the preimage for nothing. The test that says `known bug route-2` is expected to fail.
+**What stays** is a tip that is stale from the answer until 18 blocks before the expiry, where the tip at the question no longer counts: after a takeover, in a reorganisation, once a source has named
+a much later block, or after 120 s. A question that a successor repeats with 40 blocks or fewer left has no such grace either. The node then cannot tell whether no block or every block has come,
+and in the second case settling gives away the preimage for nothing. The two tests that say `known bug route-2` are expected to fail. A second reader, a model, found that we had first named only the takeover.

@@ -103,6 +103,18 @@ fn a_question_that_is_repeated_near_the_expiry_needs_a_fresh_tip_for_its_settlem
 
 #[test]
 #[should_panic(expected = "known bug route-2")]
+fn a_settlement_is_collected_although_the_tip_lags_far_from_the_question_to_the_expiry() {
+    let mut node = Fixture::new();
+    let question = intercept(&mut node, swap());
+    show(&mut node, TIP, false);
+    rule(&mut node, &question, Ruling::Settle(swap().preimage));
+    show(&mut node, question.legs.incoming.1, true);
+    node.wait(1);
+    assert_eq!(collected(&node), 1, "known bug route-2");
+}
+
+#[test]
+#[should_panic(expected = "known bug route-2")]
 fn a_settlement_is_collected_by_a_successor_that_has_no_chain_until_the_expiry() {
     let mut node = needing_tool();
     let question = intercept(&mut node, swap());

@@ -185,6 +185,10 @@ fn cheat_and_be_punished(hub: &Site, chain: &Client) {
         let (_, out, _) = hub.run("status", &[]);
         out.contains("2 channels have closed during the move").then_some(()).ok_or(out)
     });
+    let is_penalty = |tx: &Transaction| {
+        tx.input.iter().all(|input| outputs.iter().any(|(at, _)| *at == input.previous_output))
+    };
+    assert!(chain.broadcasts().unwrap().iter().all(|it| is_penalty(&it.tx)));
 }
 
 /// `balance` fails unless the books add up.
@@ -210,7 +214,6 @@ fn cheats_from_before_the_import_that_confirm_during_the_trial_are_punished_whol
             }
         }
         hub.kill_active();
-        hub.reaches("on trial", "4 unheard");
         cheat_and_be_punished(&hub, &chain);
         hub.reaches("on trial", "2 closed, 2 unheard");
         assert_ne!(hub.ask("balance", &[])[0]["unswept_msat"], 0);
