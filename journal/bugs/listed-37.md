@@ -9,6 +9,6 @@ renewals do not: the living holder was refused twice while it weighed the notice
 
 **Fix.** A swap that doubt refuses begins the run of probes anew, as a full store does. With that one line the seed passes on 06ffb359.
 
-**Cost.** If the store comes back with doubt, and the silent holder still answers its port, the takeover waits for one more run of probes: 200 ms on the default lease.
+**Cost.** If the store comes back with doubt, a takeover waits for one more probe to commit, or for a whole run of them if the silent holder still answers its port. A run is at most 200 ms on a quick store.
 
 **Test.** `probes_do_not_show_that_a_holder_is_gone_if_doubt_has_refused_its_renewals`. The other failures of that lead were not looked at.

@@ -16,6 +16,7 @@ After an empty start the wait stays. `store status` and the runbook now say to r
 never for a backup.
 
 **Test.** The script is still wrong, since it founds the store on a plain folder, and wants the wait to end by itself; its control takes the step that is now advised.
+Founded on two mounted volumes instead, it is right, and wrong on 0.7.0.
 `a_backup_that_is_copied_in_under_a_member_with_an_empty_disk_is_known_to_be_old` holds the reason for the wait.
 `waits::the_wait_for_two_disks_ends_when_they_are_back` is expected to fail.
 
