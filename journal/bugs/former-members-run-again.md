@@ -45,11 +45,11 @@ That takes a restore of `/etc/picket` with the data on each machine that stayed,
 
 **Seed 7009714** reached that limit. Hosts 2 and 3 were each put back just before they were replaced, and both returned while host 1 was put back. So all three disks of one roster had forgotten at once, and all three had
 lost their settings' roster. Host 1 took its floor from the two logs, with doubt. The storm had counted forgetful disks only for the present roster. It now spares one file: the roster of the last machine that knows of a change,
-among those of a former roster of which a quorum has forgotten.
+among those of a former roster of which a quorum has forgotten and no quorum is empty. A test caps how often it does.
 
 The seed then failed again, within the limit. The old host 3 knew of the change, but answered host 1 before its word had come over the roster's own connection. Members now say the roster in the greeting of each
 session, before any answer. A member of 0.7.0 does not, and ignores it. `the_seeds_that_once_failed_pass` fails without that.
 
 **Tests:** three searches in `model/rosters.rs`; `three_hosts_from_before_the_arbiters_wait_for_them`, `with_their_settings_put_back_too_they_stop_once_an_arbiter_is_heard`,
 `two_replaced_machines_give_no_floor_although_one_was_wiped`, `a_removed_arbiter_is_told_so_and_cannot_talk_its_way_back_in`.
-`they_also_wait_until_then` shows the limit, and is expected to fail.
+`they_also_wait_until_then` and `nor_do_they_if_the_host_that_stayed_has_lost_its_settings_too` show the limit, and are expected to fail.

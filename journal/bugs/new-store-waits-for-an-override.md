@@ -15,4 +15,4 @@ whether the disk had seen an election when that belief arose. The override must 
 
 Seed 8001382 of `store-changing` showed the opposite mistake. That operator took a replaced machine's empty disk for a new store's, and its override gave up writes. It now acts only with the present machines.
 
-**Test.** `the_seeds_that_once_failed_pass`.
+**Tests.** `the_seeds_that_once_failed_pass`. `a_new_store_outlasts_one_wiped_disk_beside_one_that_was_never_written` is expected to fail.

@@ -81,7 +81,8 @@ impl Quorum {
         self.hosts[id.index()].known_roster = 0;
     }
 
-    /// Whether this machine alone knows that a former roster is over, of whose disks a quorum has forgotten.
+    /// Whether this machine alone knows that a former roster is over, of whose disks a quorum has forgotten, and
+    /// no quorum is empty.
     /// No store withstands the loss of that knowledge: see `they_also_wait_until_then`.
     pub(crate) fn is_last_to_know(&self, id: MemberId) -> bool {
         self.former.iter().any(|voters| {
@@ -98,6 +99,7 @@ impl Quorum {
                 && voters.members().contains(id)
                 && such(&|it| it.known_roster <= voters.version) == voters.members().without(id)
                 && voters.is_quorum(such(&|it| it.has_forgotten))
+                && !voters.is_quorum(such(&|it| it.disk.load().image.at().index == 0))
         })
     }
 

@@ -59,8 +59,10 @@ impl Quorum {
             return self.order(id, Order::Leave).expect("a member can always leave");
         }
         self.stop_regardless(id, how, if may_forget { disk } else { Disk::Sound }, down);
-        if disk != Disk::Sound && !self.is_last_to_know(id) {
-            self.forget_roster(id);
+        match disk {
+            Disk::Sound => {}
+            _ if self.is_last_to_know(id) => self.mark("rosters spared"),
+            _ => self.forget_roster(id),
         }
     }
 

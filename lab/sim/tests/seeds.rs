@@ -3,7 +3,12 @@
 use picket_sim::{Coverage, Workload, run};
 
 fn pass(workload: Workload, count: u64) -> Coverage {
-    run(workload, 0..count).unwrap_or_else(|failure| panic!("{workload:?}, {failure}"))
+    let coverage =
+        run(workload, 0..count).unwrap_or_else(|failure| panic!("{workload:?}, {failure}"));
+    // About one seed in 200 loses a disk before the new store's first election has reached all.
+    let overrides = coverage.counts.get("overrides in a new store").copied().unwrap_or_default();
+    assert!(overrides <= count / 50, "{workload:?} needed {overrides} overrides");
+    coverage
 }
 
 #[test]
@@ -38,10 +43,6 @@ fn the_log_keeps_its_promises_and_the_runs_reach_its_rare_branches() {
 fn the_members_keep_every_write_alone_and_under_the_log() {
     for (workload, seeds) in [(Workload::Store, 5_000), (Workload::Together, 600)] {
         let coverage = pass(workload, seeds);
-        // About one seed in 200 loses a disk before the new store's first election has reached all.
-        let overrides =
-            coverage.counts.get("overrides in a new store").copied().unwrap_or_default();
-        assert!(overrides <= seeds / 50, "the store needed {overrides} overrides");
         let doubts = coverage.counts.contains_key("takeovers with only disks to go by");
         assert!(doubts || matches!(workload, Workload::Store));
         for branch in [
@@ -66,6 +67,9 @@ fn members_that_keep_changing_keep_every_write() {
     let counts = pass(Workload::StoreChanging, 600).counts;
     assert!(counts["changes of members"] > 2_000);
     assert!(counts["retired machines that came back"] > 1_000);
+    let forgetful =
+        ["old disks", "wiped disks", "disks founded again", "flipped bits"].map(|it| counts[it]);
+    assert!(counts["rosters spared"] * 30 <= forgetful.iter().sum(), "{counts:?}");
 }
 
 #[test]

@@ -239,6 +239,27 @@ fn two_replaced_machines_give_no_floor_although_one_was_wiped() {
 }
 
 #[test]
+#[should_panic(expected = "known bug former-members-run-again")]
+fn nor_do_they_if_the_host_that_stayed_has_lost_its_settings_too() {
+    let ([a, b, c], store) = (HOSTS, &mut store(8, Members::THREE));
+    let backups = HOSTS.map(|id| store.quorum.back_up(id));
+    [c, b].into_iter().for_each(|id| finish(store, |it| replace(it, id)));
+    [c, b].into_iter().for_each(|id| store.quorum.bring_back(id, FOR_GOOD));
+    store.quorum.expect_loss();
+    for (id, backup) in HOSTS.into_iter().zip(backups) {
+        store.quorum.stop_regardless(id, Stop::PowerLoss, Disk::Old, ms(500));
+        store.quorum.put_back(backup);
+        store.quorum.forget_roster(id);
+    }
+    store.wait(A_WHILE);
+    assert_eq!(
+        store.quorum.status(a).unwrap().phase,
+        Phase::Asking,
+        "known bug former-members-run-again"
+    );
+}
+
+#[test]
 fn a_change_that_would_rest_on_a_stalled_disk_is_refused() {
     for (members, is_leaders) in
         [Members::THREE, Members::FIVE].map(|it| [(it, false), (it, true)]).concat()

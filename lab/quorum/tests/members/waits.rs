@@ -1,7 +1,7 @@
 //! The cases in which the store waits, and the orders that end each wait.
 
 use picket_consensus::{Damage, Order};
-use picket_kv::{Response, Waiting};
+use picket_kv::{MemberId, Response, Waiting};
 use picket_quorum::{Disk, Stop, ms};
 
 use crate::fixture::{A_WHILE, FOR_GOOD, in_every_order, put};
@@ -163,4 +163,24 @@ fn the_wait_for_two_disks_ends_when_they_are_back() {
         }
         assert!(store.time_to_commit(other, ms(10_000)).is_some(), "known bug store 5");
     });
+}
+
+#[test]
+#[should_panic(expected = "known bug new-store-waits-for-an-override")]
+fn a_new_store_outlasts_one_wiped_disk_beside_one_that_was_never_written() {
+    let ([wiped, _, unwritten], mut quorum) =
+        (MemberId::ALL, picket_quorum::Quorum::new(0, |_, _| {}));
+    let founding = quorum.back_up(unwritten);
+    quorum.hang_disk(unwritten, ms(1_000));
+    quorum.run_until(ms(500)).unwrap();
+    quorum.add_load(wiped);
+    quorum.run_until(ms(600)).unwrap();
+    assert_eq!(quorum.commits(), 1);
+    quorum.stop(unwritten, Stop::PowerLoss, Disk::Sound, ms(500));
+    // None of the writes that hung reaches its disk.
+    quorum.put_back(founding);
+    quorum.stop(wiped, Stop::PowerLoss, Disk::Wiped, ms(500));
+    quorum.run_until(ms(5_000)).unwrap();
+    assert!(quorum.is_healthy());
+    assert!(!quorum.marks.contains_key("overrides"), "known bug new-store-waits-for-an-override");
 }
