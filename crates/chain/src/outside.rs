@@ -78,22 +78,32 @@ impl Outside {
 
     /// The channels whose addresses `tx` pays, whether or not they are still opening.
     pub fn paid_by(&self, tx: &Transaction) -> Result<Vec<(ChannelKey, OutPoint)>> {
-        let txid = tx.compute_txid();
-        if let Some(known) = self.handed(&txid) {
+        if let Some(known) = self.handed(&tx.compute_txid()) {
             return Ok(known.channels.clone());
         }
-        let offers = self.offers.values().map(|(offer, _)| (&offer.output.script_pubkey, offer));
-        let (offers, mut paid) = (HashMap::<_, _>::from_iter(offers), Vec::new());
-        for (vout, output) in (0..).zip(&tx.output) {
-            let Some(offer) = offers.get(&output.script_pubkey) else { continue };
-            let due = offer.output.value.to_sat();
-            ensure!(*output == offer.output, "output {vout} must pay exactly {due} sat");
-            let is_first = paid.iter().all(|(key, _)| *key != offer.key);
-            ensure!(is_first, "output {vout} pays a channel's address a second time");
-            paid.push((offer.key, OutPoint::new(txid, vout)));
-        }
+        let (paid, faults) = self.judge(tx);
+        ensure!(faults.is_empty(), faults.join(", and "));
         ensure!(!paid.is_empty(), "the transaction pays no channel that is opened by PSBT");
         Ok(paid)
+    }
+
+    /// The channels that `tx` pays rightly, and what is wrong with its other outputs to offered addresses.
+    pub fn judge(&self, tx: &Transaction) -> (Vec<(ChannelKey, OutPoint)>, Vec<String>) {
+        let offers = self.offers.values().map(|(offer, _)| (&offer.output.script_pubkey, offer));
+        let (offers, txid) = (HashMap::<_, _>::from_iter(offers), tx.compute_txid());
+        let (mut paid, mut faults) = (Vec::new(), Vec::new());
+        for (vout, output) in (0..).zip(&tx.output) {
+            let Some(offer) = offers.get(&output.script_pubkey) else { continue };
+            if *output != offer.output {
+                let due = offer.output.value.to_sat();
+                faults.push(format!("output {vout} must pay exactly {due} sat"));
+            } else if paid.iter().any(|(key, _)| *key == offer.key) {
+                faults.push(format!("output {vout} pays a channel's address a second time"));
+            } else {
+                paid.push((offer.key, OutPoint::new(txid, vout)));
+            }
+        }
+        (paid, faults)
     }
 
     /// Refuses an offer's address for a withdrawal or a close, which no commitment would spend.

@@ -52,8 +52,9 @@ impl Running {
             tx.output.iter().any(|it| offered.contains(&it.script_pubkey))
                 && state.outside.handed(&tx.compute_txid()).is_none()
         });
-        let paid = unhanded.filter_map(|tx| Some((tx.clone(), state.outside.paid_by(tx).ok()?)));
-        let paid = Vec::from_iter(paid);
+        // It is too late to refuse it for a wrong output.
+        let paid = unhanded.map(|tx| (tx.clone(), state.outside.judge(tx).0));
+        let paid = Vec::from_iter(paid.filter(|(_, channels)| !channels.is_empty()));
         drop(state);
         for (tx, channels) in paid {
             warn!(txid = %tx.compute_txid(), "a funding has confirmed before `picket fund`");

@@ -1,6 +1,6 @@
 //! An outside wallet broadcasts a funding, which confirms before its channel has a commitment.
 
-use bitcoin::{Amount, OutPoint};
+use bitcoin::{Amount, OutPoint, Script, TxOut};
 use picket_simchain::faucet;
 
 use crate::world::{CAPACITY, DEPOSIT, PEER, US, World};
@@ -52,4 +52,17 @@ fn a_funding_that_confirms_and_is_never_handed_opens_its_channel() {
     world.mine(1);
     world.until("its place", |world| world.channel(US).scid().is_some());
     assert_eq!(world.hosts[US].funded, None);
+}
+
+#[test]
+fn a_wrong_output_of_a_funding_that_has_confirmed_does_not_cost_the_right_one() {
+    let mut world = World::new(false);
+    let output =
+        TxOut { value: Amount::from_sat(CAPACITY), script_pubkey: Script::new().to_p2wsh() };
+    world.offer_address(US, output.clone());
+    let short = TxOut { value: output.value / 2, ..output.clone() };
+    let tx = faucet::transaction(vec![short, output.clone(), output]);
+    world.chain.mine_with(vec![tx.clone()]).unwrap();
+    world.mine(0);
+    assert_eq!(world.hosts[US].funded, Some(Ok(OutPoint::new(tx.compute_txid(), 1))));
 }

@@ -202,7 +202,18 @@ impl Funder for Ties {
             }
         }
         let publishes = step == Step::Finalize && offer.as_ref().is_none_or(|it| it.publishes);
+        // Only one that had confirmed was taken with any.
+        let (_, faults) = chain.with_state(|it| it.outside().judge(&tx));
         self.take_step(tx, &channels, step, publishes, consent)?;
+        if !faults.is_empty() {
+            return Err(refused(self.committed(async {
+                format!(
+                    "the transaction has confirmed, and the channels that it pays rightly open. But \
+                     {}, so the node cannot get those coins back",
+                    faults.join(", and ")
+                )
+            })?));
+        }
         if let Some((ticket, offer)) = ticket.zip(offer).filter(|_| step == Step::Verify) {
             chain.offer(ticket, Offer { verified: Some(txid), ..offer }).map_err(refused)?;
         }
