@@ -56,10 +56,9 @@ impl Handle {
 impl Running {
     /// Ends the close of a channel whose move is undone. What is unclaimed is LND's to claim.
     pub(super) fn give_back(&mut self, key: ChannelKey) {
-        let state = self.journal.state();
-        let close = self.unswept_of_arrival(&state, key).and(state.closes.get(&key)).cloned();
-        drop(state);
-        if let Some(mut close) = close {
+        // A shard drops a closed channel only once it is resolved.
+        let close = self.journal.state().closes.get(&key).cloned();
+        if let Some(mut close) = close.filter(|it| !it.is_resolved) {
             (close.progress.limbo, close.is_resolved) = (Amount::ZERO, true);
             self.journal.record(Record::Progressed(key, close));
         }

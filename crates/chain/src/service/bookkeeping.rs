@@ -111,6 +111,12 @@ impl Running {
         let state = self.journal.state();
         let is_lost = state.is_overdue(key) || is_last && !state.is_funded(key);
         let is_unowned = self.closes.is_unowned(key);
+        if !state.trails.contains_key(&key) && self.unswept_of_arrival(&state, key).is_some() {
+            // A reorganisation has undone the cheat. The channel may have gone live, and be open.
+            drop(state);
+            self.settle(key, BTreeMap::new());
+            return None;
+        }
         let enforcer = self.closes.enforcer(key).filter(|_| state.books.is_open)?;
         let (mut items, unswept) = match state.trails.get(&key) {
             Some(trail) => {
@@ -128,9 +134,16 @@ impl Running {
         };
         let worth_msat = msat(enforcer.channel().worth());
         // Going live books every channel's opening balance, and this one is then taken back.
-        items.extend(is_unowned.then_some((Kind::OpeningBalance, worth_msat)));
-        let before = state.books.settled.get(&key).cloned().unwrap_or_default();
+        let is_arrival = is_unowned && unswept.is_some();
+        items.extend(is_arrival.then_some((Kind::OpeningBalance, worth_msat)));
         drop(state);
+        self.settle(key, items);
+        Some((unswept?, worth_msat))
+    }
+
+    /// Books whatever makes a channel's lines add up to `items`.
+    fn settle(&self, key: ChannelKey, items: BTreeMap<Kind, i64>) {
+        let before = self.journal.state().books.settled.get(&key).cloned().unwrap_or_default();
         if items != before {
             let kinds: BTreeSet<_> = items.keys().chain(before.keys()).collect();
             let of = |items: &BTreeMap<Kind, i64>, kind| items.get(kind).copied().unwrap_or(0);
@@ -139,7 +152,6 @@ impl Running {
             let lines = self.close_lines(key, changes);
             self.journal.book(Record::Books(Step::Settled(key, items)), lines);
         }
-        Some((unswept?, worth_msat))
     }
 
     fn close_lines(
@@ -162,8 +174,18 @@ impl Running {
     /// The last lines of a channel that is about to be forgotten: what was given up.
     pub(super) fn write_off(&mut self, key: ChannelKey) -> Vec<Booking> {
         let unswept = self.book_close(key, true).map_or(0, |(unswept, _)| msat(unswept));
-        let unswept = self.unswept_of_arrival(&self.journal.state(), key).unwrap_or(unswept);
-        self.close_lines(key, [(Kind::Dust, -unswept)].into_iter())
+        let state = self.journal.state();
+        let changes = match self.unswept_of_arrival(&state, key) {
+            None => vec![(Kind::Dust, -unswept)],
+            // Its move is undone, so that is not lost, but LND's again.
+            Some(unswept) => {
+                let penalty = state.books.settled[&key].get(&Kind::Penalty).copied();
+                let penalty = penalty.unwrap_or(0).min(unswept);
+                vec![(Kind::Penalty, -penalty), (Kind::OpeningBalance, penalty - unswept)]
+            }
+        };
+        drop(state);
+        self.close_lines(key, changes.into_iter())
     }
 
     /// What the books have of a channel that was enforced while it was moving in.

@@ -2,6 +2,7 @@
 //! The lab's tests repeat the flows against LDK.
 
 mod adversary;
+mod arrivals;
 mod books;
 mod closes;
 mod conditions;

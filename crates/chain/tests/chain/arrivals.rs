@@ -1,0 +1,63 @@
+//! The books of a cheat on a channel that is moving in.
+
+use picket_channel::Channel;
+use picket_history::{Booking, Kind};
+use picket_onchain::ToChain;
+
+use crate::host::KEY;
+use crate::world::{PEER, US, World};
+
+/// The peer's host only guards the channel, which is returned, and our revoked commitment has confirmed.
+fn cheated() -> (World, Channel) {
+    let mut world = World::open(false);
+    let revoked = world.commitment_of(US);
+    world.pay(US, 300_000);
+    world.hosts[US].crash();
+    let host = &mut world.hosts[PEER];
+    let channel = host.channel.take().unwrap();
+    ToChain::introduce_arrival(&channel).into_iter().for_each(|it| host.service().send(it));
+    world.chain.mine_with(vec![revoked]).unwrap();
+    world.mine(0);
+    assert!(booked(&world, Kind::OpeningBalance) > 0 && booked(&world, Kind::Penalty) > 0);
+    (world, channel)
+}
+
+fn booked(world: &World, kind: Kind) -> i64 {
+    let change = |booking: &Booking| match booking {
+        Booking::Line(line) if line.kind == kind => line.change_msat,
+        _ => 0,
+    };
+    world.hosts[PEER].ties.bookings.lock().iter().map(change).sum()
+}
+
+#[test]
+fn a_cheat_that_a_reorganisation_undoes_leaves_the_books() {
+    for has_gone_live in [false, true] {
+        let (mut world, channel) = cheated();
+        if has_gone_live {
+            world.hosts[PEER].crash();
+        }
+        world.chain.reorg(1, Vec::new()).unwrap();
+        world.chain.clear_mempool().unwrap();
+        if has_gone_live {
+            world.hosts[PEER].channel = Some(channel);
+            world.hosts[PEER].take_over();
+        }
+        world.mine(0);
+        assert_eq!([Kind::OpeningBalance, Kind::Penalty].map(|it| booked(&world, it)), [0, 0]);
+        if !has_gone_live {
+            world.hosts[PEER].service().send(ToChain::Forget(KEY));
+            world.hosts[PEER].service().wait_for_review();
+            assert!(world.hosts[PEER].closes()[&KEY].is_resolved);
+        }
+    }
+}
+
+#[test]
+fn a_move_that_is_undone_before_its_penalty_confirms_books_no_loss() {
+    let (world, _) = cheated();
+    world.hosts[PEER].service().send(ToChain::Forget(KEY));
+    world.hosts[PEER].service().wait_for_review();
+    let kinds = [Kind::OpeningBalance, Kind::Penalty, Kind::Dust];
+    assert_eq!(kinds.map(|it| booked(&world, it)), [0; 3]);
+}
