@@ -8,7 +8,7 @@ Rank 3. Fixed.
 
 **Cause.** The command did not look at what the newcomer's program reads.
 
-**Fix.** It waits, and says why, until the newcomer reads all that every running member reads. That also covers a level that is raised meanwhile.
+**Fix.** It waits, and says why, until the newcomer reads all that every running member reads. The first form had [two gaps](assayer-3.md).
 
 **Test.** `a_newcomer_is_awaited_until_it_reads_what_every_member_that_runs_reads` tests the rule alone. The tester's script shows it on a cluster.
 

@@ -12,4 +12,4 @@ Rank 2. Fixed.
 
 **Test.** `a_page_skips_no_payment_that_is_in_flight_while_a_later_one_ends`, seen to fail.
 
-**Cost.** None.
+**Cost.** LND's payments are listed only once its move is live.

@@ -110,6 +110,7 @@ impl<'a> Changer<'a> {
             let after = MemberConfig { machines: after, ..self.member.clone() };
             self.await_newcomers(&after, &seats)?;
             self.await_links(&after, &ids)?;
+            self.await_newcomers(&after, &seats)?;
             // The machine that was gone may have returned meanwhile.
             let all = self.runtime.block_on(picket_store::reports(&self.member, &self.client));
             self.ensure_spare(&ids, &all)?;
@@ -227,14 +228,18 @@ impl<'a> Changer<'a> {
     /// A mistyped address must not cost the cluster a member.
     fn await_newcomers(&self, after: &MemberConfig, seats: &[Seat]) -> Result<()> {
         let client = Client::new(&after.tls()?);
-        let members = Vec::from_iter(self.survey().into_iter().filter_map(|(_, it)| it.ok()));
         let obstacle = |Seat { machine: Machine { id, address, .. }, generation }: &Seat| {
             let why = match self.runtime.block_on(picket_store::report_at(after, &client, address))
             {
                 Ok(report) if report.generation != *generation => {
                     ", in place of the old one".into()
                 }
-                Ok(report) => format!(", which {}", unfitness(&report, &members)?),
+                Ok(report) => {
+                    // It may answer at the old machine's address, and the others may have been upgraded.
+                    let others = self.survey().into_iter().filter(|(other, _)| other != id);
+                    let others = Vec::from_iter(others.filter_map(|(_, it)| it.ok()));
+                    format!(", which {}", unfitness(&report, &others)?)
+                }
                 Err(error) => format!(": {error}"),
             };
             Some(format!("the new {id}{why}"))

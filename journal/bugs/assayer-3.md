@@ -1,0 +1,15 @@
+# assayer 3: a newcomer on the old release is still taken
+
+Rank 3. Fixed. It is what the first fix of [curator 4](curator-4.md) left.
+
+**Found** by an independent tester, a model.
+
+**Showed** if the upgrade was finished while `picket members replace` waited, and if the command was run again for a host that was rebuilt at its own address.
+
+**Cause.** The members were asked once, before the wait. The newcomer then counted as one of them.
+
+**Fix.** They are asked at each look, without that seat, and once more after the wait for the links.
+
+**Test.** None in CI beyond that of the rule. The tester's two scripts show it on a cluster.
+
+**Cost.** None.
