@@ -21,6 +21,17 @@ Those waves fall 29.6 s and 50.1 s after the takeover, and the workloads' faults
 
 **Test.** `a_resumed_session_is_sent_our_update_only_if_it_may_lack_it` and `the_rest_of_a_peer_that_cannot_be_dialled_waits_for_no_other_record`.
 
+Ten runs of `zones-proxy` at `704a5c71` then all passed, two at a time on 16 cores each of an idle machine:
+
+| Fault | Added wait, p50 | p99 | Connections ended, of 3,250 |
+|---|---|---|---|
+| A crash | 0.29 to 0.35 | 0.75 to 0.93 | 17 to 40 |
+| A handover | 0.20 to 0.27 | 0.53 to 0.69 | 0 to 3 |
+| A pause | 0.50 to 0.69 | 0.87 to 1.42, and once 2.33 | 14 to 60, and once 656 |
+
+The 656 were not traced. The slowest of them ended 1.1 s after the fault, which is when peers at an entry that is still dark are dialled through another. Twelve earlier runs, three at a time, were all invalid for starting payments late, and eight of them missed a limit.
+`zones` was not run again.
+
 **Cost.** One more record for each connection, and up to one more commit for each message of such a peer. A resumed peer learns of a changed alias or address from gossip, and no longer also directly.
 
 **Wrong guesses.** Flapping paths, and checkpoints. Neither showed in the trace.

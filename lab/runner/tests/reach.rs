@@ -251,8 +251,12 @@ fn with_quiet_callers(hosts: &str, peers: usize) -> Scenario {
     }
     let scenario = with_layout(hosts, setup);
     scenario.pay(0, 1, 10_000);
-    // Time for the last revocations.
-    std::thread::sleep(Duration::from_secs(1));
+    scenario.eventually("the last revocations", || {
+        let is_done = scenario.swarm.channels().iter().all(|it| it.pending_htlcs == 0);
+        // Time for the answer to a message that is on its way.
+        std::thread::sleep(Duration::from_secs(1));
+        (is_done && scenario.testbed.resting_sessions() == peers).then_some(())
+    });
     scenario
 }
 

@@ -24,7 +24,7 @@ const TARGETS: [&str; 8] = [
 /// Their targets are for hosts of [`BACKLOG_CORES`].
 const BACKLOGS: [&str; 3] = ["freeze-16000", "freeze-even", "backlog"];
 const BACKLOG_CORES: u16 = 4;
-const ZONES: [&str; 10] = [
+const ZONES: [&str; 12] = [
     "zones",
     "zones-slow-move",
     "zones-no-move",
@@ -32,8 +32,10 @@ const ZONES: [&str; 10] = [
     "zones-proxy",
     "zones-proxy-loss",
     "zones-proxy-standby-loss",
+    "zones-proxy-two-losses",
     "zones-own-loss",
     "zones-own-standby-loss",
+    "zones-own-two-losses",
     "two-at-once",
 ];
 const OTHERS: [&str; 8] =

@@ -2,7 +2,7 @@
 
 mod zones;
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use picket_lab::{
     Measure, Node, Options, Report, Scenario, Setup, Workload, executable, run, run_beside,
@@ -36,9 +36,11 @@ fn between_pings<T>(scenario: &Scenario, peers: usize, strike: impl FnOnce() -> 
     hold(true);
     // Time for the last revocations, and for a new standby to load.
     std::thread::sleep(Duration::from_secs(3));
-    scenario.eventually("every session to rest", || {
-        (scenario.testbed.resting_sessions() == peers).then_some(())
-    });
+    let deadline = Instant::now() + Duration::from_secs(2);
+    while scenario.testbed.resting_sessions() != peers {
+        assert!(Instant::now() < deadline, "a session does not come to rest");
+        std::thread::sleep(Duration::from_millis(20));
+    }
     let struck = strike();
     hold(false);
     struck

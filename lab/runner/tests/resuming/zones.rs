@@ -93,6 +93,7 @@ fn peers_that_call_every_host_at_once_are_spread_over_them() {
         let scenario = Scenario::start(setup);
         let entries = scenario.testbed.entries();
         let counts = Host::ALL.map(|host| entries.values().filter(|it| **it == host).count());
+        assert_eq!(counts.iter().sum::<usize>(), 36);
         assert!(counts.iter().all(|count| *count <= 24), "{counts:?}");
     });
 }
