@@ -81,6 +81,7 @@ fn the_seeds_that_once_failed_pass() {
         (StoreOfFive, 8_006_372),
         (StoreChanging, 7_009_714),
         (StoreChanging, 8_001_382),
+        (StoreChanging, 8_075_417),
         (StoreLasting, 8_017_717),
     ] {
         picket_sim::run(workload, seed..seed + 1).unwrap();

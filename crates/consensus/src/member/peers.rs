@@ -117,6 +117,8 @@ impl Member {
                 self.compare_reigns(peer, origin);
                 self.handle_report(peer, report, word);
             }
+            // Nobody would ask for that part again.
+            Body::NextPart if !self.works_with(peer) => self.void_acknowledgements(peer),
             _ if !self.works_with(peer) => {}
             Body::Raft(message) => {
                 if let Some(message) = message.unpack(peer, self.id())
