@@ -61,6 +61,6 @@ on the default settings, at 60 payments a second and cut in steps to 1 Mbit/s, n
 
 **Cost.** A cluster whose links all need over 2 s for one write has an election, and sends that write again, every ten minutes at most.
 
-**Left.** The lease that is waited out can be [8 s](stack-2.md). A second thin leader within ten minutes is not given up.
+**Left.** The lease that is waited out can be 5 s. A second thin leader within ten minutes is not given up.
 
 **Test.** `a_leader_with_a_thin_link_holds_the_others_up_for_under_three_seconds` in `lab/quorum`, whose case was seen to fail. `a_second_leader_with_a_thin_link_is_given_up_as_soon` is expected to fail.

@@ -15,9 +15,6 @@ use std::time::Duration;
 
 use crate::Error;
 
-/// Commits that keep taking seconds get up to this. A successor on mended disks still has 2 s of its 10.
-const CRAWLING_LEASE: Duration = Duration::from_secs(8);
-
 /// The lease's timings. Every host must use the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Timings {
@@ -25,7 +22,7 @@ pub struct Timings {
     pub lease: Duration,
     /// Its length for a while after a renewal has come late, since that host may pause again.
     pub wary_lease: Duration,
-    /// The longest that the lease grows on a slow store, unless commits keep taking over a quarter of it.
+    /// The longest that the lease grows on a slow store.
     pub longest_lease: Duration,
     /// How often an idle holder renews.
     pub renew: Duration,
@@ -107,11 +104,9 @@ impl Timings {
         (2 * self.resend).max(Duration::from_millis(48))
     }
 
-    /// The lease that keeps the gate open for the time of these `commits`, on a store whose commits
-    /// keep taking at least `steady`.
-    pub(crate) fn lease_for(&self, commits: Duration, steady: Duration) -> Duration {
-        let longest = (4 * steady).min(CRAWLING_LEASE).max(self.longest_lease);
-        (commits + self.park_ahead).clamp(self.lease, longest)
+    /// The lease that keeps the gate open for the time of these `commits`.
+    pub(crate) fn lease_for(&self, commits: Duration) -> Duration {
+        (commits + self.park_ahead).clamp(self.lease, self.longest_lease)
     }
 
     /// Checks the timings against each other.

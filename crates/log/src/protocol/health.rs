@@ -25,6 +25,9 @@ const CROWDED_WRITES: u32 = 2;
 /// A first slow commit that takes longer is a stall, or more than the next lease could cover.
 const LONGEST_SYNC: Duration = Duration::from_millis(600);
 
+/// So many commits in a row that each take this long are no stalls.
+const CRAWLING: (u32, Duration) = (3, Duration::from_millis(1_500));
+
 #[derive(Default)]
 pub(super) struct Health {
     /// The slowest recent commit, faded to the time of the last one.
@@ -36,6 +39,8 @@ pub(super) struct Health {
     last_at: Time,
     /// How many of the next writes may wait for two syncs.
     crowded_writes: u32,
+    /// How many commits in a row have been [`CRAWLING`].
+    crawled: u32,
 }
 
 impl Health {
@@ -44,7 +49,8 @@ impl Health {
     pub fn inherited(took: Duration, now: Time) -> Self {
         let (expected, likely, last_took, steady) = (took, took, took, took);
         let crowded_writes = if took.is_zero() { 0 } else { CROWDED_WRITES };
-        Self { expected, likely, last_took, steady, last_at: now, crowded_writes }
+        let crawled = if took >= CRAWLING.1 { CRAWLING.0 - 1 } else { 0 };
+        Self { expected, likely, last_took, steady, last_at: now, crowded_writes, crawled }
     }
 
     /// A write that was first sent at `sent` has committed.
@@ -56,6 +62,7 @@ impl Health {
         let faded = self.expected.mul_f64(fading);
         self.likely = took.min(LARGEST_SURPRISE.max(4 * faded).max(self.last_took));
         (self.steady, self.last_took, self.last_at) = (took.min(self.last_took), took, now);
+        self.crawled = if took >= CRAWLING.1 { self.crawled.saturating_add(1) } else { 0 };
         if self.crowded_writes > 0 && (SLOW_COMMIT..=self.expected * 5 / 2).contains(&took) {
             self.crowded_writes -= 1;
             self.expected = faded.max(self.likely.min(self.expected));
@@ -75,6 +82,10 @@ impl Health {
     /// What the next term must outlast: its own commit and the next, with one more to spare.
     pub fn term(&self) -> Duration {
         (3 + self.crowded_writes) * self.expected
+    }
+
+    pub fn crawls(&self) -> bool {
+        self.crawled >= CRAWLING.0
     }
 
     pub fn is_slow(&self) -> bool {

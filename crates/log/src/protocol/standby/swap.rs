@@ -113,8 +113,7 @@ impl Standby {
         // On a store that the last holder found slow, the usual length would not outlast the swap
         // and the first write.
         let length = previous.map_or(timings.lease, Head::lease);
-        let length =
-            timings.lease_for(2 * two_syncs(pace), pace).max(length.min(timings.longest_lease));
+        let length = timings.lease_for(2 * two_syncs(pace)).max(length.min(timings.longest_lease));
         let term = Term::new(now, now + length);
         // Only a probe shows that the store is slow still.
         let copied_after = self.probes.quickest.map_or(Duration::ZERO, |_| two_syncs(pace));
