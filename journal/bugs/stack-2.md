@@ -24,5 +24,5 @@ its copies back for most of a lease from the last answer, and commits return to 
 **Test.** `a_payment_settles_within_sixteen_syncs_of_2_s` in `lab/sim`. Without the fix its runs took over 25.
 `a_payment_settles_within_sixteen_syncs_of_3_s` and `the_gate_opens_although_each_commit_takes_three_syncs_of_2_s` are expected to fail.
 
-On the real programs, a twentieth of `slow-disks.toml` ran with syncs of 2 s on every disk for 50 s. Under 0.7.0 nothing settled throughout. Now the longest gap was 14.3 s,
-with no takeover and no failed payment. That is one run each on a busy machine, and in the second the lab started payments late.
+On the real programs, a twentieth of `slow-disks.toml` ran with syncs of 2 s on every disk for 50 s. Under 0.7.0 nothing settled throughout. Now the longest gap was 14.2 s,
+with no takeover and no failed payment. That is one run each, on a busy machine.
