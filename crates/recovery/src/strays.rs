@@ -3,14 +3,16 @@
 //! Most were never funded. Of the others, the node can sweep its balance once a close is in a block,
 //! which takes no state and so cannot act on an old one.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Error, Result, ensure};
 use bitcoin::{Amount, Block, BlockHash, FeeRate, Script, Transaction};
 use picket_chain::Rpc;
-use picket_channel::{Height, Keys};
+use picket_channel::{ChannelKey, Height, Keys, Msat, Side};
 use picket_onchain::deadlines::{FINAL, FUNDING, REORG};
 
-use crate::ChannelList;
 use crate::sweeper::Sweeper;
+use crate::{ChannelList, Listed};
 
 /// Follows the chain for such channels.
 pub struct Strays<'a> {
@@ -24,6 +26,8 @@ pub struct Strays<'a> {
     last: Option<BlockHash>,
     /// What concerned the channels, so that a reorganisation need not go back to the first block.
     found: Vec<(Height, Transaction)>,
+    /// For each funded one, whether it can hold anything of ours.
+    matters: BTreeMap<ChannelKey, bool>,
 }
 
 /// What they hold.
@@ -43,7 +47,8 @@ impl<'a> Strays<'a> {
         let oldest = sinces.filter(|since| tip < since.plus(FUNDING)).fold(tip, Ord::min);
         let first = Height(oldest.0.saturating_sub(FINAL).max(1));
         let sweeper = Sweeper::new(list, keys, to);
-        Strays { list, keys, to, sweeper, first, next: first, last: None, found: Vec::new() }
+        let (last, found, matters) = Default::default();
+        Strays { list, keys, to, sweeper, first, next: first, last, found, matters }
     }
 
     /// Reads up to `tip`, which `source` must have. After an error it goes on where it stopped.
@@ -63,7 +68,24 @@ impl<'a> Strays<'a> {
             };
             (self.next, self.last) = (Height(height + 1), Some(hash));
         }
+        for key in self.sweeper.open_channels() {
+            let Listed { since, terms, .. } = &*self.list.channels[&key];
+            let starts_empty =
+                terms.funder == Side::Remote && terms.pushed == Msat::ZERO && !terms.is_zero_conf();
+            if starts_empty
+                && !self.matters.contains_key(&key)
+                && let Some((_, depth)) = source.depth(&[terms.funding])?
+            {
+                // One that confirmed after it was given up has never been used.
+                let is_late = since.0 > 0 && since.plus(FUNDING).plus(depth) <= tip.plus(1);
+                self.matters.insert(key, !is_late);
+            }
+        }
         Ok(())
+    }
+
+    fn open(&self) -> impl Iterator<Item = ChannelKey> {
+        self.sweeper.open_channels().filter(|key| self.matters.get(key) != Some(&false))
     }
 
     fn connect(&mut self, height: Height, block: Block) -> Result<BlockHash> {
@@ -82,7 +104,7 @@ impl<'a> Strays<'a> {
 
     /// What the blocks that were read show.
     pub fn held(&self) -> Held {
-        Held { open: self.sweeper.open_channels().count(), unswept: self.sweeper.sweepable() }
+        Held { open: self.open().count(), unswept: self.sweeper.sweepable() }
     }
 
     /// The transactions that the block after `tip` may hold.
@@ -92,7 +114,7 @@ impl<'a> Strays<'a> {
 
     /// The funding output and the peer of each channel that is [open](Held::open).
     pub fn names(&self) -> Vec<String> {
-        let listed = self.sweeper.open_channels().map(|key| &self.list.channels[&key]);
+        let listed = self.open().map(|key| &self.list.channels[&key]);
         listed.map(|it| format!("{} with {}", it.terms.funding, it.peer)).collect()
     }
 }

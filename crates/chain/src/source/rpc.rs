@@ -273,7 +273,7 @@ impl Rpc {
     }
 
     /// Its tip, and the confirmations there of the first of `outputs` that is in a block and unspent.
-    pub(crate) fn depth(&self, outputs: &[OutPoint]) -> Result<Option<(BlockHash, u32)>> {
+    pub fn depth(&self, outputs: &[OutPoint]) -> Result<Option<(BlockHash, u32)>> {
         #[derive(Deserialize)]
         struct Coin {
             bestblock: BlockHash,
