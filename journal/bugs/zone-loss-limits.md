@@ -1,6 +1,6 @@
 # A lost host ends over 40% of the connections, and a workload stopped saying so
 
-Rank 3. Fixed for one loss. Two in a row end half.
+Rank 3. Fixed for one loss, though not in every run on a busy machine. Two in a row end half.
 
 **Found** by a model that read the history of the tests.
 
@@ -9,7 +9,7 @@ Rank 3. Fixed for one loss. Two in a row end half.
 **Cause.** A peer that knows every host's address keeps the connection that is greeted first. That was mostly the active's, which needs no hop between zones.
 
 **Fix.** A call at an entry that has more than its share waits 0.1 to 0.2 s, so that its twin elsewhere wins. At half size on a busy machine, the loss of the active's host ended 63.7% before and 33.7% after, in one run each.
-Three more runs at three tenths ended 34.4%, 34.7% and 48.9%. The last was at a load average of about 100, and is not explained. The median channel still waited about 22 s in each, since a payment has two ends.
+Three more runs at three tenths ended 34.4%, 34.7% and 48.9%. The last was at a load average of about 100, and is not explained. In another, a standby's loss ended only 11.5%, so there too the spread was uneven. The median channel still waited about 22 s in each, since a payment has two ends.
 A first version held back only channel peers, and changed nothing: a peer is a stranger when it calls to open its channel.
 
 **Test.** `peers_that_call_every_host_at_once_are_spread_over_them`, which had all 36 at one host.
