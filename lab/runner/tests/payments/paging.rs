@@ -27,8 +27,9 @@ fn a_page_skips_no_payment_that_is_in_flight_while_a_later_one_ends() {
         };
         let payers =
             Vec::from_iter([by_the_peer, at_once].iter().cycle().take(8).cloned().map(fail));
-        let mut seen = 0;
+        let (mut seen, began) = (0, std::time::Instant::now());
         while seen < PAYMENTS {
+            assert!(began.elapsed().as_secs() < 300, "only {seen} payments were made");
             let request = ListPaymentsRequest {
                 include_incomplete: true,
                 index_offset: seen,
