@@ -101,4 +101,22 @@ mod tests {
         fs::remove_file(member.note_of(&node)).unwrap();
         assert_eq!(member.missing_volume(&node), None);
     }
+
+    /// Two folders of another file system stand for the volume, and for a bind of what lies beneath it.
+    #[test]
+    #[should_panic(expected = "known bug assayer 2")]
+    fn a_bind_of_the_folder_beneath_a_volume_is_not_taken_for_that_volume() {
+        let folder = tempfile::tempdir().unwrap();
+        let [volume, beneath] = [(); 2].map(|()| tempfile::tempdir_in("/dev/shm").unwrap());
+        let hosts = [1, 2, 3].map(|n| [127, 0, 0, n].into());
+        let [config, ..] =
+            init::write(&init::Args::regtest(folder.path(), hosts, "http://127.0.0.1:1")).unwrap();
+        let (node, history) = (config.node_dir(), config.node_dir().join("history"));
+        fs::create_dir_all(&node).unwrap();
+        std::os::unix::fs::symlink(&volume, &history).unwrap();
+        config.member().await_volume(&node);
+        fs::remove_file(&history).unwrap();
+        std::os::unix::fs::symlink(&beneath, &history).unwrap();
+        assert!(config.member().missing_volume(&node).is_some(), "known bug assayer 2");
+    }
 }
