@@ -98,7 +98,7 @@ impl Tunnel {
             access: Default::default(),
             aliases: Aliases::new(options.own),
             outbound: Default::default(),
-            receipts: from_fn(|_| Receipts::new(Way::Outbound)),
+            receipts: from_fn(|_| Receipts::to_peers(options.layout)),
             inbound: VecDeque::new(),
             last_leg: LastLeg::new(SocketAddrV4::new(paths[0].inner, port)),
             is_behind: false,

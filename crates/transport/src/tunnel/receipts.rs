@@ -6,6 +6,7 @@
 use std::collections::HashMap;
 
 use etherparse::TcpHeaderSlice;
+use picket_entry::Layout;
 use picket_log::Time;
 
 use super::packets::{self, Ends, Way};
@@ -14,6 +15,7 @@ use super::waiting::MOST_PACKETS;
 /// The segments that have been sent since one was last acknowledged.
 pub(super) struct Receipts {
     way: Way,
+    counts_keepalives: bool,
     /// The first of each connection.
     awaited: HashMap<Ends, Sent>,
     /// Each connection's last bare ACK to a peer, which may be a keepalive.
@@ -47,7 +49,13 @@ impl Receipts {
     /// For the segments that go this `way`.
     pub fn new(way: Way) -> Self {
         let (awaited, asked, proven, awaited_since) = Default::default();
-        Self { way, awaited, asked, proven, awaited_since }
+        Self { way, counts_keepalives: false, awaited, asked, proven, awaited_since }
+    }
+
+    /// For the segments to peers. A quiet caller's answer to a keepalive keeps its fixed entry. It must
+    /// not keep a routed address, which would then serve nobody else.
+    pub fn to_peers(layout: Layout) -> Self {
+        Self { counts_keepalives: layout == Layout::Fixed, ..Self::new(Way::Outbound) }
     }
 
     pub fn handle_sent(&mut self, packet: &[u8], now: Time) -> Option<()> {
@@ -60,7 +68,7 @@ impl Receipts {
             self.awaited.insert(ends, sent);
         } else if packets::has_data(packet, &tcp) {
             self.awaited.entry(ends).or_insert(sent);
-        } else if matches!(self.way, Way::Outbound) {
+        } else if self.counts_keepalives {
             if self.asked.len() >= MOST_PACKETS {
                 self.asked.clear();
             }
@@ -136,7 +144,7 @@ mod tests {
 
     #[test]
     fn only_the_first_acknowledgement_of_what_left_here_is_a_receipt() {
-        let mut receipts = Receipts::new(Way::Outbound);
+        let mut receipts = Receipts::to_peers(Layout::Fixed);
         receipts.handle_sent(&packet(to(1, u32::MAX), b"add"), Time { ns: 1 });
         receipts.handle_sent(&packet(to(2, 0).ack(7), b""), Time { ns: 2 });
         let answers = [from(1, u32::MAX), from(2, 2), from(1, 2).rst(), from(1, 2), from(1, 2)];
@@ -148,7 +156,7 @@ mod tests {
     #[test]
     fn the_answer_to_a_keepalive_is_a_receipt_and_nothing_that_the_peer_sends_unasked() {
         let is_receipt = |ours: PacketBuilderStep<TcpHeader>, data: &[u8]| {
-            let mut receipts = Receipts::new(Way::Outbound);
+            let mut receipts = Receipts::to_peers(Layout::Fixed);
             receipts.handle_sent(&packet(ours, b""), Time { ns: 1 });
             assert_eq!(receipts.doubted_since(), None);
             [(); 2].map(|()| receipts.handle_answer(&packet(from(1, 5), data)))

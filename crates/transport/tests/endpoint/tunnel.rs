@@ -10,7 +10,9 @@ use parking_lot::Mutex;
 use picket_entry::{Defect, Layout, Options, Request};
 use picket_log::{Epoch, Filter, Gate, Gatekeeper, HolderId, Time};
 use picket_testbed::isolated;
-use picket_transport::tunnel::{Access, Key, Relay, RelayOptions, Tunnel, Voucher};
+use picket_transport::tunnel::{
+    Access, Key, Relay, RelayOptions, Tunnel, Voucher, inner_addresses,
+};
 use socket2::{Domain, Protocol, SockRef, Socket, TcpKeepalive, Type};
 
 use crate::filter::{leaves_after_waiting, nft, plug_in_peer};
@@ -77,7 +79,8 @@ impl Instance {
     /// Makes it a channel peer's.
     fn vouch_for(&self, connection: &Connection) -> Voucher {
         let Ok(SocketAddr::V4(peer)) = connection.ours.peer_addr() else { panic!() };
-        self.tunnel.vouch(SocketAddrV4::new(INNER, PORT), peer)
+        let Ok(SocketAddr::V4(own)) = connection.ours.local_addr() else { panic!() };
+        self.tunnel.vouch(own, peer)
     }
 
     fn behind(relay: &Relay, via: u8) -> Self {
@@ -100,8 +103,12 @@ impl Connection {
         Self::between(plug_in_peer())
     }
 
-    fn between([peers, spare]: [Socket; 2]) -> Self {
-        let listener = TcpListener::bind((INNER, PORT)).unwrap();
+    fn between(sockets: [Socket; 2]) -> Self {
+        Self::to(INNER, sockets)
+    }
+
+    fn to(inner: Ipv4Addr, [peers, spare]: [Socket; 2]) -> Self {
+        let listener = TcpListener::bind((inner, PORT)).unwrap();
         peers.connect_timeout(&SocketAddr::from((ADDRESS, PORT)).into(), PATIENCE).unwrap();
         let (ours, caller) = listener.accept().unwrap();
         assert_eq!(caller.ip(), PEERS_ADDRESS);
@@ -275,7 +282,26 @@ fn keep_alive(ours: &TcpStream) {
 
 /// As behind a proxy, where the host's own tests fail.
 #[test]
-fn a_quiet_caller_that_answers_keepalives_excuses_a_host_that_reaches_no_peer() {
+fn a_quiet_caller_that_answers_keepalives_excuses_a_fixed_entry_that_reaches_no_peer() {
+    on_a_host(|| {
+        let inner = inner_addresses(Layout::Fixed);
+        inner.iter().for_each(|it| drop(ip(&format!("address add {it} dev lo"))));
+        let (relay, active) = (start_relay(0), Instance::start_in(Layout::Fixed, 1));
+        active.join(&relay, 0, 0);
+        wait_until("it carries", || active.tunnel.view().carrying[0]);
+        let connection = Connection::to(inner[0], plug_in_peer());
+        let (_voucher, defect) =
+            (active.vouch_for(&connection), || active.tunnel.view().defects[0]);
+        active.tunnel.set_uplinks([true, false, false]);
+        wait_until("it counts as cut off", || defect() == Some(Defect::NoUplink));
+        keep_alive(&connection.ours);
+        wait_until("it is excused", || matches!(defect(), None | Some(Defect::CallersOnly)));
+    });
+}
+
+/// It may be a neighbour in the same cloud, and it keeps its connection when the address moves.
+#[test]
+fn such_a_caller_keeps_no_routed_address_there() {
     on_a_host(|| {
         let relay = start_relay(0);
         let (active, connection) = (Instance::behind(&relay, 0), Connection::open());
@@ -284,7 +310,8 @@ fn a_quiet_caller_that_answers_keepalives_excuses_a_host_that_reaches_no_peer() 
         active.tunnel.set_uplinks([true, false, false]);
         wait_until("it counts as cut off", || defect() == Some(Defect::NoUplink));
         keep_alive(&connection.ours);
-        wait_until("it is excused", || defect().is_none());
+        sleep(Duration::from_millis(2_500));
+        assert!(matches!(defect(), Some(Defect::NoUplink | Defect::Silent)), "{:?}", defect());
     });
 }
 
