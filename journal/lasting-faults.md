@@ -16,4 +16,4 @@ Placement and the verdicts are the production code. TCP and the store are not th
 
 ## What passes 10 s and the move
 
-The simulation allows 20 s more for [a move that fails in silence](bugs/silent-move.md). It once also did for a command that fails, and allowed 12 s for [two fixed entries that lose the active together](bugs/pair-outwaits-a-takeover.md).
+The simulation allows 20 s more for [a move that fails](bugs/silent-move.md). It once also allowed 12 s for [two fixed entries that lose the active together](bugs/pair-outwaits-a-takeover.md).

@@ -307,7 +307,6 @@ impl Links {
         let known = self.placement().or(has_heard_all.then(Placement::default));
         let kept = from_fn(|host| !self.is_lost(now, host));
         let stalled = self.links.each_ref().map(|link| link.has_stalled);
-        let failing = self.links.each_ref().map(|link| link.says(|it| it.is_move_failing));
 
         let Some(tenure) = &mut self.tenure else { return };
         if !tenure.is_leaving && tenure.gate.is_leaving() {
@@ -323,7 +322,7 @@ impl Links {
         let mut placement = Placement { version, asking: kept, ..Placement::default() };
         if self.options.layout != Layout::Fixed {
             let routed = tenure.routed.get_or_insert_with(|| Routed::inherit(now, known));
-            routed.decide(now, &fit, [stalled, failing]);
+            routed.decide(now, &fit, stalled);
             placement.asking = from_fn(|host| routed.wanted == Some(host));
             (placement.carrier, placement.is_moving) =
                 (routed.carrier, routed.moving_since.is_some());

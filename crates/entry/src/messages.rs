@@ -55,9 +55,6 @@ pub struct Answer {
     pub(crate) is_recalled: bool,
     pub(crate) is_stopping: bool,
     pub(crate) placement: Option<Placement>,
-    /// Whether its host asks for the routed address, and knows that to be in vain.
-    #[serde(deserialize_with = "false_if_missing")]
-    pub(crate) is_move_failing: bool,
 }
 
 /// An earlier release's message ends before the field.

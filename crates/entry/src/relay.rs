@@ -43,14 +43,13 @@ pub struct Relay {
     is_stopping: bool,
     /// The last word of this host's instance.
     expects_no_takeover: bool,
-    is_move_failing: bool,
 }
 
 impl Relay {
     /// The relay of host `own`. Alone for `cut_off_after`, it withdraws.
     pub fn new(id: RelayId, own: usize, cut_off_after: Duration) -> Self {
         let (fence, (active, heard, served, placement)) = (Fence::new(id), Default::default());
-        let [is_stopping, expects_no_takeover, is_move_failing] = [false; 3];
+        let [is_stopping, expects_no_takeover] = [false; 2];
         Self {
             own,
             cut_off_after,
@@ -61,7 +60,6 @@ impl Relay {
             placement,
             is_stopping,
             expects_no_takeover,
-            is_move_failing,
         }
     }
 
@@ -92,7 +90,6 @@ impl Relay {
         if host == self.own {
             self.expects_no_takeover = greeting.expects_no_takeover;
         }
-        self.is_move_failing &= self.request(now) == Request::Move;
         Answer {
             number: greeting.number,
             sent_ns: greeting.sent_ns,
@@ -103,13 +100,7 @@ impl Relay {
             is_recalled: self.fence.is_recalled(sender),
             is_stopping: self.is_stopping,
             placement: self.placement,
-            is_move_failing: self.is_move_failing,
         }
-    }
-
-    /// The command that should move the routed address here keeps failing.
-    pub fn handle_failing_move(&mut self) {
-        self.is_move_failing = true;
     }
 
     fn has_heard_active(&self, now: Time, within: Duration) -> bool {

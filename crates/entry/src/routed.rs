@@ -41,9 +41,6 @@ pub(crate) struct Routed {
     pub slow_moves: u64,
     asked: Time,
     patience: Duration,
-    /// The hosts that have given way early in this move. A command may fail and still work, so each
-    /// does that only once.
-    has_failed: [bool; HOSTS],
     /// When packets last left without a proof.
     pub spoke_first: Option<Time>,
     /// When a packet last arrived, or last could not be expected.
@@ -64,7 +61,6 @@ impl Routed {
             slow_moves: 0,
             asked: now,
             patience: FIRST_PATIENCE,
-            has_failed: [false; HOSTS],
             spoke_first: None,
             proven: now,
             moved: None,
@@ -90,8 +86,8 @@ impl Routed {
     }
 
     /// `fit` are the hosts that can serve, the best first. At those that have `stalled`, most
-    /// connections get nowhere. Those that are `failing` know that they do not get the address.
-    pub fn decide(&mut self, now: Time, fit: &[usize], [stalled, failing]: [[bool; HOSTS]; 2]) {
+    /// connections get nowhere.
+    pub fn decide(&mut self, now: Time, fit: &[usize], stalled: [bool; HOSTS]) {
         let Some(&best) = fit.first() else { return };
         let is_owed = self.passes_knocks() || self.carrier.is_some_and(|host| stalled[host]);
         self.is_gone |= is_owed && now >= self.proven + GONE;
@@ -103,20 +99,12 @@ impl Routed {
                 self.want(now, fit[(place + 1) % fit.len()]);
                 self.patience = LONGEST_PATIENCE.min(2 * self.patience);
             }
-            Some(place) if failing[fit[place]] && !self.has_failed[fit[place]] => {
-                self.has_failed[fit[place]] = true;
-                let mut in_turn = fit[place..].iter().chain(fit);
-                if let Some(&next) = in_turn.find(|&&host| !self.has_failed[host]) {
-                    self.want(now, next);
-                }
-            }
             Some(_) => {}
         }
         if present == self.wanted {
             self.slow_moves += u64::from(self.moving_since.is_some_and(|since| now > since + SLOW));
             self.moved = self.moving_since.map(|_| now).or(self.moved);
             (self.moving_since, self.patience) = (None, FIRST_PATIENCE);
-            self.has_failed = [false; HOSTS];
         } else {
             self.moving_since.get_or_insert(now);
         }

@@ -35,10 +35,8 @@ enum Fault {
     SourceCheck(usize),
     /// Its firewall drops the packets of the tunnel's device.
     DeadTunnel(usize),
-    /// Its command fails,
+    /// Its command fails, or the network ignores its request.
     FailingMove(usize),
-    /// or the network ignores its request.
-    SilentMove(usize),
     PowerLoss(usize),
     LostAddress,
 }
@@ -86,10 +84,7 @@ impl Cluster {
         self.faults.push((fault, self.zones.now));
         match fault {
             Fault::Link(from, to) => self.zones.is_cut[from][to] = true,
-            Fault::FailingMove(host) | Fault::SilentMove(host) => {
-                self.zones.hosts[host].move_ms = NEVER;
-                self.zones.hosts[host].reports_failure |= fault == Fault::FailingMove(host);
-            }
+            Fault::FailingMove(host) => self.zones.hosts[host].move_ms = NEVER,
             Fault::LostAddress => self.zones.address_at = None,
             Fault::PowerLoss(host) => {
                 if host == self.zones.active {
@@ -169,10 +164,10 @@ impl Cluster {
     }
 
     fn due_ms(&self) -> u64 {
-        // See `one_whose_move_fails_in_silence_gives_way_in_time`. Without tests, only such a move
+        // See `one_whose_move_fails_gives_way_in_time`. Without tests, only such a move
         // shows that nothing arrives at a host.
         let fails_in_silence = |host| {
-            self.has(Fault::SilentMove(host))
+            self.has(Fault::FailingMove(host))
                 || self.has(Fault::WayIn(host)) && !self.network.has_targets
         };
         let silent_ms = if (0..HOSTS).any(fails_in_silence) { SILENT_MOVE_MS } else { 0 };
@@ -276,7 +271,7 @@ fn fault(rng: &mut impl Rng, layout: Layout) -> Fault {
     let mut all =
         vec![Link(host, other), WayOut(host), WayIn(host), DeadTunnel(host), PowerLoss(host)];
     if layout != Layout::Fixed {
-        all.extend([SourceCheck(host), FailingMove(host), SilentMove(host), LostAddress]);
+        all.extend([SourceCheck(host), FailingMove(host), LostAddress]);
     }
     *all.choose(rng).unwrap()
 }

@@ -76,24 +76,10 @@ fn a_host_whose_mover_hangs_gives_way_to_the_next_and_the_wait_shows() {
     assert_eq!(zones.view().slow_moves, 1);
 }
 
-#[test]
-fn one_whose_command_fails_gives_way_at_once() {
-    let mut zones = Zones::settled(ROUTED, 0);
-    (zones.hosts[1].move_ms, zones.hosts[1].reports_failure) = (NEVER, true);
-    assert!(after_zone_loss(zones).ms_until(carries) <= 2_200);
-}
-
-#[test]
-fn commands_that_fail_and_still_work_get_there() {
-    let mut zones = Zones::settled(ROUTED, 0);
-    zones.hosts.iter_mut().for_each(|it| (it.move_ms, it.reports_failure) = (8_000, true));
-    assert!(after_zone_loss(zones).ms_until(carries) <= 9_200);
-}
-
 /// It looks like a slow network, which a shorter patience would never let finish.
 #[test]
 #[should_panic(expected = "known bug silent-move")]
-fn one_whose_move_fails_in_silence_gives_way_in_time() {
+fn one_whose_move_fails_gives_way_in_time() {
     let mut zones = Zones::settled(ROUTED, 0);
     zones.hosts[1].move_ms = NEVER;
     assert!(after_zone_loss(zones).ms_until(carries) <= 11_000, "known bug silent-move");

@@ -13,7 +13,6 @@ pub const ROUTED: Layout = Layout::Routed { is_translated: false };
 pub const TRANSLATED: Layout = Layout::Routed { is_translated: true };
 pub const NEVER: u64 = 1 << 30;
 const STEP_MS: u64 = 5;
-const FAILS_TWICE_MS: u64 = 1_000;
 const CUT_OFF_AFTER: Duration = Duration::from_secs(3);
 
 pub struct Zones {
@@ -41,8 +40,6 @@ pub struct Host {
     pub keeper: Option<Gatekeeper>,
     /// How long it must ask before it gets the address.
     pub move_ms: u64,
-    /// Whether it has a command for that, which says that it has failed.
-    pub reports_failure: bool,
     pub is_narrow: bool,
     /// Whether what it sends to peers is lost.
     pub is_mute: bool,
@@ -163,9 +160,6 @@ impl Zones {
         for (index, (request, host)) in self.requests().into_iter().zip(&mut self.hosts).enumerate()
         {
             host.asked_ms = if request == Request::Move { host.asked_ms + STEP_MS } else { 0 };
-            if host.reports_failure && host.asked_ms >= FAILS_TWICE_MS {
-                host.relay.iter_mut().for_each(Relay::handle_failing_move);
-            }
             if host.asked_ms == host.move_ms {
                 self.moves += usize::from(self.address_at.replace(index) != Some(index));
             }

@@ -21,17 +21,15 @@ const REPEATS_ONCE_PROVEN: u32 = 5;
 /// The wait after a command has failed. It doubles, up to the wait after one that has succeeded.
 const FIRST_RETRY: Duration = Duration::from_millis(500);
 const REPEAT_AFTER: Duration = Duration::from_secs(10);
-/// After so many failures in a row, another host should try.
-const FAILING_AFTER: u32 = 2;
 /// A longer line of output is logged in parts.
 const LINE_BYTES: u64 = 4_096;
 
 /// A packet may arrive after the first of the command's steps, so only a withdrawal stops it.
-pub async fn keep(mut command: Command, request: impl Fn() -> Request, on_failing: impl Fn()) {
+pub async fn keep(mut command: Command, request: impl Fn() -> Request) {
     loop {
         let work = async {
             until(|| request() == Request::Move).await;
-            repeat(&mut command, || request() == Request::Keep, &on_failing).await;
+            repeat(&mut command, || request() == Request::Keep).await;
         };
         during(|| request() != Request::Withdraw, work).await;
     }
@@ -53,8 +51,8 @@ async fn until(holds: impl Fn() -> bool) {
 }
 
 /// Ends once the command has succeeded, and a packet has proved the move.
-async fn repeat(command: &mut Command, is_proven: impl Fn() -> bool, on_failing: impl Fn()) {
-    let (mut retry, mut repeats, mut failures) = (FIRST_RETRY, 0, 0);
+async fn repeat(command: &mut Command, is_proven: impl Fn() -> bool) {
+    let (mut retry, mut repeats) = (FIRST_RETRY, 0);
     loop {
         if let Err(error) = run(command, &is_proven).await {
             repeats += u32::from(is_proven());
@@ -64,16 +62,10 @@ async fn repeat(command: &mut Command, is_proven: impl Fn() -> bool, on_failing:
                 );
             }
             tracing::error!("`entry.move_command` failed, and is tried again: {error:#}");
-            failures += 1;
-            if failures >= FAILING_AFTER {
-                on_failing();
-            }
             sleep(retry).await;
             retry = REPEAT_AFTER.min(2 * retry);
         } else if timeout(REPEAT_AFTER, until(&is_proven)).await.is_ok() {
             return;
-        } else {
-            failures = 0;
         }
     }
 }
@@ -128,7 +120,7 @@ mod tests {
         // As when the log's reader has gone.
         command.stdout(std::io::pipe().unwrap().1);
         select! {
-            () = keep(command, || if has("begun") { next } else { Request::Move }, || ()) => false,
+            () = keep(command, || if has("begun") { next } else { Request::Move }) => false,
             waited = timeout(Duration::from_secs(seconds), until(|| has("done"))) => waited.is_ok(),
         }
     }
@@ -142,19 +134,6 @@ mod tests {
     async fn one_that_fails_after_the_proof_is_repeated() {
         let script = "if [ -e begun ]; then touch done; fi; touch begun; false";
         assert!(finishes_within(10, script, Request::Keep).await);
-    }
-
-    #[tokio::test]
-    async fn the_second_failure_in_a_row_is_reported() {
-        let (folder, mut command) = (tempfile::tempdir().unwrap(), Command::new("sh"));
-        command.args(["-c", "echo >>runs; false"]).current_dir(folder.path());
-        let runs = std::cell::OnceCell::new();
-        let count = || std::fs::read(folder.path().join("runs")).unwrap().len();
-        select! {
-            () = keep(command, || Request::Move, || _ = runs.set(count())) => {}
-            _ = timeout(Duration::from_secs(20), until(|| runs.get().is_some())) => {}
-        }
-        assert_eq!(runs.get(), Some(&2));
     }
 
     #[tokio::test]

@@ -45,9 +45,7 @@ pub fn start(config: &Config, relay: &Arc<Relay>) -> Result<()> {
         command.args(arguments).env("PICKET_ENTRY_ADDRESS", address.to_string());
         command.env("PICKET_HOST", u8::from(config.host).to_string());
         command.env("PICKET_HOST_ADDRESS", config.ip(config.host).to_string());
-        tokio::spawn(async move {
-            move_command::keep(command, || relay.request(), || relay.note_failing_move()).await;
-        });
+        tokio::spawn(move_command::keep(command, move || relay.request()));
     }
     Ok(())
 }

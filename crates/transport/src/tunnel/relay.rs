@@ -147,11 +147,6 @@ impl Relay {
         self.shared.state.lock().rules.request(Time::now())
     }
 
-    /// As [`picket_entry::Relay::handle_failing_move`].
-    pub fn note_failing_move(&self) {
-        self.shared.state.lock().rules.handle_failing_move();
-    }
-
     /// As [`picket_entry::Relay::prepare_to_stop`].
     pub fn prepare_to_stop(&self) -> bool {
         self.shared.state.lock().rules.prepare_to_stop(Time::now())
