@@ -20,8 +20,8 @@ const TICK_MS: u64 = 250;
 const SHOWS_AFTER: Duration = Duration::from_millis(1_250);
 const PROMISED_MS: u64 = 10_000;
 const MOVE_MS: u64 = 1_000;
-/// A host whose move fails in silence gives way after this long.
-const SILENT_MOVE_MS: u64 = 20_000;
+/// A host whose move fails gives way after this long.
+const FAILED_MOVE_MS: u64 = 20_000;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Fault {
@@ -164,14 +164,14 @@ impl Cluster {
     }
 
     fn due_ms(&self) -> u64 {
-        // See `one_whose_move_fails_gives_way_in_time`. Without tests, only such a move
+        // See `one_whose_move_fails_gives_way_in_time`. Without tests, only a move
         // shows that nothing arrives at a host.
-        let fails_in_silence = |host| {
+        let fails_to_move = |host| {
             self.has(Fault::FailingMove(host))
                 || self.has(Fault::WayIn(host)) && !self.network.has_targets
         };
-        let silent_ms = if (0..HOSTS).any(fails_in_silence) { SILENT_MOVE_MS } else { 0 };
-        PROMISED_MS + silent_ms + if self.is_routed() { MOVE_MS } else { 0 }
+        let failed_ms = if (0..HOSTS).any(fails_to_move) { FAILED_MOVE_MS } else { 0 };
+        PROMISED_MS + failed_ms + if self.is_routed() { MOVE_MS } else { 0 }
     }
 
     fn run(&mut self, ms: u64) {
