@@ -42,6 +42,8 @@ The first two are no sign of a fix. They are excerpts, timed by the lab and not 
 **What bounds it.** In `interrupted.toml` the cut stops forwarding for 3.6 to 3.9 s. The last successor then needs 6.5 to 7.6 s for what is left, with every peer to reconnect.
 A further fault does not restart the clock, so no one part can be cut by enough. Nothing more was tried.
 
+One later run of `interrupted.toml`, on the lab's limits and a busy machine of 32 cores, took 11.6 s.
+
 **Why less evidence is no fix.** A cut's length is not known as it begins. A handover in a backlog costs the 2 to 3 s in which every peer reconnects, so handing over sooner than that loses as much on short cuts as it gains on long ones.
 In `interrupted.toml` it could also gain only the work of 1.5 s, since the crash comes 7.5 s into the clock whatever the node does: about 12.4 s for 13.9, by arithmetic. A build with two tests was made, and found no quiet machine.
 No design keeps 10 s for any number of faults, since five takeovers 2 s apart leave no time for a payment. Only resuming connections in mid-exchange would make each cheaper, which is [core 15](core-15.md).
