@@ -86,11 +86,11 @@ mod tests {
     }
 
     #[test]
-    fn a_greeting_and_an_answer_of_0_7_0_lack_their_last_field_and_still_open() {
-        for (variant, fields) in [(0, 7), (1, 16)] {
+    fn a_greeting_of_0_7_0_lacks_its_last_field_and_opens_as_its_answer_does() {
+        for (variant, fields, added) in [(0, 7, 1), (1, 16, 0)] {
             let old = [vec![variant], vec![0; fields]].concat();
             let message: Message = postcard::from_bytes(&old).unwrap();
-            assert_eq!(postcard::to_stdvec(&message).unwrap(), [old, vec![0]].concat());
+            assert_eq!(postcard::to_stdvec(&message).unwrap(), [old, vec![0; added]].concat());
         }
     }
 
