@@ -150,7 +150,9 @@ impl Trial {
     fn review(&mut self, now: Instant, follows_stall: bool) -> Option<Verdict> {
         let waited = now - self.probed?.0;
         let patience = SLOW_AFTER + SLOW_AFTER_ROUND_TRIPS * self.subject.tcp.round_trip();
-        if waited > patience {
+        // The predecessor's last keepalive may have used up the answer to the first probe.
+        let unheard = if self.may_send { Duration::ZERO } else { PROBE_AGAIN_AFTER };
+        if waited > patience + unheard {
             self.find_slow();
         }
         // A peer that cannot be dialled calls again only once it has been reset.
