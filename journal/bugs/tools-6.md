@@ -16,6 +16,7 @@ They are put back if that fails too. 0.7.0 reads the count and ignores the rest.
 
 **What is left, and why.** An old store that has run can have the higher file numbers, and a log file does not say which history it has. A later file than `synced` names may be that store's, or this log's own from just before a crash.
 A wrong guess would serve a mixture of two histories, so no second try is made. Nor is one for a copy that 0.7.0 wrote last. A folder that is set aside loses nothing, since the copy's source is untouched.
+`so_does_one_that_is_copied_over_a_folder_that_has_run_further` is expected to fail.
 
 **Test.** `a_newer_folder_that_is_copied_over_an_older_one_opens`, which was expected to fail until then.
 

@@ -8,6 +8,6 @@ Rank 3. Narrowed eightfold.
 
 **Fix.** Up to 896 of them do not. They still count towards the bound for all peers. None is evicted, since its funding may yet confirm.
 
-**Test.** `openings_that_closed_unconfirmed_do_not_lock_their_peer_out`.
+**Test.** `openings_that_closed_unconfirmed_do_not_lock_their_peer_out`. `nor_do_over_a_thousand_of_them` is expected to fail.
 
 **Cost.** Strangers need fewer node ids to fill that bound. Ids were free already.

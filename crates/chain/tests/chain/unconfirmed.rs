@@ -104,6 +104,17 @@ fn a_split_leaves_a_leased_coin_alone() {
 }
 
 #[test]
+#[should_panic(expected = "known bug sweep-2")]
+fn the_balance_does_not_count_a_leased_coin_as_free() {
+    let world = World::new(false);
+    world.signed_draft(US, outside(30_000));
+    let service = world.hosts[US].service();
+    service.wait_for_review();
+    let free = service.with_state(|state| state.balance().confirmed);
+    assert!(free < Amount::from_sat(DEPOSIT), "known bug sweep-2");
+}
+
+#[test]
 fn a_claim_takes_a_leased_coin_and_the_funding_is_then_known_to_be_held_back() {
     let mut world = World::open(false);
     world.lock_in(US, 500_000, 20);

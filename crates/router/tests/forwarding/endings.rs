@@ -210,11 +210,11 @@ fn an_agreed_close_can_be_forced_but_not_in_doubt() {
     assert_eq!(node.channel(PAYER).closure(), Some(&Closure::Forced));
 }
 
-#[test]
-fn openings_that_closed_unconfirmed_do_not_lock_their_peer_out() {
+/// How many of one peer's `openings` are taken, if each closes unconfirmed.
+fn taken_of(openings: u64) -> usize {
     let mut node = Fixture::without_channels([usual_limits(), usual_limits()], |_| ());
     node.connect(PAYER);
-    for number in 0..130 {
+    for number in 0..openings {
         let id = node.node_id();
         node.peers[PAYER].act(|peer, env, effects| {
             peer.channel = None;
@@ -223,9 +223,22 @@ fn openings_that_closed_unconfirmed_do_not_lock_their_peer_out() {
         node.settle();
         node.turn(PAYER, |shard| {
             let open = shard.state().links().find(|it| !it.channel.is_closed());
-            shard.force_close(open.unwrap().channel.key(), "the peer has lost updates");
+            if let Some(key) = open.map(|it| it.channel.key()) {
+                shard.force_close(key, "the peer has lost updates");
+            }
         });
         node.take_last_sent(PAYER);
     }
-    assert_eq!(node.shards[PAYER].state().links().len(), 130);
+    node.shards[PAYER].state().links().len()
+}
+
+#[test]
+fn openings_that_closed_unconfirmed_do_not_lock_their_peer_out() {
+    assert_eq!(taken_of(130), 130);
+}
+
+#[test]
+#[should_panic(expected = "known bug trace-3")]
+fn nor_do_over_a_thousand_of_them() {
+    assert_eq!(taken_of(1_025), 1_025, "known bug trace-3");
 }

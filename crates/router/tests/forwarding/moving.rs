@@ -424,27 +424,38 @@ fn a_channel_that_came_old_halts_nothing_after_a_power_loss() {
     assert!(!halts(&mut node), "known bug mover-4");
 }
 
+/// The limits that refuse a large payment of a moved channel's peer.
+fn limits_after_a_move(level: Level, least_payout: Option<Msat>) -> Vec<Limit> {
+    let mut node = used();
+    let (arrivals, mut logged) = (export(&node), Logged::default());
+    for Arrival { channel, .. } in &arrivals {
+        let mut past = revoked(channel, None);
+        past.revoked[0].least_payout = least_payout;
+        logged.ask(|it| Ok(it.remember(past, &PaidHashes::default())?.at(level))).unwrap();
+    }
+    logged.prove(&arrivals).unwrap();
+    logged.ask(|it| it.begin_trial(MARKED)).unwrap();
+    commit(&mut node, logged, level);
+    [PAYER, RECEIVER].into_iter().for_each(|peer| node.connect(peer));
+    node.settle();
+    forward(&mut node, 4);
+    let amount = Msat(200_000_000);
+    node.pay(Payment { amount, fee: POLICY.fee(amount), ..Payment::new(6) });
+    node.settle();
+    limits(&node)
+}
+
 #[test]
 fn a_peer_cannot_pay_away_what_a_commitment_from_before_the_move_would_burn() {
     for (level, refused) in [(Level::THREE, &[Limit::Burn][..]), (Level::TWO, &[])] {
-        let mut node = used();
-        let (arrivals, mut logged) = (export(&node), Logged::default());
-        for Arrival { channel, .. } in &arrivals {
-            let mut past = revoked(channel, None);
-            past.revoked[0].least_payout = Some(Msat(600_000_000));
-            logged.ask(|it| Ok(it.remember(past, &PaidHashes::default())?.at(level))).unwrap();
-        }
-        logged.prove(&arrivals).unwrap();
-        logged.ask(|it| it.begin_trial(MARKED)).unwrap();
-        commit(&mut node, logged, level);
-        [PAYER, RECEIVER].into_iter().for_each(|peer| node.connect(peer));
-        node.settle();
-        forward(&mut node, 4);
-        let amount = Msat(200_000_000);
-        node.pay(Payment { amount, fee: POLICY.fee(amount), ..Payment::new(6) });
-        node.settle();
-        assert_eq!(limits(&node), refused);
+        assert_eq!(limits_after_a_move(level, Some(Msat(600_000_000))), refused);
     }
+}
+
+#[test]
+#[should_panic(expected = "known bug listed-28")]
+fn nor_can_it_if_lnd_kept_no_amounts() {
+    assert_eq!(limits_after_a_move(Level::THREE, None), [Limit::Burn], "known bug listed-28");
 }
 
 const FIRST: u64 = 16_000_000 << 40;

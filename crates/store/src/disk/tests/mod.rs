@@ -188,3 +188,17 @@ fn a_newer_folder_that_is_copied_over_an_older_one_opens() {
     let before = files(&damaged);
     assert!(reopened(&damaged).is_err() && files(&damaged) == before);
 }
+
+#[test]
+#[should_panic(expected = "known bug tools-6")]
+fn so_does_one_that_is_copied_over_a_folder_that_has_run_further() {
+    let ((root, disk), (other, further)) = (filled(), filled());
+    for index in 5..20 {
+        further.write(&[write(2, [index])]).unwrap();
+        further.save(&image(index - 1)).unwrap();
+    }
+    drop((disk, further));
+    let copied = reopened(&root).unwrap();
+    copy_folder(root.path(), other.path());
+    assert_eq!(reopened(&other).ok(), Some(copied), "known bug tools-6");
+}
