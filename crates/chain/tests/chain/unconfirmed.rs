@@ -106,12 +106,12 @@ fn a_split_leaves_a_leased_coin_alone() {
 #[test]
 #[should_panic(expected = "known bug sweep-2")]
 fn the_balance_does_not_count_a_leased_coin_as_free() {
-    let world = World::new(false);
+    let mut world = World::new(false);
+    let free = |world: &World| world.hosts[US].service().with_state(|it| it.balance().confirmed);
+    world.until("the deposit", |world| free(world).to_sat() == DEPOSIT);
     world.signed_draft(US, outside(30_000));
-    let service = world.hosts[US].service();
-    service.wait_for_review();
-    let free = service.with_state(|state| state.balance().confirmed);
-    assert!(free < Amount::from_sat(DEPOSIT), "known bug sweep-2");
+    world.hosts[US].service().wait_for_review();
+    assert!(free(&world).to_sat() < DEPOSIT, "known bug sweep-2");
 }
 
 #[test]

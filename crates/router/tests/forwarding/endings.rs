@@ -223,9 +223,7 @@ fn taken_of(openings: u64) -> usize {
         node.settle();
         node.turn(PAYER, |shard| {
             let open = shard.state().links().find(|it| !it.channel.is_closed());
-            if let Some(key) = open.map(|it| it.channel.key()) {
-                shard.force_close(key, "the peer has lost updates");
-            }
+            shard.force_close(open.unwrap().channel.key(), "the peer has lost updates");
         });
         node.take_last_sent(PAYER);
     }
@@ -237,8 +235,9 @@ fn openings_that_closed_unconfirmed_do_not_lock_their_peer_out() {
     assert_eq!(taken_of(130), 130);
 }
 
+/// The known bug trace-3.
 #[test]
-#[should_panic(expected = "known bug trace-3")]
+#[should_panic(expected = "too many channels are waiting for funding")]
 fn nor_do_over_a_thousand_of_them() {
-    assert_eq!(taken_of(1_025), 1_025, "known bug trace-3");
+    assert_eq!(taken_of(1_025), 1_025);
 }

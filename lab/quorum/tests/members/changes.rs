@@ -78,6 +78,17 @@ fn any_machine_is_replaced_dead_or_alive_with_no_pause_and_no_doubt() {
 }
 
 #[test]
+#[should_panic(expected = "known bug listed-3")]
+fn a_store_of_three_outlasts_a_failure_while_a_sound_host_is_replaced() {
+    let store = &mut store(1, Members::THREE);
+    let leader = store.leader();
+    let [replaced, failing] = leader.others();
+    begin(store, &replace(store, replaced));
+    store.quorum.stop_regardless(failing, Stop::PowerLoss, Disk::Sound, FOR_GOOD);
+    assert!(store.time_to_commit(leader, ms(10_000)).is_some(), "known bug listed-3");
+}
+
+#[test]
 fn a_change_whose_leader_loses_power_at_any_moment_is_finished_or_never_began() {
     let mut outcomes = std::collections::BTreeSet::new();
     for (kind, after) in (0..3).flat_map(|kind| (0..24).map(move |it| (kind, ms(it * it) / 4))) {
