@@ -13,4 +13,4 @@ Rank 2. Fixed. The [keepalives](lost-address-goes-unnoticed.md) caused it, and n
 
 **Cost.** Such a peer gets its first message up to 0.55 s later. One that is really gone is dialled 0.55 s later.
 
-**Left.** With 16 copies at once the test still fails in 4 of 128 runs, against 14 of 64 before the fix and 6 of 128 before the keepalives. In those runs more sessions were out of rest at the takeover, which is [core 15](core-15.md).
+**Left.** With 16 copies at once the test still failed in 4 of 128 runs, against 14 of 64 before the fix and 6 of 128 before the keepalives. That was [ci 30](ci-30.md).

@@ -227,6 +227,36 @@ impl Scenario {
         }
     }
 
+    /// Calls `strike` while nothing is on its way, and the log has so many `sessions` at rest.
+    ///
+    /// Any message ends a session's rest, and every sixth block has a peer announce its channels
+    /// again. So blocks and pings stop. The pings stay held, for the caller to release.
+    #[track_caller]
+    pub fn while_at_rest<T>(&self, sessions: usize, strike: impl FnOnce() -> T) -> T {
+        /// The node acts on a block or on gossip at its next tick, which is a second away at most.
+        const SILENCE: Duration = Duration::from_millis(1_500);
+        self.channels.iter().for_each(|channel| self.swarm.hold_pings(channel.peer, true));
+        self.chain.set_mining(false).unwrap();
+        let mut last = (0, Instant::now());
+        self.eventually("the node to fall silent", || {
+            let seen = self.history.0.lock().len();
+            if seen != last.0 {
+                last = (seen, Instant::now());
+            }
+            (last.1.elapsed() >= SILENCE).then_some(())
+        });
+        let deadline = Instant::now() + Duration::from_secs(2);
+        while let resting = self.testbed.resting_sessions()
+            && resting != sessions
+        {
+            assert!(Instant::now() < deadline, "{resting} sessions rest, and not {sessions}");
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        let struck = strike();
+        self.chain.set_mining(true).unwrap();
+        struck
+    }
+
     /// Kills the active instance for a second, and waits for its successor.
     #[track_caller]
     pub fn take_over(&self) -> EpochSeen {

@@ -2,7 +2,7 @@
 
 mod zones;
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use picket_lab::{
     Measure, Node, Options, Report, Scenario, Setup, Workload, executable, run, run_beside,
@@ -32,17 +32,10 @@ fn peers(count: usize, dialable: bool) -> Setup {
 /// A session is not at rest while it answers a ping. So those that fall due around the `strike` wait,
 /// and every peer sends one just after it, into the outage or its trial.
 fn between_pings<T>(scenario: &Scenario, peers: usize, strike: impl FnOnce() -> T) -> T {
-    let hold = |holds| (0..peers).for_each(|it| scenario.swarm.hold_pings(PeerIndex(it), holds));
-    hold(true);
-    // Time for the last revocations, and for a new standby to load.
+    // Time for a new standby to load.
     std::thread::sleep(Duration::from_secs(3));
-    let deadline = Instant::now() + Duration::from_secs(2);
-    while scenario.testbed.resting_sessions() != peers {
-        assert!(Instant::now() < deadline, "a session does not come to rest");
-        std::thread::sleep(Duration::from_millis(20));
-    }
-    let struck = strike();
-    hold(false);
+    let struck = scenario.while_at_rest(peers, strike);
+    (0..peers).for_each(|it| scenario.swarm.hold_pings(PeerIndex(it), false));
     struck
 }
 
