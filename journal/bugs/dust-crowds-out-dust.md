@@ -20,6 +20,7 @@ Rank 3. Fixed. Both cases came with [the fixed half for each direction](../admis
 **Test.** `dust_that_waits_for_a_full_channel_keeps_out_no_other`, seen to fail.
 
 **What stays.** A burst that is routed before its outgoing channel has filled can still take all of the incoming room, for 10 s.
+`nor_does_a_burst_that_is_routed_before_its_channel_is_full` is expected to fail.
 
 ## Behind a stream of smaller dust
 

@@ -11,7 +11,7 @@ Rank 2. Fixed.
 **Fix.** A leader that has heard at most one host for a second, itself included, passes the lead to a member that hears more and is not much slower. Such a host cannot draw the lead back.
 It is an ordinary passing of the lead, so no rule of safety changes.
 
-**Left.** A leader that hears two hosts stays, even if only the third has a working instance. That takes three faults.
+**Left.** A leader that hears two hosts stays, even if only the third has a working instance. That takes three faults. `a_host_that_only_the_arbiters_reach_can_write` is expected to fail.
 
 **Cost.** While the cut lasts, an active on that host writes through an arbiter.
 

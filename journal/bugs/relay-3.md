@@ -14,4 +14,4 @@ Rank 2. Fixed.
 
 **Cost.** None, since [mixed-5](mixed-5.md).
 
-**Left.** With no peer that has an IP address there are no tests, so nothing moves. Fixed entries are not judged so, since giving one up ends its connections.
+**Left.** Fixed entries are not judged so, since giving one up ends its connections. [A later fix](one-way-cut-keeps-the-address.md) covers a routed address where no peer has an IP address.

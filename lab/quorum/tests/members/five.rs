@@ -309,6 +309,20 @@ fn a_member_that_has_met_only_the_leader_slows_no_commit() {
     });
 }
 
+/// Only the third host has a working instance.
+#[test]
+#[should_panic(expected = "known bug ledger-2")]
+fn a_host_that_only_the_arbiters_reach_can_write() {
+    let store = &mut Store::new(0, |settings| settings.members = Members::FIVE);
+    let [leader, _, third] = MemberId::ALL;
+    store.wait(ms(1_000));
+    store.ask(leader, Request::Lead);
+    store.wait(ms(100));
+    assert_eq!(store.leader(), leader);
+    cut(store, third, &third.others(), 3_600_000);
+    assert!(store.time_to_commit(third, ms(10_000)).is_some(), "known bug ledger-2");
+}
+
 #[test]
 fn a_leader_that_only_the_arbiters_reach_gives_way_and_does_not_draw_the_lead_back() {
     for (seed, alone) in (0..12).zip(MemberId::ALL.into_iter().cycle()) {
