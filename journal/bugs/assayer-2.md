@@ -1,6 +1,6 @@
 # assayer 2: a late volume behind a bind mount is not awaited
 
-Rank 2. Open. It is what the fix of [curator 2](curator-2.md) leaves.
+Rank 2. Fixed, but for a subvolume. It is what the fix of [curator 2](curator-2.md) leaves.
 
 **Found** by an independent tester, a model.
 
@@ -8,6 +8,18 @@ Rank 2. Open. It is what the fix of [curator 2](curator-2.md) leaves.
 
 **Cause.** A folder counts as mounted if its device differs from its parent's. The note does not say which file system it was.
 
-**Fix.** None was built. Device numbers, and the ids of some file systems, change at a boot. A mark in both the note and the folder could tell an older copy, but would also stop a folder that was put back on purpose.
+**Fix.** The note also has the folder's path within its own file system, from `/proc/self/mountinfo`. A bind of `/mnt/disk/picket` is `/picket` on the volume, and `/mnt/disk/picket` beneath it.
+A service waits while the path is the noted one with more in front. That path is the same after a boot, on a new disk in the old one's place, and after a restore.
 
-**Test.** `a_bind_of_the_folder_beneath_a_volume_is_not_taken_for_that_volume` is expected to fail.
+| Rejected, without being built | Why |
+|---|---|
+| The device's number, or the file system's id | The first can change at a boot, and so can the second on some file systems |
+| A mark in both the note and the folder | It would also stop a folder that was put back on purpose |
+| Waiting at any change of the path | An orchestrator may give the same data a new path at each start |
+
+**Cost.** A bind does not follow a later mount, so the container must be restarted, as the log says. Whoever moves the data from a volume's top into a folder, and binds that in the same place, must delete the note,
+as after any move off a volume.
+
+**Left.** A volume that is itself a folder of its file system, as a subvolume of btrfs is, has that folder's name in its path. What lies beneath it is not noticed. Nor is it if the path is the same on both.
+
+**Test.** `a_bind_of_the_folder_beneath_a_volume_is_not_taken_for_that_volume`, which was an expected failure. `nor_is_the_folder_beneath_a_subvolume_taken_for_that` is one now.

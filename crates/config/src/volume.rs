@@ -3,13 +3,16 @@
 //! A member that has started empty must treat whatever appears there as a backup, so two of them would wait for
 //! an operator. A start that waits for the volume is only a slow boot.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ffi::OsStr;
+use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, thread};
+
+use anyhow::{Result, bail};
 
 use crate::MemberConfig;
 use crate::learned::{folder_of_copy, replace_file};
@@ -24,8 +27,8 @@ impl MemberConfig {
         let note = self.note_of(folder);
         if let Some(volume) = self.missing_volume(folder) {
             tracing::error!(
-                "waiting for the volume at {} to be mounted. If this machine is to do without one, \
-                 delete {}",
+                "waiting for the volume at {} to be mounted. A container must then be restarted. If \
+                 this machine is to do without that volume, delete {}",
                 volume.display(),
                 note.display()
             );
@@ -35,8 +38,13 @@ impl MemberConfig {
         }
         let inner = INNER.iter().map(|name| folder.join(name));
         let outer = folder.ancestors().find(|it| is_mount(it)).map(PathBuf::from);
-        let volumes = BTreeSet::from_iter(inner.filter(|it| is_mount(it)).chain(outer));
-        let lines = volumes.iter().flat_map(|it| [it.as_os_str().as_bytes(), b"\n"].concat());
+        let volumes = inner.filter(|it| is_mount(it)).chain(outer);
+        let volumes = BTreeMap::from_iter(
+            volumes.map(|it| (it.clone(), path_in_file_system(&it).unwrap_or_default())),
+        );
+        let lines = volumes.iter().flat_map(|(volume, within)| {
+            [volume.as_os_str().as_bytes(), b"\t", within.as_os_str().as_bytes(), b"\n"].concat()
+        });
         let saved = match volumes.is_empty() {
             _ if volumes == read(&note) => Ok(()),
             false => replace_file(&note, &Vec::from_iter(lines)),
@@ -52,7 +60,18 @@ impl MemberConfig {
     pub fn missing_volume(&self, folder: &Path) -> Option<PathBuf> {
         let is_near =
             |it: &Path| it.parent() == Some(folder) || it.has_root() && folder.starts_with(it);
-        read(&self.note_of(folder)).into_iter().find(|it| is_near(it) && !is_mount(it))
+        let mut volumes = read(&self.note_of(folder)).into_iter().filter(|(it, _)| is_near(it));
+        volumes.find(|(it, within)| !is_mount(it) || is_beneath(it, within)).map(|(it, _)| it)
+    }
+
+    /// Fails if a service with this `folder` would wait.
+    pub fn ensure_mounted(&self, folder: &Path) -> Result<()> {
+        let Some(volume) = self.missing_volume(folder) else { return Ok(()) };
+        bail!(
+            "the volume at {} is not mounted. If this machine is to do without it, delete {}",
+            volume.display(),
+            self.note_of(folder).display()
+        )
     }
 
     fn note_of(&self, folder: &Path) -> PathBuf {
@@ -61,15 +80,42 @@ impl MemberConfig {
     }
 }
 
-fn read(note: &Path) -> BTreeSet<PathBuf> {
+/// Each volume, and the path that it had within its own file system, which is empty if unknown.
+fn read(note: &Path) -> BTreeMap<PathBuf, PathBuf> {
     let text = fs::read(note).unwrap_or_default();
     let lines = text.split_inclusive(|it| *it == b'\n').filter_map(|it| it.strip_suffix(b"\n"));
-    lines.map(|line| OsStr::from_bytes(line).into()).collect()
+    let paths = |line: &[u8]| {
+        let mut fields = line.split(|it| *it == b'\t').map(|it| OsStr::from_bytes(it).into());
+        (fields.next().unwrap_or_default(), fields.next().unwrap_or_default())
+    };
+    lines.map(paths).collect()
 }
 
 fn is_mount(path: &Path) -> bool {
     let device = |path: &Path| Some(fs::metadata(path).ok()?.dev());
     device(path).zip(path.parent().and_then(device)).is_some_and(|(own, above)| own != above)
+}
+
+/// Whether a bind that was `within` a volume now shows what lies beneath that. A bind of `/mnt/disk/picket` is
+/// `/picket` in the volume's file system, and `/mnt/disk/picket` in the one beneath.
+fn is_beneath(bind: &Path, within: &Path) -> bool {
+    let (Ok(tail), Some(now)) = (within.strip_prefix("/"), path_in_file_system(bind)) else {
+        return false;
+    };
+    now != within && now.ends_with(tail)
+}
+
+/// Unlike a device's number, this stays the same from boot to boot, and on a new disk in the old one's place.
+fn path_in_file_system(path: &Path) -> Option<PathBuf> {
+    let path = path.canonicalize().ok()?;
+    let file = fs::File::options().read(true).custom_flags(nix::libc::O_PATH).open(&path).ok()?;
+    let about = fs::read_to_string(format!("/proc/self/fdinfo/{}", file.as_raw_fd())).ok()?;
+    let id = about.lines().find_map(|line| line.strip_prefix("mnt_id:"))?.trim();
+    let mounts = fs::read("/proc/self/mountinfo").ok()?;
+    let mounts = String::from_utf8_lossy(&mounts);
+    let mut fields = mounts.lines().find(|it| it.split(' ').next() == Some(id))?.split(' ').skip(3);
+    let (root, point) = (Path::new(fields.next()?), Path::new(fields.next()?));
+    Some(root.iter().chain(path.iter().skip(point.iter().count())).collect())
 }
 
 #[cfg(test)]
@@ -102,21 +148,43 @@ mod tests {
         assert_eq!(member.missing_volume(&node), None);
     }
 
-    /// Two folders of another file system stand for the volume, and for a bind of what lies beneath it.
-    #[test]
-    #[should_panic(expected = "known bug assayer 2")]
-    fn a_bind_of_the_folder_beneath_a_volume_is_not_taken_for_that_volume() {
-        let folder = tempfile::tempdir().unwrap();
-        let [volume, beneath] = [(); 2].map(|()| tempfile::tempdir_in("/dev/shm").unwrap());
+    /// What a host waits for once its data is a link to `then`, where it was one to `first`. Links into another file
+    /// system stand for binds. `NAME` is the folder there in which every path begins.
+    fn missing_after(first: &str, then: &str) -> Option<PathBuf> {
+        let (folder, disks) =
+            (tempfile::tempdir().unwrap(), tempfile::tempdir_in("/dev/shm").unwrap());
         let hosts = [1, 2, 3].map(|n| [127, 0, 0, n].into());
         let [config, ..] =
             init::write(&init::Args::regtest(folder.path(), hosts, "http://127.0.0.1:1")).unwrap();
-        let (node, history) = (config.node_dir(), config.node_dir().join("history"));
-        fs::create_dir_all(&node).unwrap();
-        std::os::unix::fs::symlink(&volume, &history).unwrap();
-        config.member().await_volume(&node);
-        fs::remove_file(&history).unwrap();
-        std::os::unix::fs::symlink(&beneath, &history).unwrap();
-        assert!(config.member().missing_volume(&node).is_some(), "known bug assayer 2");
+        let bind = |source: &str| {
+            let name = disks.path().file_name().unwrap().to_str().unwrap();
+            let source = disks.path().join(source.replace("NAME", name));
+            _ = fs::remove_file(&config.data_dir);
+            fs::create_dir_all(&source).unwrap();
+            std::os::unix::fs::symlink(source, &config.data_dir).unwrap();
+        };
+        bind(first);
+        config.member().await_volume(&config.node_dir());
+        bind(then);
+        config.member().missing_volume(&config.node_dir())
+    }
+
+    #[test]
+    fn a_bind_of_the_folder_beneath_a_volume_is_not_taken_for_that_volume() {
+        assert!(missing_after("picket", "mnt/volume/NAME/picket").is_some());
+    }
+
+    /// The path within the volume begins with the subvolume's name, which the folder beneath lacks.
+    #[test]
+    #[should_panic(expected = "known bug assayer 2")]
+    fn nor_is_the_folder_beneath_a_subvolume_taken_for_that() {
+        missing_after("@data/picket", "mnt/volume/NAME/picket").expect("known bug assayer 2");
+    }
+
+    #[test]
+    fn a_bind_that_is_the_same_or_has_only_another_name_is_not_awaited() {
+        for then in ["pods/1/picket", "pods/2/picket", "picket"] {
+            assert_eq!(missing_after("pods/1/picket", then), None);
+        }
     }
 }
