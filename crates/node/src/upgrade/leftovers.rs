@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use bitcoin::OutPoint;
+use picket_chain::Landmark;
 use picket_channel::{Height, Side};
 use picket_config::Config;
 use picket_log::Sequence;
@@ -47,6 +48,13 @@ impl Leftovers {
             crate::moving::Keeper::new(config)?.apply(step)?;
         }
         Ok(())
+    }
+
+    /// What a standby would test its chain sources against.
+    pub fn landmark(&self) -> Landmark {
+        let landmark = Landmark::default();
+        landmark.set(&self.chain);
+        landmark
     }
 
     /// Force closes in doubt that no block has. Nothing would send one again that left the mempools.

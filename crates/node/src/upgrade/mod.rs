@@ -59,6 +59,8 @@ pub fn run(step: Step) -> Result<()> {
 
 fn check(args: Check) -> Result<()> {
     let member = MemberConfig::load(&args.config.path)?;
+    member.ensure_mounted(&member.store_dir())?;
+    member.ensure_mounted(&member.node_dir())?;
     let Files { ca_certificate, certificate, key, .. } = &member.files;
     access::check(
         &member.store_dir(),
@@ -77,9 +79,9 @@ fn check(args: Check) -> Result<()> {
     crate::fencing::check(&config).context("run this check as root; if you did, mend the host")?;
     picket_store::check_cluster(&config)?;
     check_others(&member)?;
-    picket_chain::probe(&config.chain, config.network.bitcoin(), &Default::default())
-        .context("this host could not take over, since no `[[chain]]` serves it")?;
     let (head, leftovers) = read_log(&config)?;
+    picket_chain::probe(&config.chain, config.network.bitcoin(), &leftovers.landmark())
+        .context("this host could not take over, since no `[[chain]]` serves it")?;
     if config.entry.is_some() {
         crate::entry::check_level(&head.level.into())?;
     }

@@ -22,6 +22,7 @@ const REASON: &str = "reason";
 /// Founds this host's part of a new cluster. Refuses a folder that holds a store, or once did.
 pub fn init(config: impl Into<MemberConfig>) -> Result<()> {
     let config = config.into();
+    config.ensure_mounted(&config.store_dir())?;
     let folder = Folder::of(&config);
     ensure!(
         folder.image().exists() || !folder.store.join("etcd").exists(),

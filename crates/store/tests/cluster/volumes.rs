@@ -29,6 +29,8 @@ async fn two_hosts_that_start_before_their_volumes_are_mounted_need_nobody() {
         cluster.kill_host(host).await;
     }
     volumes.iter().for_each(|(_, folder)| fs::remove_file(folder).unwrap());
+    let refusal = picket_store::init(cluster.config(late[0])).unwrap_err().to_string();
+    assert!(refusal.contains("is not mounted"), "{refusal}");
     ALL.into_iter().for_each(|host| cluster.start(host));
     tokio::time::sleep(Duration::from_secs(1)).await;
     mount();

@@ -3,10 +3,18 @@
 use std::fs;
 
 use picket_lab::{Scenario, Setup};
-use picket_testbed::{Action, Fault, Service, Target, isolated};
+use picket_testbed::{Action, Fault, Host, Service, Target, isolated};
 use serde_json::Value;
 
-use crate::{wait_for_rows, wait_for_standbys};
+use crate::{get, wait_for_rows, wait_for_standbys};
+
+fn await_verdict(scenario: &Scenario, host: Host, words: &str) {
+    scenario.eventually(words, || {
+        let check = scenario.testbed.command(host, &["upgrade", "check"]).output().unwrap();
+        let said = if check.status.success() { check.stdout } else { check.stderr };
+        String::from_utf8(said).unwrap().contains(words).then_some(())
+    })
+}
 
 #[test]
 fn the_check_refuses_a_wrong_data_dir_a_dead_source_and_standbys_that_are_not_ready() {
@@ -14,13 +22,7 @@ fn the_check_refuses_a_wrong_data_dir_a_dead_source_and_standbys_that_are_not_re
         let scenario = &Scenario::start(Setup::with_peers(1));
         wait_for_standbys(scenario);
         let [host, other] = scenario.testbed.active().others();
-        let await_verdict = |words: &str| {
-            scenario.eventually(words, || {
-                let check = scenario.testbed.command(host, &["upgrade", "check"]).output().unwrap();
-                let said = if check.status.success() { check.stdout } else { check.stderr };
-                String::from_utf8(said).unwrap().contains(words).then_some(())
-            })
-        };
+        let await_verdict = |words: &str| await_verdict(scenario, host, words);
         await_verdict("can restart");
 
         let path = |host| scenario.testbed.config_path(host);
@@ -46,6 +48,13 @@ fn the_check_refuses_a_wrong_data_dir_a_dead_source_and_standbys_that_are_not_re
         await_verdict("`ports.store_peer`");
         fs::write(path(host), &sound).unwrap();
 
+        let folder = picket_config::Config::load(&path(host)).unwrap().node_dir();
+        let note = path(host).with_file_name("learned/node.volume");
+        fs::create_dir_all(note.parent().unwrap()).unwrap();
+        fs::write(&note, format!("{}/history\n", folder.display())).unwrap();
+        await_verdict("history is not mounted");
+        fs::remove_file(note).unwrap();
+
         let store =
             scenario.testbed.inject(&[Fault::new(Target::Member(host), Action::Kill, 600.0)]);
         set(host, ("data_dir", "/mistyped"));
@@ -65,5 +74,24 @@ fn the_check_refuses_a_wrong_data_dir_a_dead_source_and_standbys_that_are_not_re
             fs::write(path(host), &sound).unwrap();
             await_verdict(words);
         }
+    });
+}
+
+/// The source takes itself for current, so only the log shows that it is behind.
+#[test]
+fn the_check_refuses_a_source_that_lacks_blocks_which_the_node_has_seen() {
+    isolated(|| {
+        let scenario = &Scenario::start(Setup::with_peers(1));
+        wait_for_standbys(scenario);
+        let [host, _] = scenario.testbed.active().others();
+        await_verdict(scenario, host, "can restart");
+        let tip = scenario.chain.tip().unwrap().height;
+        scenario.eventually("the node to see the tip", || {
+            let metrics = get(scenario.testbed.active(), "/metrics");
+            let seen = metrics.lines().find_map(|it| it.strip_prefix("picket_block_height "))?;
+            (seen.parse() == Ok(f64::from(tip))).then_some(())
+        });
+        scenario.chain.set_service(0, picket_simchain::Service::Crashed(tip - 4)).unwrap();
+        await_verdict(scenario, host, "and the node has seen");
     });
 }
