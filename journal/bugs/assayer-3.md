@@ -10,6 +10,6 @@ Rank 3. Fixed. It is what the first fix of [curator 4](curator-4.md) left.
 
 **Fix.** They are asked at each look, without that seat, and once more after the wait for the links.
 
-**Test.** None in CI beyond that of the rule. The tester's two scripts show it on a cluster.
+**Test.** `a_newcomer_at_the_old_address_is_awaited_if_the_others_are_upgraded_meanwhile`, which fails with either gap. No test covers the look after the links. The tester's two scripts show it on a cluster.
 
 **Cost.** None.

@@ -80,3 +80,58 @@ pub(super) fn is_tunnel_blocked(instance: &Instance) -> bool {
     floating.is_some_and(|it| it.is_claimed())
         && instance.entry.tunnel.as_ref().is_some_and(|tunnel| tunnel.is_blocked())
 }
+
+#[cfg(test)]
+mod tests {
+    use picket_format::Level;
+    use picket_log::{Epoch, HolderId, Sequence};
+
+    use super::*;
+
+    fn head(epoch: u64, host: usize, renewed_ms: u64) -> Status {
+        let head = Head {
+            level: Level::NEWEST,
+            epoch: Epoch(epoch),
+            host: HostId::ALL[host].to_string(),
+            holder: HolderId([0; 8]),
+            sequence: Sequence(0),
+            start: Sequence(0),
+            lease_ms: 500,
+            renewed_ms,
+            hash: Default::default(),
+            released: None,
+        };
+        Status { head: Some(head), ..Status::default() }
+    }
+
+    fn at(ms: u64) -> Time {
+        Time::default() + Duration::from_millis(ms)
+    }
+
+    #[test]
+    fn a_lease_counts_as_renewed_for_two_seconds_after_its_own_epoch_has_moved_the_head() {
+        let mut renewals = Renewals::default();
+        for (ms, status, lease) in [
+            (0, Status::default(), Lease::MayPass),
+            (250, head(1, 2, 75), Lease::MayPass),
+            (500, head(1, 2, 150), Lease::RenewedBy(2)),
+            (2_499, head(1, 2, 150), Lease::RenewedBy(2)),
+            (2_500, head(1, 2, 150), Lease::MayPass),
+            (2_750, head(1, 2, 225), Lease::RenewedBy(2)),
+            (3_000, head(2, 1, 0), Lease::MayPass),
+            (3_250, head(2, 1, 75), Lease::RenewedBy(1)),
+        ] {
+            assert_eq!(renewals.judge(at(ms), status, false), lease, "at {ms} ms");
+        }
+    }
+
+    #[test]
+    fn only_with_arbiters_can_a_host_with_no_quorum_think_that_the_lease_is_beyond_it() {
+        let judge = |offline, has_arbiters| {
+            Renewals::default().judge(at(0), Status { offline, ..head(1, 2, 75) }, has_arbiters)
+        };
+        assert_eq!(judge(Some(Offline::NoQuorum), true), Lease::Beyond);
+        assert_eq!(judge(Some(Offline::NoQuorum), false), Lease::MayPass);
+        assert_eq!(judge(None, true), Lease::MayPass);
+    }
+}

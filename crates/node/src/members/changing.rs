@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use clap::Parser;
 use picket_config::{Config, HostId, Machine, MemberConfig, MemberId, Members, Service, newcomer};
-use picket_kv::{Change, Roster, Seat};
+use picket_kv::{Address, Change, Roster, Seat};
 use picket_mesh::{Client, Error};
 use picket_store::{Refusal, Report, Wish};
 use tokio::runtime::Runtime;
@@ -228,23 +228,8 @@ impl<'a> Changer<'a> {
     /// A mistyped address must not cost the cluster a member.
     fn await_newcomers(&self, after: &MemberConfig, seats: &[Seat]) -> Result<()> {
         let client = Client::new(&after.tls()?);
-        let obstacle = |Seat { machine: Machine { id, address, .. }, generation }: &Seat| {
-            let why = match self.runtime.block_on(picket_store::report_at(after, &client, address))
-            {
-                Ok(report) if report.generation != *generation => {
-                    ", in place of the old one".into()
-                }
-                Ok(report) => {
-                    // It may answer at the old machine's address, and the others may have been upgraded.
-                    let others = self.survey().into_iter().filter(|(other, _)| other != id);
-                    let others = Vec::from_iter(others.filter_map(|(_, it)| it.ok()));
-                    format!(", which {}", unfitness(&report, &others)?)
-                }
-                Err(error) => format!(": {error}"),
-            };
-            Some(format!("the new {id}{why}"))
-        };
-        wait(|| Ok(seats.iter().find_map(obstacle)))
+        let ask = |at: &Address| self.runtime.block_on(picket_store::report_at(after, &client, at));
+        await_fitness(seats, ask, || self.survey())
     }
 
     /// Nor must a firewall, on either side, that keeps a newcomer from another, or from a member that stays.
@@ -288,6 +273,28 @@ impl<'a> Changer<'a> {
             Ok(lagging.or(roster.unfinished().map(|change| format!("the store: {change}"))))
         })
     }
+}
+
+/// Returns once the machine of each seat says, if `ask`ed, that it could join the members of the latest `survey`.
+fn await_fitness(
+    seats: &[Seat],
+    ask: impl Fn(&Address) -> Result<Report, Error>,
+    survey: impl Fn() -> Vec<(MemberId, Result<Report, Error>)>,
+) -> Result<()> {
+    let obstacle = |Seat { machine: Machine { id, address, .. }, generation }: &Seat| {
+        let why = match ask(address) {
+            Ok(report) if report.generation != *generation => ", in place of the old one".into(),
+            Ok(report) => {
+                // It may answer at the old machine's address, and the others may have been upgraded.
+                let others = survey().into_iter().filter(|(other, _)| other != id);
+                let others = Vec::from_iter(others.filter_map(|(_, it)| it.ok()));
+                format!(", which {}", unfitness(&report, &others)?)
+            }
+            Err(error) => format!(": {error}"),
+        };
+        Some(format!("the new {id}{why}"))
+    };
+    wait(|| Ok(seats.iter().find_map(obstacle)))
 }
 
 /// Why a newcomer could not join these `members`. Their program may have raised the format level.
@@ -344,7 +351,10 @@ fn wait(mut awaited: impl FnMut() -> Result<Option<String>>) -> Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+
     use picket_format::Level;
+    use picket_kv::{Phase, Revision, Status};
 
     use super::*;
 
@@ -360,6 +370,50 @@ mod tests {
         let failed = Report { problem: Some("it is too new".into()), ..reading(Level::TWO) };
         assert!(is_too_old(&[reading(Level::NEWEST), failed]));
         assert!(!is_too_old(&[reading(Level::NEWEST), reading(Level::TWO)]));
+    }
+
+    fn loaded(id: MemberId) -> Status {
+        Status {
+            id,
+            version: String::new(),
+            phase: Phase::Whole,
+            waiting: None,
+            term: 0,
+            leader: None,
+            revision: Revision(0),
+            is_lagging: false,
+            size_bytes: 0,
+            quota_bytes: 0,
+            is_full: false,
+            sync_ms: 0,
+            hears: Vec::new(),
+            pact_with: None,
+            vouches_for: Vec::new(),
+            differs_from: Vec::new(),
+        }
+    }
+
+    /// The others are upgraded at the second look, by which it has loaded its disk. It is upgraded at the third.
+    #[test]
+    fn a_newcomer_at_the_old_address_is_awaited_if_the_others_are_upgraded_meanwhile() {
+        let (ids, looks) = (HostId::ALL.map(MemberId::from), Cell::new(0));
+        let upgraded_at =
+            |look| reading(if looks.get() < look { Level::TWO } else { Level::NEWEST });
+        let newcomer =
+            || Report { status: (looks.get() > 1).then(|| loaded(ids[2])), ..upgraded_at(3) };
+        let ask = |_: &Address| {
+            looks.set(looks.get() + 1);
+            Ok(newcomer())
+        };
+        let survey = || {
+            Vec::from_iter(
+                ids.into_iter().zip([upgraded_at(2), upgraded_at(2), newcomer()].map(Ok)),
+            )
+        };
+        let machine =
+            Machine { id: ids[2], address: Address::Ip([192, 0, 2, 3].into()), zone: None };
+        await_fitness(&[Seat { machine, generation: Default::default() }], ask, survey).unwrap();
+        assert_eq!(looks.get(), 3);
     }
 
     #[test]
