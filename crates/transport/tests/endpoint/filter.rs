@@ -1,7 +1,7 @@
 //! The packet filter silences sockets that their process has not closed.
 
 use std::io::{ErrorKind, Read, Write};
-use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream, UdpSocket};
 use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
@@ -230,6 +230,34 @@ fn a_packet_that_waits_for_arp_is_dropped_once_the_gate_is_parked() {
 #[test]
 fn a_packet_that_waits_for_arp_is_dropped_once_the_parent_has_revoked_its_tag() {
     isolated(|| assert!(!leaves_after(|_, holder| Filter::revoke(holder).unwrap())));
+}
+
+/// Whether the kernel took this shaper for `uplink`. It passes 1,600 bytes at once.
+fn shape(action: &str, rate: &str) -> bool {
+    let line = format!("qdisc {action} dev uplink root tbf rate {rate} burst 1600 limit 100000");
+    Command::new("tc").args(line.split(' ')).status().is_ok_and(|it| it.success())
+}
+
+/// Its queue comes after the last hook. The rest of these bytes would wait there for over a minute.
+#[test]
+fn known_bug_a_packet_that_waits_in_a_shaper_leaves_after_the_gate_is_parked() {
+    isolated(|| {
+        let (mut keeper, mut ours, mut peer) = connect_by_wire(Filter::install(None).unwrap());
+        if !shape("add", "80bit") {
+            return println!("NOT RUN: it needs `tc` and the kernel's `sch_tbf`");
+        }
+        let mut bytes = [7; 2_500];
+        ours.set_nodelay(true).and_then(|()| ours.write_all(&bytes)).unwrap();
+        keeper.park();
+        peer.set_read_timeout(Some(QUIET)).unwrap();
+        assert!(peer.peek(&mut bytes).unwrap_or(0) < bytes.len());
+
+        assert!(shape("change", "100mbit"));
+        // The shaper looks at its queue again only when a packet comes.
+        UdpSocket::bind((ADDRESS, 0)).unwrap().send_to(&[], (PEERS_ADDRESS, 9)).unwrap();
+        peer.set_read_timeout(Some(Duration::from_secs(20))).unwrap();
+        peer.read_exact(&mut bytes).expect("known bug packet-waits-in-a-shaper no longer shows");
+    });
 }
 
 #[test]
