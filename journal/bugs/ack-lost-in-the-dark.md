@@ -27,3 +27,5 @@ Pinging every peer and resetting the silent, as after a lost uplink, was not tri
 - The target of 11 s has not been checked on an idle machine.
 - An ACK that overtakes the errors still has the old effect. The network may reorder them, or our kernel may send on that connection between the move and its proof.
 - 81 of 975 of our own sockets had a timeout of over 3 s just after the move, and 40 still did ten seconds later. Probably a kept packet counts as a round trip of 8 s. It would cost time if a packet were lost then.
+
+None of these has an expected failure. Each is a time that the timers of a real kernel decide, so a test could only bound the wall clock.

@@ -27,4 +27,6 @@ block uses 52,560 a year. These are single runs of `Wallet::load`, on 32 cores w
 **A second fix,** for addresses that are used already, and for those given out for deposits. A standby derives them ahead, 16 at each tick, and a takeover derives only the rest.
 It costs each standby the memory in the table. A standby that has just started needs about 16 s for a year's, and a takeover before that waits for what is left.
 
-**Test.** `a_standby_derives_every_used_address_ahead_and_gets_the_wallet_of_a_cold_start`. It tests the new part, so there was no code for it to fail on. No test times a takeover with an old wallet.
+**Test.** `a_standby_derives_every_used_address_ahead_and_gets_the_wallet_of_a_cold_start`. It fails if nothing is derived ahead, and
+`a_takeover_keeps_the_addresses_that_were_derived_ahead` fails if the wallet derives them again. No test shows that the standby's tick asks for them, or times a takeover with an old wallet.
+`a_cold_start_derives_no_more_addresses_for_an_older_wallet` is expected to fail.

@@ -11,6 +11,6 @@ Its keepalives then left from its own address, and the resets ended every idle c
 
 **Fix.** A host again keeps its whole 20 s.
 
-**Test.** `a_host_whose_mover_hangs_gives_way_to_the_next_and_the_wait_shows` holds the 20 s. Only the tester's script has a request that outlives its command.
+**Test.** `a_request_that_outlives_its_command_finds_that_no_other_host_has_asked`, in virtual time, fails with a shorter patience. It runs no command, so only the tester's script would notice if a command's failure were heeded again.
 
 **Cost.** A command that really fails costs 20 s again, as in 0.7.0.

@@ -9,4 +9,4 @@ Rank 3. The advice is fixed. The wait is that of [core 9](core-9.md).
 **Fix.** `picket stop` names each machine that is not whole, and says to mend it before the others are shut down. It does not refuse, since the stop itself does no harm, and a host may be away for good.
 The tester's script shuts them down regardless, and stays wrong.
 
-**Test.** `a_shutdown_is_not_advised_beside_a_machine_that_is_not_whole`.
+**Test.** `a_shutdown_is_not_advised_beside_a_machine_that_is_not_whole`. For the wait, `waits::two_hosts_go_on_after_a_shutdown_from_which_the_third_cannot_start` is expected to fail.

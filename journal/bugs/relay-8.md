@@ -21,4 +21,4 @@ now leave before the proof. From a wrong address they draw resets, which are ign
 **A false proof.** A channel peer that called the host's own address during a move proved that move, and the node would then send from the wrong address. This was found by reading.
 Such a new caller now proves nothing while a knock can: `a_new_caller_proves_no_move_that_a_knock_can_prove`. Without knocks it must, since it may be the only peer.
 
-**Left.** With no knock, no connection that survived and no caller, there is nobody to ask, and dials wait for 60 s.
+**Left.** With no knock, no connection that survived and no caller, there is nobody to ask, and dials wait for 60 s. `with_no_connection_and_no_caller_the_last_host_dials_in_time` is expected to fail.

@@ -304,6 +304,27 @@ mod tests {
         }
     }
 
+    /// A mark that no state would leave shows whose addresses the wallet has.
+    #[test]
+    fn a_takeover_keeps_the_addresses_that_were_derived_ahead() {
+        let (mut ahead, state) = (Addresses::new(&[7; 32], Network::Regtest), having_used(10, 10));
+        ahead.derive_some(&state);
+        assert!(ahead.bdk.mark_used(KeychainKind::External, 9));
+        let mut wallet = Wallet::replay(ahead.take(), &having_used(12, 40));
+        assert!(wallet.bdk.unmark_used(KeychainKind::External, 9));
+    }
+
+    #[test]
+    #[should_panic(expected = "known bug addresses-slow-a-takeover")]
+    fn a_cold_start_derives_no_more_addresses_for_an_older_wallet() {
+        let [young, old] = [1, 2].map(|times| {
+            let state = having_used(10, times * CHANGE_ADDRESSES);
+            let wallet = Wallet::load(&[7; 32], Network::Regtest, &state);
+            wallet.bdk.spk_index().inner().all_spks().len()
+        });
+        assert!(old <= young, "known bug addresses-slow-a-takeover");
+    }
+
     #[test]
     fn a_wallet_that_every_block_pays_stops_deriving_addresses() {
         let mut wallet = Wallet::load(&[7; 32], Network::Regtest, &State::default());

@@ -85,6 +85,21 @@ fn one_whose_move_fails_gives_way_in_time() {
     assert!(after_zone_loss(zones).ms_until(carries) <= 11_000, "known bug silent-move");
 }
 
+/// Had another host asked meanwhile, the late move would take the address from that one.
+#[test]
+fn a_request_that_outlives_its_command_finds_that_no_other_host_has_asked() {
+    for late_ms in [3_000, 19_500] {
+        let mut zones = Zones::settled(TRANSLATED, 0);
+        zones.hosts[1].move_ms = NEVER;
+        let mut zones = after_zone_loss(zones);
+        zones.run(late_ms);
+        assert_eq!((zones.moves, zones.requests()), (0, [Withdraw, Move, Withdraw]));
+        zones.address_at = Some(1);
+        zones.run(60_000);
+        assert_eq!((zones.moves, zones.exit()), (0, Some(1)));
+    }
+}
+
 #[test]
 fn a_network_that_is_slower_than_the_patience_still_gets_there() {
     let mut zones = after_zone_loss(Zones::settled(ROUTED, 0));
@@ -185,6 +200,16 @@ fn the_last_host_takes_calls_at_once_and_only_a_channel_peer_proves_its_address(
         zones.links().handle_arrival(now, 1, sender, Some(Proof::Peer));
         assert_eq!(zones.exit(), exit);
     }
+}
+
+#[test]
+#[should_panic(expected = "known bug relay-8")]
+fn with_no_connection_and_no_caller_the_last_host_dials_in_time() {
+    let mut zones = Zones::settled(TRANSLATED, 0);
+    zones.lose(2);
+    let waited_ms = after_zone_loss(zones).ms_until(|it| it.exit() == Some(1));
+    assert!(waited_ms <= 61_000, "{waited_ms}");
+    assert!(waited_ms <= 11_000, "known bug relay-8");
 }
 
 /// It may have called the host's own address.

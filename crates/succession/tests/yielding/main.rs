@@ -294,6 +294,22 @@ fn a_cut_from_peers_that_cannot_be_dialled_moves_the_lease() {
     assert_eq!(yields(60, fate).len(), 1);
 }
 
+/// Until the lease has moved, the hosts see just what they see in that cut.
+#[test]
+#[should_panic(expected = "known bug shared-outage-moves-the-lease")]
+fn an_outage_of_the_whole_site_moves_nothing_although_no_peer_can_be_dialled() {
+    let outage_until = |end_ms| {
+        move |at: At| {
+            let is_dark = (10_000..end_ms).contains(&at.ms);
+            let has_heard = at.is_active && !is_dark;
+            let fate = testing(Test { peers: None, has_heard, ..WELL.test });
+            stalling(at, fate, &[1], if is_dark { "ww" } else { ".." })
+        }
+    };
+    assert_eq!(yields(60, outage_until(11_000)), []);
+    assert_eq!(yields(60, outage_until(18_000)), [], "known bug shared-outage-moves-the-lease");
+}
+
 #[test]
 fn a_cut_from_under_half_of_the_peers_moves_the_lease() {
     let count = |share| yields(60, |at| if at.host == 0 { reaching(share) } else { WELL }).len();

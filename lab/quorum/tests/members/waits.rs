@@ -146,6 +146,25 @@ fn two_hosts_go_on_whenever_they_are_up() {
     });
 }
 
+/// The same after a clean shutdown of all: `journal/bugs/curator-5.md`.
+#[test]
+#[should_panic(expected = "known bug curator 5")]
+fn two_hosts_go_on_after_a_shutdown_from_which_the_third_cannot_start() {
+    in_every_order(|store, [full, first, last]| {
+        store.quorum.stop(full, Stop::Reboot, Disk::Sound, FOR_GOOD);
+        for host in [first, last] {
+            store.wait(ms(1_000));
+            store.quorum.stop(host, Stop::Reboot, Disk::Sound, FOR_GOOD);
+        }
+        store.wait(ms(10_000));
+        [first, last].into_iter().for_each(|host| store.quorum.restart(host));
+        let goes_on = store.time_to_commit(last, ms(10_000)).is_some();
+        store.quorum.restart(full);
+        store.heals();
+        assert!(goes_on, "known bug curator 5");
+    });
+}
+
 /// Nor this: `journal/bugs/store-5.md`.
 #[test]
 #[should_panic(expected = "known bug store 5")]
