@@ -13,6 +13,7 @@ mod hosts;
 pub mod init;
 mod keys;
 mod learned;
+pub mod loopback;
 mod machines;
 mod member;
 mod names;

@@ -20,8 +20,7 @@ fn cluster(hosts: [IpAddr; 3]) -> (TempDir, [Config; 3]) {
 }
 
 fn hosts() -> [IpAddr; 3] {
-    let (x, y) = (rand::random_range(1..255), rand::random());
-    [1, 2, 3].map(|host| [127, x, y, host].into())
+    picket_config::loopback::claim().unwrap()
 }
 
 fn serve(config: &Config) -> SocketAddr {

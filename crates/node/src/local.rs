@@ -2,7 +2,6 @@
 
 use std::env;
 use std::fs::File;
-use std::net::IpAddr;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
@@ -76,9 +75,8 @@ fn configure(args: &Args) -> Result<[Config; 3]> {
         .chain
         .as_ref()
         .context("a new cluster needs --chain: the URL of a regtest bitcoind")?;
-    // A network of its own lets several clusters share the machine and their ports.
-    let (x, y) = (rand::random_range(1..255), rand::random());
-    let hosts = [1, 2, 3].map(|host| IpAddr::from([127, x, y, host]));
+    let hosts =
+        picket_config::loopback::claim().context("cannot choose addresses for the hosts")?;
     let configs = init::write(&init::Args::regtest(&args.dir, hosts, chain))?;
     for config in &configs {
         let settings = std::fs::read_to_string(&config.path)?;

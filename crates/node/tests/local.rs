@@ -2,14 +2,14 @@
 
 use std::fs;
 use std::io::Write;
-use std::net::{TcpListener, TcpStream};
+use std::net::{IpAddr, TcpListener, TcpStream};
 use std::process::{Command, Stdio};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-use picket_config::{Config, Service, init};
+use picket_config::{Config, Service, init, loopback};
 
 const PICKET: &str = env!("CARGO_BIN_EXE_picket");
 
@@ -60,9 +60,8 @@ fn run_until(deadline: Instant, arguments: &[&str]) -> Option<String> {
 }
 
 /// Why `picket node` does not start on a new host whose file has had this replacement.
-fn refusal(old: &str, new: &str) -> String {
+fn refusal(hosts: [IpAddr; 3], old: &str, new: &str) -> String {
     let folder = tempfile::tempdir().unwrap();
-    let hosts = [1, 2, 3].map(|host| [127, 255, 1, host].into());
     let arguments = init::Args::regtest(folder.path(), hosts, "http://127.255.1.9:18443");
     let [Config { path, .. }, ..] = init::write(&arguments).unwrap();
     fs::write(&path, fs::read_to_string(&path).unwrap().replace(old, new)).unwrap();
@@ -72,14 +71,16 @@ fn refusal(old: &str, new: &str) -> String {
 
 #[test]
 fn a_host_whose_port_for_peers_is_taken_does_not_start() {
-    let other = TcpListener::bind("127.255.1.1:0").unwrap();
+    let hosts = loopback::claim().unwrap();
+    let other = TcpListener::bind((hosts[0], 0)).unwrap();
     let port = other.local_addr().unwrap().port();
-    assert!(refusal("#peers = 9735", &format!("peers = {port}")).contains("`ports.peers`"));
+    assert!(refusal(hosts, "#peers = 9735", &format!("peers = {port}")).contains("`ports.peers`"));
 }
 
 #[test]
 fn a_host_whose_certificate_lacks_the_floating_address_does_not_start() {
-    let said = refusal("address = \"none\"", "address = \"127.255.1.7/24\"");
+    let hosts = loopback::claim().unwrap();
+    let said = refusal(hosts, "address = \"none\"", "address = \"127.255.1.7/24\"");
     assert!(said.contains("`picket certify`"), "{said}");
 }
 
@@ -103,7 +104,7 @@ fn a_host_that_cannot_filter_packets_does_not_start() {
 #[test]
 fn a_second_node_on_one_data_folder_starts_no_instance() {
     let folder = tempfile::tempdir().unwrap();
-    let hosts = [1, 2, 3].map(|host| [127, 255, 2, host].into());
+    let hosts = loopback::claim().unwrap();
     let arguments = init::Args::regtest(folder.path(), hosts, "http://127.255.2.9:18443");
     let [config, ..] = init::write(&arguments).unwrap();
     let line = ["node", "--config", config.path.to_str().unwrap()];
@@ -122,7 +123,7 @@ fn a_second_node_on_one_data_folder_starts_no_instance() {
 #[test]
 fn a_restored_virtual_machine_ends_each_service_with_its_child() {
     let folder = tempfile::tempdir().unwrap();
-    let hosts = [1, 2, 3].map(|host| [127, 255, 7, host].into());
+    let hosts = loopback::claim().unwrap();
     let arguments = init::Args::regtest(folder.path(), hosts, "http://127.255.7.9:18443");
     let [config, ..] = init::write(&arguments).unwrap();
     for (command, port) in [("store", Service::StoreMesh), ("node", Service::Health)] {

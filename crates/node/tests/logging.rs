@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::net::{IpAddr, TcpListener};
+use std::net::TcpListener;
 use std::os::unix::fs::{OpenOptionsExt, symlink};
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -20,8 +20,7 @@ fn takes_over_despite<T>(spoil: impl Fn(&Path) -> T) {
     let folder = tempfile::tempdir().unwrap();
     let silent_chain = TcpListener::bind("127.0.0.1:0").unwrap();
     let chain = format!("http://{}", silent_chain.local_addr().unwrap());
-    let (x, y) = (rand::random_range(1..255), rand::random());
-    let hosts = [1, 2, 3].map(|host| IpAddr::from([127, x, y, host]));
+    let hosts = picket_config::loopback::claim().unwrap();
     let configs = init::write(&init::Args::regtest(folder.path(), hosts, &chain)).unwrap();
     configs.iter().try_for_each(picket_store::init).unwrap();
     let spoil_all =

@@ -172,8 +172,7 @@ impl Cluster {
     /// Host 1 is active, with one channel in each of these stages. Channel `i` is with node `i + 1`.
     pub fn start(stages: &[Stage]) -> Self {
         let folder = tempfile::tempdir().unwrap();
-        let (b, c) = (rand::random_range(1..255), rand::random());
-        let ips = [1, 2, 3].map(|d| IpAddr::from([127, b, c, d]));
+        let ips = picket_config::loopback::claim().unwrap();
         let args = init::Args::regtest(&folder.path().join("hosts"), ips, "http://127.0.0.1:1");
         let configs = init::write(&args).unwrap();
         let world = Arc::new(Mutex::new(World { stages: stages.to_vec(), ..World::default() }));

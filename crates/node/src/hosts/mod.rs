@@ -254,8 +254,7 @@ mod tests {
     /// Host 1's view of two hosts that serve `routes`.
     fn hosts(runtime: &Runtime, routes: [Router; 2]) -> Hosts {
         let (folder, _context) = (tempfile::tempdir().unwrap(), runtime.enter());
-        let (x, y) = (rand::random_range(1..255), rand::random());
-        let ips = [1, 2, 3].map(|host| [127, x, y, host].into());
+        let ips = picket_config::loopback::claim().unwrap();
         let args = init::Args::regtest(folder.path(), ips, "http://127.0.0.1:1");
         let [own, others @ ..] = init::write(&args).unwrap();
         for (config, routes) in others.iter().zip(routes) {

@@ -58,9 +58,7 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn start() -> Self {
-        let (folder, [x, y]) =
-            (TempDir::new().unwrap(), [(); 2].map(|()| rand::random_range(2..255)));
-        let hosts = [1, 2, 3].map(|host| [127, x, y, host].into());
+        let (folder, hosts) = (TempDir::new().unwrap(), picket_config::loopback::claim().unwrap());
         let args = init::Args::regtest(&folder.path().join("store"), hosts, "http://127.0.0.1:1");
         let configs = init::write(&args).unwrap();
         configs.iter().for_each(|config| picket_store::init(config).unwrap());

@@ -1,7 +1,7 @@
 //! Three parents and their members, on loopback addresses of their own.
 
 use std::fs::{self, File};
-use std::net::{IpAddr, TcpListener};
+use std::net::TcpListener;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -77,8 +77,7 @@ pub fn spawn(command: &mut Command, config: &Path, log: &Path) -> Child {
 impl Cluster {
     /// Configured, with nothing founded or running.
     pub fn new() -> Cluster {
-        let (x, y) = (rand::random_range(1..255), rand::random());
-        Self::of([1, 2, 3].map(|host| IpAddr::from([127, x, y, host]).into()))
+        Self::of(picket_config::loopback::claim().unwrap().map(Into::into))
     }
 
     pub fn of(hosts: [picket_kv::Address; 3]) -> Cluster {

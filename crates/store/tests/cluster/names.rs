@@ -1,6 +1,7 @@
 //! Hosts that have DNS names. Each has a hosts file of the test's in place of a name server.
 
 use std::fs;
+use std::net::IpAddr;
 use std::path::Path;
 use std::process::Command;
 
@@ -38,7 +39,8 @@ async fn hosts_are_found_by_name_and_a_wrong_or_silent_name_server_changes_nothi
     let [names, silent] = ["hosts", "silent"].map(|it| folder.path().join(it));
     fs::write(folder.path().join("nsswitch.conf"), "hosts: files\n").unwrap();
     nix::unistd::mkfifo(&silent, nix::sys::stat::Mode::S_IRWXU).unwrap();
-    let (x, y) = (rand::random_range(1..255), rand::random());
+    let [IpAddr::V4(network), ..] = picket_config::loopback::claim().unwrap() else { panic!() };
+    let [_, x, y, _] = network.octets();
     let ip = |last: u8| [127, x, y, last].into();
     let serve = |lasts: [u8; 3]| {
         let line = |host: HostId| format!("{} {}\n", ip(lasts[host.index()]), name(host));
