@@ -2,6 +2,25 @@
 
 The runs behind [Performance](../docs/performance.md), and the figures of earlier builds.
 
+## 0.8.0
+
+### `5ea84d14` against 0.7.0 (`fa78207d`), in turn
+
+A fresh virtual machine with 32 AMD EPYC cores ran nothing else. Each build ran with its own lab, and nothing was run again. Every run passed, and the node failed no payment.
+Semicolons part the three runs, each by its worse fault. Other tenants took most CPU time in the third run of each (5 and 10 s).
+
+| | 0.7.0 | `5ea84d14` |
+|---|---|---|
+| `zones`: added wait, p50, s | 1.58; 1.57; 1.61 | 1.55; 1.69; 1.65 |
+| p99, s | 2.71; 2.51; 2.71 | 2.75; 2.69; 2.62 |
+| Connections ended, % | 1.4; 0.9; 1.2 | 1.6; 1.4; 0.8 |
+| Memory, MB | 227; 224; 231 | 231; 235; 237 |
+| `peak`: through the node, p50, ms | 2.81; 2.53; 3.29 | 2.82; 2.77; 3.28 |
+| p99, ms | 13.5; 11.5; 13.4 | 12.2; 11.8; 13.0 |
+| Memory, MB | 210; 209; 203 | 210; 210; 214 |
+
+The fixes cost about 3% more memory. In `zones`, two runs had a p50 above all of 0.7.0's, and one of them was within 0.01 s of its target.
+
 ## 0.7.0
 
 Two fresh virtual machines with 32 AMD EPYC cores ran nothing else. Each build ran with its own lab, through `experiments/release/run.py`, but for the rates, where
