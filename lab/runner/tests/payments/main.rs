@@ -58,8 +58,11 @@ fn with_loops_on(
     });
 }
 
+/// It may be a host that was just killed, so this waits until it is ready.
 fn standby(scenario: &Scenario, which: usize) -> Client {
-    Client::new(scenario, scenario.testbed.active().others()[which])
+    let host = scenario.testbed.active().others()[which];
+    scenario.eventually("a standby", || scenario.passes(host, "standby").then_some(()));
+    Client::new(scenario, host)
 }
 
 fn round(scenario: &Scenario, peer: usize, invoice: &AddInvoiceResponse, sat: i64) -> Route {
