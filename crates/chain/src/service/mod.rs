@@ -466,7 +466,8 @@ impl Running {
     fn read_mempools(&mut self) {
         let news = self.follower.take_news();
         self.closes.learn_preimages(&news.preimages);
-        if news.has_rivals || !news.vacated.is_empty() {
+        let may_free_coins = news.has_first_answers && !self.spent.is_empty();
+        if news.has_rivals || !news.vacated.is_empty() || may_free_coins {
             self.reviewed = None;
         }
         self.vacated.extend(news.vacated);

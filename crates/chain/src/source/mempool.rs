@@ -42,6 +42,8 @@ struct Seen {
 pub(crate) struct News {
     /// Whether somebody else's transaction has come.
     pub has_rivals: bool,
+    /// Whether a mempool has been asked about some output for the first time.
+    pub has_first_answers: bool,
     /// What stood in those where a preimage goes. Nothing has been checked against a hash.
     pub preimages: Vec<Preimage>,
     /// The outputs whose spender has gone.
@@ -115,6 +117,7 @@ impl Lookout {
     pub fn take_news(&self, all: &mut News) {
         let news = std::mem::take(&mut self.0.lock().news);
         all.has_rivals |= news.has_rivals;
+        all.has_first_answers |= news.has_first_answers;
         all.preimages.extend(news.preimages);
         all.vacated.extend(news.vacated);
     }
@@ -189,7 +192,7 @@ impl Seen {
                 self.news.vacated.insert(*outpoint);
             }
         }
-        self.asked.extend(outputs);
+        outputs.iter().for_each(|it| self.news.has_first_answers |= self.asked.insert(*it));
         self.spenders.extend(&now);
         self.forget_unused();
         now.into_values().filter(|txid| !self.transactions.contains_key(txid)).collect()

@@ -270,13 +270,18 @@ fn a_child_is_not_sent_again_once_its_parent_has_confirmed() {
     with_and_without_takeovers(|mut world| {
         let (commitment, coin) = (world.commitment_of(US), world.only_coin());
         let before = world.hosts[US].wallet();
-        world.hosts[PEER].crash();
         world.set_fees(1, 1, 80);
+        // One source's estimate is offered at once only if a block bears it out.
+        world.send_a_dear_payment(200);
+        world.hosts[PEER].crash();
         world.mine(1);
-        world.settle();
+        let normal = |world: &World| world.hosts[US].service().feerates().unwrap().normal;
+        world.until("the rise", |world| normal(world).to_sat_per_vb_floor() == 80);
         // The child still waits for this source when its parent confirms.
         world.chain.set_service(1, Service::WarmingUp).unwrap();
+        world.until("its silence", |world| world.hosts[US].service().sources_at_tip().len() == 1);
         world.hosts[US].force_close();
+        world.until("the child", |world| world.spender(coin).is_some());
         assert!(world.rate_paid_for(coin) > 80);
         world.set_fees(1, 1, 2);
         world.chain.mine_with(vec![commitment]).unwrap();
@@ -284,8 +289,29 @@ fn a_child_is_not_sent_again_once_its_parent_has_confirmed() {
         world.settle();
         world.chain.clear_mempool().unwrap();
         world.chain.set_service(1, Service::Normal).unwrap();
+        world.until("the split", |world| world.spender(coin).is_some());
         (0..3).for_each(|_| world.block());
         let paid = before - world.hosts[US].wallet();
         assert!(paid.to_sat() < 300, "the wallet is short of {paid}");
     });
+}
+
+#[test]
+fn a_successor_frees_the_coin_of_a_lost_child_without_waiting_for_a_block() {
+    let mut world = World::open(false);
+    let (commitment, coin) = (world.commitment_of(US), world.only_coin());
+    world.hosts[PEER].crash();
+    world.set_fees(1, 1, 80);
+    world.mine(1);
+    world.hosts[US].force_close();
+    world.until("the child", |world| world.spender(coin).is_some());
+    world.chain.mine_with(vec![commitment]).unwrap();
+    world.mine(0);
+    world.settle();
+    world.hosts[US].crash();
+    world.chain.clear_mempool().unwrap();
+    // A second source's first answer could cause another review.
+    world.hosts[US].options.endpoints.truncate(1);
+    world.hosts[US].take_over();
+    world.until("the split", |world| world.spender(coin).is_some_and(|it| it.tx.input.len() == 1));
 }

@@ -18,6 +18,14 @@ impl World {
         self.settle();
     }
 
+    /// Has the peer's wallet put a payment in the mempool, so that the next block shows this rate.
+    pub fn send_a_dear_payment(&mut self, sat_vb: u64) {
+        let peer = self.hosts[PEER].service();
+        let (to, rate) = (peer.new_address().unwrap(), FeeRate::from_sat_per_vb(sat_vb));
+        let txid = peer.withdraw(&to, Amount::from_sat(10_000), rate).unwrap();
+        self.until("a dear payment", |world| world.chain.transaction(txid).unwrap().is_some());
+    }
+
     /// Our balance on the peer's commitment, which has just confirmed.
     fn balance_to_sweep(&mut self) -> OutPoint {
         let theirs = self.commitment_of(PEER);
@@ -172,11 +180,9 @@ fn a_lone_estimate_raises_the_reserve_only_as_far_as_blocks_bear_it_out() {
     assert_eq!(world.hosts[US].view().unwrap().feerates.urgent.to_sat_per_vb_floor(), 200);
 
     world.quote(0, 1, 700);
-    let peer = world.hosts[PEER].service();
-    let (to, rate) = (peer.new_address().unwrap(), FeeRate::from_sat_per_vb(700));
-    let txid = peer.withdraw(&to, Amount::from_sat(10_000), rate).unwrap();
-    world.until("a dear payment", |world| world.chain.transaction(txid).unwrap().is_some());
+    world.send_a_dear_payment(700);
     world.block();
+    let rate = FeeRate::from_sat_per_vb(700);
     world.until("the spike", |world| world.hosts[US].view().map(|it| it.feerates.urgent) >= rate);
     let (sat, is_alerted) = reserve_sat(&mut world);
     assert!(sat >= 7 * 156_100 && !is_alerted, "{sat}");
