@@ -197,7 +197,8 @@ pub(crate) enum Record {
     Awaited(Vec<ChannelKey>),
     Books(Step),
     Pruned(Pruning),
-    /// These closes have moved to the history, in the same record of the log. It takes level 2.
+    /// These closes have moved to the history, in the same record of the log, or have been undone.
+    /// It takes level 2.
     Filed(Vec<ChannelKey>),
     /// These funding outputs confirmed before they were watched. It takes level 2.
     Imported(Vec<(ChannelKey, ShortChannelId)>),

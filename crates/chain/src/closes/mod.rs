@@ -157,6 +157,11 @@ impl Closes {
         self.withheld.remove(&key);
     }
 
+    /// Whether the channel is known to be closed, even if it is set aside.
+    pub fn has(&self, key: ChannelKey) -> bool {
+        self.cases.contains_key(&key) || self.set_aside.contains_key(&key)
+    }
+
     pub fn enforcer(&mut self, key: ChannelKey) -> Option<&mut Enforcer> {
         self.cases.get_mut(&key).map(|case| &mut case.enforcer)
     }

@@ -5,6 +5,7 @@ use std::collections::{BTreeSet, HashMap};
 use anyhow::{Context, Result, ensure};
 use bitcoin::{Amount, BlockHash, TxOut, Txid};
 use picket_channel::{Channel, ChannelKey, Height};
+use picket_format::Level;
 use picket_onchain::ToChain;
 use picket_onchain::deadlines::{FINAL, is_buried};
 
@@ -54,6 +55,18 @@ impl Handle {
 }
 
 impl Running {
+    /// Unlists the closes of channels that are open, since a reorganisation has undone a cheat from
+    /// before they went live. A channel that its shard has seen closed stays so.
+    pub(super) fn drop_undone_cheats(&self) {
+        let state = self.journal.state();
+        let is_open = |key: &ChannelKey| state.closes.contains_key(key) && !self.closes.has(*key);
+        let open = Vec::from_iter(state.displaced.keys().copied().filter(is_open));
+        drop(state);
+        if !open.is_empty() && self.journal.allows(Level::TWO) {
+            self.journal.record(Record::Filed(open));
+        }
+    }
+
     /// Ends the close of a channel whose move is undone. What is unclaimed is LND's to claim.
     pub(super) fn give_back(&mut self, key: ChannelKey) {
         // A shard drops a closed channel only once it is resolved.

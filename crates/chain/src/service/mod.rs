@@ -394,6 +394,7 @@ impl Running {
         let rates = self.market.within_reason();
         let mut review = Review { vacated, resends, rates, ..Review::default() };
         self.closes.review(&self.fundings, &self.wallet, &mempools, height, &mut review);
+        self.drop_undone_cheats();
         let (leased, spare) = (self.leased(), self.spare_for_fundings(height));
         let bidder =
             Bidder::new(&self.journal, &mut self.wallet, leased, &mempools, height, self.market);

@@ -54,6 +54,26 @@ fn a_cheat_that_a_reorganisation_undoes_leaves_the_books() {
 }
 
 #[test]
+fn a_channel_that_goes_live_once_its_cheat_is_undone_is_not_among_the_closes() {
+    for has_seen_it_undone in [false, true] {
+        let (mut world, channel) = cheated();
+        // The trial would send the cheat again.
+        *world.hosts[PEER].ties.is_store_stalled.lock() = true;
+        if !has_seen_it_undone {
+            world.hosts[PEER].crash();
+        }
+        world.chain.reorg(1, Vec::new()).unwrap();
+        world.chain.clear_mempool().unwrap();
+        world.mine(0);
+        world.hosts[PEER].channel = Some(channel);
+        world.hosts[PEER].take_over();
+        world.mine(0);
+        assert!(!world.channel(PEER).is_closed());
+        assert_eq!(world.hosts[PEER].closes().len(), 0);
+    }
+}
+
+#[test]
 fn a_move_that_is_undone_before_its_penalty_confirms_books_no_loss() {
     let (world, _) = cheated();
     world.hosts[PEER].service().send(ToChain::Forget(KEY));
