@@ -52,6 +52,15 @@ impl Shard {
             && !self.has_unknown_attempt(hash)
     }
 
+    /// Whether the payment was in flight at a doubt, and has an HTLC on a channel that is still in it.
+    pub(super) fn has_doubted_htlc(&self, hash: PaymentHash) -> bool {
+        self.retried.contains(&hash)
+            && self.pending_attempts(hash).any(|it| {
+                !self.inherited_attempts.contains(&it.id)
+                    && !self.directory.doubted_for(it.path.hops[0]).is_empty()
+            })
+    }
+
     fn pending_attempts(&self, hash: PaymentHash) -> impl Iterator<Item = &Attempt> {
         self.state.own.payments[&hash].attempts.iter().filter(|it| it.end.is_none())
     }

@@ -41,7 +41,12 @@ impl Shard {
             return Ok(());
         }
         if !self.has_unknown_attempt(hash) {
-            return invalid("no payment with this hash has an unknown outcome".into());
+            let why = if self.has_doubted_htlc(hash) {
+                "its HTLC is on a channel in doubt, whose peer may still claim it; reach that peer"
+            } else {
+                "no payment with this hash has an unknown outcome"
+            };
+            return invalid(why.into());
         }
         if let Some(preimage) = preimage.or(self.state.own.payments[&hash].preimage()) {
             self.end_unknown_attempts(hash, &Outcome::Fulfilled(preimage));
@@ -124,7 +129,8 @@ impl Shard {
         let own::Book { payments, invoices, .. } = &self.state.own;
         let peers_are_due = self.now.online >= self.settings.reconnect_wait;
         let sent = payments.keys().copied().filter(|hash| {
-            self.has_unknown_attempt(*hash) || peers_are_due && self.awaits_only_peers(*hash)
+            self.has_unknown_attempt(*hash)
+                || peers_are_due && (self.awaits_only_peers(*hash) || self.has_doubted_htlc(*hash))
         });
         let held = invoices.values().filter(|invoice| {
             let mut channels = invoice.parts().iter().map(|part| part.source.channel);

@@ -289,6 +289,21 @@ fn one_that_waits_for_an_absent_peer_raises_the_alert_and_can_be_ended() {
 }
 
 #[test]
+fn so_does_one_that_was_offered_to_an_absent_peer_but_only_that_peer_or_a_close_ends_it() {
+    let mut node = paying();
+    node.peers[RECEIVER].holds = true;
+    node.settle();
+    restart_in_doubt(&mut node);
+    node.connect(PAYER);
+    node.wait(91);
+    assert_eq!((statuses(&node), alerts(&node)), (vec![], 1));
+    assert!(end(&mut node, None).unwrap_err().to_string().contains("may still claim it"));
+    node.connect(RECEIVER);
+    node.wait(3);
+    assert_eq!((statuses(&node), alerts(&node)), (vec![], 0));
+}
+
+#[test]
 fn its_claim_on_chain_completes_it() {
     let (mut node, mut close) = with_a_lost_attempt(true);
     assert!(close.claim(AMOUNT, PREIMAGE, FINAL));
