@@ -9,6 +9,7 @@ use picket_router::OpenRequest;
 use picket_suspects::{contain, on_behalf};
 use tokio::sync::{Mutex, Semaphore, watch};
 
+use crate::consent::Lapse;
 use crate::lnd::{Feeds, Seat};
 use crate::model::{PolicyChange, View};
 use crate::proto::picket::Activity;
@@ -244,12 +245,16 @@ impl Active {
         let consent = Consent::of_call()?;
         self.spend(move |node| {
             consent.take()?;
-            call(node, &|| consent.holds()).map_err(|failure| match failure {
-                Failure::Refused(reason) if !consent.holds() => Failure::Refused(format!(
+            let opened = call(node, &|| consent.check().is_ok());
+            opened.map_err(|failure| match (failure, consent.check()) {
+                (Failure::Refused(reason), Err(Lapse::Caller)) => Failure::Refused(format!(
                     "{reason}. An opening waits for a peer only while its caller answers HTTP/2 \
                      PINGs, or for 5 s over HTTP/1"
                 )),
-                other => other,
+                (Failure::Refused(reason), Err(Lapse::Credential(why))) => Failure::Refused(
+                    format!("{reason}. An opening ends with its caller's credential, and {why}"),
+                ),
+                (other, _) => other,
             })
         })
         .await

@@ -11,10 +11,18 @@ tokio::task_local! {
     static OF_CALL: Consent;
 }
 
+/// Why a call's effect is no longer wanted.
+pub(crate) enum Lapse {
+    /// Its caller has left, or is not known to wait.
+    Caller,
+    /// Its credential has ended, for this reason.
+    Credential(String),
+}
+
 /// Whether a call's effect is still wanted. Clones share the one decision.
 #[derive(Clone)]
 pub struct Consent {
-    holds: Arc<dyn Fn() -> bool + Send + Sync>,
+    check: Arc<dyn Fn() -> Result<(), Lapse> + Send + Sync>,
     decision: Arc<OnceLock<bool>>,
 }
 
@@ -22,9 +30,9 @@ impl Consent {
     pub(crate) const LAPSED: &str =
         "the call did nothing, as the node could not start it while its caller was known to wait";
 
-    /// One that is given if `holds` says so when it is first taken.
-    pub fn new(holds: impl Fn() -> bool + Send + Sync + 'static) -> Self {
-        Self { holds: Arc::new(holds), decision: Arc::default() }
+    /// One that is given if `check` passes when it is first taken.
+    pub(crate) fn new(check: impl Fn() -> Result<(), Lapse> + Send + Sync + 'static) -> Self {
+        Self { check: Arc::new(check), decision: Arc::default() }
     }
 
     /// That of the call which this task answers. Only a call that
@@ -44,13 +52,13 @@ impl Consent {
     /// Call it just before the effect, with no wait between. The first answer stands, so what has
     /// begun is never cut short.
     pub fn take(&self) -> Result<(), Failure> {
-        self.decision.get_or_init(&*self.holds);
+        self.decision.get_or_init(|| self.check().is_ok());
         self.refusal().map_or(Ok(()), Err)
     }
 
     /// Whether it would be given now. An opening asks until its funding is signed.
-    pub(crate) fn holds(&self) -> bool {
-        (self.holds)()
+    pub(crate) fn check(&self) -> Result<(), Lapse> {
+        (self.check)()
     }
 
     /// The error of [`take`](Self::take), if it gave one. The call has then done nothing.

@@ -30,7 +30,7 @@ use crate::access::{Access, Holder, Tokens, presented};
 use crate::books::actions::{self, Begun};
 use crate::budget::Budget;
 use crate::callers::Line;
-use crate::consent::Consent;
+use crate::consent::{Consent, Lapse};
 use crate::crashes;
 use crate::instance::Instance;
 use crate::links::Links;
@@ -551,8 +551,11 @@ fn consent(
 ) -> Consent {
     let waiting = Arc::downgrade(waiting);
     Consent::new(move || {
-        waiting.upgrade().is_some_and(|it| it.0.tokens.lapse(&it.1).is_none())
-            && Instant::now() < *deadline.borrow()
+        let (dispatcher, holder) = &*waiting.upgrade().ok_or(Lapse::Caller)?;
+        if let Some(refusal) = dispatcher.tokens.lapse(holder) {
+            return Err(Lapse::Credential(refusal.message().into()));
+        }
+        (Instant::now() < *deadline.borrow()).then_some(()).ok_or(Lapse::Caller)
     })
 }
 

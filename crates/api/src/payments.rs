@@ -169,7 +169,9 @@ impl From<PaymentError> for Status {
                 Status::failed_precondition
             }
             Refused::Unsure(_) => Status::unavailable,
-            Refused::TooManyAttempts | Refused::NoRoom(_) => Status::resource_exhausted,
+            Refused::TooManyAttempts | Refused::NoRoom(_) | Refused::ShortOfRoom => {
+                Status::resource_exhausted
+            }
         };
         status(refused.to_string())
     }

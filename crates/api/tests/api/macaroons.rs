@@ -210,6 +210,20 @@ fn an_expiry_ends_a_stream_and_what_was_baked_and_a_calls_timeout_a_seat_and_a_s
 }
 
 #[test]
+fn an_opening_that_ends_with_its_macaroon_says_so() {
+    let cluster = Cluster::start(&[]);
+    let mut lnd = LightningClient::new(cluster.connect(0, named(&cluster, "it admin").unwrap()));
+    cluster.world.lock().is_peer_slow = true;
+    let (node_pubkey, local_funding_amount) = (crate::fixture::node_id(1).0.into(), 1_000_000);
+    let request = OpenChannelRequest { node_pubkey, local_funding_amount, ..Default::default() };
+    let call = cluster.runtime.spawn(async move { lnd.open_channel_sync(request).await });
+    eventually(|| cluster.world.lock().count("propose") == 1);
+    cluster.picket("macaroon revoke it").unwrap();
+    let ended = cluster.runtime.block_on(call).unwrap().unwrap_err();
+    assert!(ended.message().contains("the macaroon has expired or been revoked"), "{ended}");
+}
+
+#[test]
 fn a_timeout_is_passed_on_or_nothing_is_baked() {
     let cluster = Cluster::start(&[]);
     let baker = named(&cluster, "baker admin").unwrap();

@@ -83,7 +83,7 @@ impl Limit {
             }
             Cover => "deposit what `picket wallet peak` names",
             Burn => "wait until the paying peer has more in its channel",
-            Storage => "raise `store.quota_mb`",
+            Storage => "raise `store.quota_mb`, or free disk space if `picket status` says so",
             Load => "give the hosts more cores or faster disks",
             PeerShare => "if you trust the paying peer, see `picket limits --max-share-percent`",
             PeerPending => "see `picket limits --max-pending`",

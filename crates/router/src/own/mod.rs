@@ -48,6 +48,9 @@ pub enum Refused {
     /// The store must keep its room for channels.
     #[error("the store has no room for more open {0}; let some end, or raise `store.quota_mb`")]
     NoRoom(&'static str),
+    /// Nor does it take any while it is nearly full.
+    #[error("the store is short of room; `picket status` says whether in its quota or its disks")]
+    ShortOfRoom,
     /// An older release could not take it over.
     #[error(transparent)]
     BelowLevel(#[from] picket_format::BelowLevel),

@@ -48,7 +48,7 @@ impl Shard {
         let invoice = Invoice::for_keysend(preimage, part.meant, self.now.unix_ms / 1000);
         match (is_new && self.may_count(&invoice, &part)).then(|| self.add_invoice(invoice)) {
             Some(Ok(_)) => self.take_payment(hash, vec![part]),
-            Some(Err(Refused::NoRoom(_))) => {
+            Some(Err(Refused::NoRoom(_) | Refused::ShortOfRoom)) => {
                 self.fail_part(&part, FailureCode::TemporaryNodeFailure)
             }
             _ => self.refuse_part(&part),

@@ -267,8 +267,10 @@ impl Shard {
         if self.trial.is_some() {
             return Err(Refused::Invalid(crate::moving::NOT_LIVE.into()));
         }
-        let is_full = bytes >= self.settings.state_bytes / SHARE_OF_STATE;
-        if is_full || self.scheduler.store().is_short_of_room {
+        if self.scheduler.store().is_short_of_room {
+            return Err(Refused::ShortOfRoom);
+        }
+        if bytes >= self.settings.state_bytes / SHARE_OF_STATE {
             return Err(Refused::NoRoom(what));
         }
         Ok(())

@@ -148,6 +148,9 @@ impl Shard {
         if !self.chain.is_fresh {
             return self.end_proposal(key, "the node is not in step with the chain");
         }
+        if self.scheduler.store().is_short_of_room {
+            return self.end_proposal(key, &crate::own::Refused::ShortOfRoom.to_string());
+        }
         if self.admission.storage.is_crowded() {
             return self.end_proposal(key, "the store is short of room; raise `store.quota_mb`");
         }

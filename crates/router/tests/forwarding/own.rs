@@ -512,6 +512,16 @@ fn open_invoices_and_pending_payments_have_a_bound() {
     assert_book_is_empty(&node);
 }
 
+#[test]
+fn a_store_that_is_short_of_room_may_lack_disk_and_not_quota() {
+    let mut node = Fixture::new();
+    let store = picket_router::Store { is_short_of_room: true, ..Default::default() };
+    node.at_home(|shard| shard.set_store(store));
+    let path = to_receiver(&node, AMOUNT);
+    let refusal = node.send(Preimage([2; 32]).hash(), &path).unwrap_err().to_string();
+    assert!(refusal.contains("quota or its disks"), "{refusal}");
+}
+
 /// A hop fails a small attempt and keeps its onion. That, or the secret, which any token can read,
 /// would buy it the preimage of a larger one.
 #[test]
