@@ -390,16 +390,29 @@ fn the_first_end_of_a_rebalance_is_never_shown_as_a_receipt() {
     assert_eq!(books.lines[0].kind, Kind::Rebalance);
 }
 
-#[test]
-fn a_payment_and_a_strangers_payment_to_us_under_the_same_hash_are_no_rebalance() {
+/// The kinds that lines with one hash have when they are read.
+fn names_of(kinds: &[Kind]) -> Vec<Kind> {
     let (root, mut history) = (TempDir::new().unwrap(), Some(History::default()));
-    let kinds = [Kind::Payment, Kind::PaymentFee, Kind::Receipt];
-    for kind in kinds {
+    for &kind in kinds {
         let line = Line { reference: Some([5; 32]), ..Line::new(0, kind, 7) };
         History::apply(&mut history, Change::Add(Entry::Booking(Booking::Line(line))));
     }
     let books = archive(&root, 0).books(&history.unwrap(), 0..1).unwrap();
-    assert_eq!(Vec::from_iter(books.lines.iter().map(|line| line.kind)), kinds);
+    books.lines.iter().map(|line| line.kind).collect()
+}
+
+#[test]
+fn a_payment_and_a_strangers_payment_to_us_under_the_same_hash_are_no_rebalance() {
+    let kinds = [Kind::Payment, Kind::PaymentFee, Kind::Receipt];
+    assert_eq!(names_of(&kinds), kinds);
+}
+
+/// A fix needs a mark of the release that wrote the lines, to tell these from those above.
+#[test]
+#[should_panic(expected = "known bug latch 2")]
+fn known_bug_lines_that_0_5_0_exported_as_a_rebalance_are_renamed() {
+    let exported = [Kind::Rebalance; 2];
+    assert_eq!(names_of(&[Kind::Payment, Kind::Receipt]), exported, "known bug latch 2");
 }
 
 /// Hosts that count what they are asked for. The caller hangs up at the first.

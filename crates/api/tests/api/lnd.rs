@@ -215,3 +215,18 @@ fn a_close_that_is_held_back_is_not_listed_as_under_way() {
     let pending = cluster.json("channels --pending");
     assert_eq!([&pending[0]["stage"], &pending[1]["stage"]], ["closing", "in-doubt"]);
 }
+
+/// gRPC's clients take messages of 4 MB by default, which stands here for any bound.
+#[test]
+#[should_panic(expected = "known bug listed 22")]
+fn known_bug_the_closed_channels_of_an_old_node_are_one_message_of_any_size() {
+    let cluster = Cluster::start(&[]);
+    let listed = |count| {
+        let close = |index| (ChannelKey(index), confirmed_close(0, CloseKind::LocalForce, true));
+        cluster.world.lock().closes = (0..count).map(close).collect();
+        let answer = cluster.wait(cluster.lnd(0).closed_channels(ClosedChannelsRequest::default()));
+        answer.map(|it| it.channels.len()).map_err(|status| status.code())
+    };
+    assert_eq!(listed(100), Ok(100));
+    assert_eq!(listed(20_000), Ok(20_000), "known bug listed 22");
+}

@@ -66,3 +66,19 @@ fn a_wrong_output_of_a_funding_that_has_confirmed_does_not_cost_the_right_one() 
     world.mine(0);
     assert_eq!(world.hosts[US].funded, Some(Ok(OutPoint::new(tx.compute_txid(), 1))));
 }
+
+/// Core Lightning and LDK do not look back either.
+#[test]
+#[should_panic(expected = "known bug early-funding-unseen")]
+fn known_bug_a_peer_that_signs_after_it_has_read_the_block_never_sees_the_funding() {
+    let mut world = World::new(false);
+    world.funding = world.fund_with(Amount::from_sat(CAPACITY), |world, output| {
+        world.offer_address(US, output.clone());
+        world.chain.mine_with(vec![faucet::transaction(vec![output])]).unwrap();
+        world.mine(0);
+        world.hosts[US].funded.take().unwrap().unwrap()
+    });
+    world.mine(6);
+    world.until("its place", |world| world.channel(US).scid().is_some());
+    assert!(world.channel(PEER).scid().is_some(), "known bug early-funding-unseen");
+}

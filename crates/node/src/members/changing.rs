@@ -244,15 +244,7 @@ impl<'a> Changer<'a> {
                 Err(error) => Some(format!("{}: {error}", pair[0])),
             }
         };
-        wait(|| {
-            let staying = self
-                .survey()
-                .into_iter()
-                .filter(|(id, it)| it.as_ref().is_ok_and(may_listen) && !new.contains(id));
-            let all = staying.map(|(id, _)| id).chain(new.iter().copied());
-            let pairs = all.flat_map(|one| new.iter().flat_map(move |&it| [[one, it], [it, one]]));
-            Ok(pairs.filter(|[from, to]| from != to).find_map(obstacle))
-        })
+        wait(|| Ok(needed_links(&self.survey(), new).into_iter().find_map(obstacle)))
     }
 
     fn await_end(&self, seats: &[Seat]) -> Result<()> {
@@ -304,6 +296,18 @@ fn unfitness(newcomer: &Report, members: &[Report]) -> Option<String> {
         return Some("runs an older release than the other machines; upgrade it".into());
     }
     newcomer.status.is_none().then(|| format!("is {newcomer}"))
+}
+
+/// Who must be able to dial whom, for the `new` members to join those in the `survey`.
+fn needed_links(
+    survey: &[(MemberId, Result<Report, Error>)],
+    new: &[MemberId],
+) -> Vec<[MemberId; 2]> {
+    let staying =
+        survey.iter().filter(|(id, it)| it.as_ref().is_ok_and(may_listen) && !new.contains(id));
+    let all = staying.map(|(id, _)| *id).chain(new.iter().copied());
+    let pairs = all.flat_map(|one| new.iter().flat_map(move |&it| [[one, it], [it, one]]));
+    pairs.filter(|[from, to]| from != to).collect()
 }
 
 /// A member that has failed answers for itself, but has closed its port to the others.
@@ -419,6 +423,8 @@ mod tests {
     #[test]
     fn no_link_is_awaited_to_a_member_that_has_failed() {
         let full = Report { problem: Some("No space left on device".into()), ..Report::default() };
-        assert!(may_listen(&Report::default()) && !may_listen(&full));
+        let [sound, failed, new] = MemberId::ALL;
+        let survey = [(sound, Ok(Report::default())), (failed, Ok(full))];
+        assert_eq!(needed_links(&survey, &[new]), [[sound, new], [new, sound]]);
     }
 }
