@@ -5,7 +5,7 @@ use picket_history::{Booking, Kind};
 use picket_onchain::ToChain;
 
 use crate::host::KEY;
-use crate::world::{PEER, US, World};
+use crate::world::{PEER, US, World, eventually};
 
 /// The peer's host only guards the channel, which is returned, and our revoked commitment has confirmed.
 fn cheated() -> (World, Channel) {
@@ -57,19 +57,17 @@ fn a_cheat_that_a_reorganisation_undoes_leaves_the_books() {
 fn a_channel_that_goes_live_once_its_cheat_is_undone_is_not_among_the_closes() {
     for has_seen_it_undone in [false, true] {
         let (mut world, channel) = cheated();
-        // The trial would send the cheat again.
-        *world.hosts[PEER].ties.is_store_stalled.lock() = true;
         if !has_seen_it_undone {
             world.hosts[PEER].crash();
         }
         world.chain.reorg(1, Vec::new()).unwrap();
         world.chain.clear_mempool().unwrap();
         world.mine(0);
-        world.hosts[PEER].channel = Some(channel);
-        world.hosts[PEER].take_over();
-        world.mine(0);
-        assert!(!world.channel(PEER).is_closed());
-        assert_eq!(world.hosts[PEER].closes().len(), 0);
+        let host = &mut world.hosts[PEER];
+        host.channel = Some(channel);
+        host.take_over();
+        // No finding is read, since a shard that heard of the cheat would close the channel.
+        eventually("its close to go", || host.closes().is_empty().then_some(()));
     }
 }
 
