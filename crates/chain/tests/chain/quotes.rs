@@ -18,14 +18,6 @@ impl World {
         self.settle();
     }
 
-    /// Has the peer's wallet put a payment in the mempool, so that the next block shows this rate.
-    pub fn send_a_dear_payment(&mut self, sat_vb: u64) {
-        let peer = self.hosts[PEER].service();
-        let (to, rate) = (peer.new_address().unwrap(), FeeRate::from_sat_per_vb(sat_vb));
-        let txid = peer.withdraw(&to, Amount::from_sat(10_000), rate).unwrap();
-        self.until("a dear payment", |world| world.chain.transaction(txid).unwrap().is_some());
-    }
-
     /// Our balance on the peer's commitment, which has just confirmed.
     fn balance_to_sweep(&mut self) -> OutPoint {
         let theirs = self.commitment_of(PEER);

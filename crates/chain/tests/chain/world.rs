@@ -315,6 +315,14 @@ impl World {
         self.has_new_fees.set(true);
     }
 
+    /// Has the peer's wallet put a payment in the mempool, so that the next block shows this rate.
+    pub fn send_a_dear_payment(&mut self, sat_vb: u64) {
+        let peer = self.hosts[PEER].service();
+        let (to, rate) = (peer.new_address().unwrap(), FeeRate::from_sat_per_vb(sat_vb));
+        let txid = peer.withdraw(&to, Amount::from_sat(10_000), rate).unwrap();
+        self.until("a dear payment", |world| world.chain.transaction(txid).unwrap().is_some());
+    }
+
     pub fn until(&mut self, what: &str, check: impl Fn(&World) -> bool) {
         eventually(what, || {
             self.hosts.iter_mut().for_each(Host::pump);
