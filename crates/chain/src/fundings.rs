@@ -197,6 +197,7 @@ impl Funding {
         let Watch { key, outpoint, scid: known, depth, .. } = self.watch;
         match (known, state.fundings.get(&key).copied()) {
             (None, Some(_)) => Standing::Sound,
+            (None, None) if state.is_beaten(key, 1) => Standing::TakenBack,
             (None, None) => {
                 let ours = state.attempts.get(&outpoint.txid);
                 // A rival has confirmed, or a reorganisation has taken one of its coins.
@@ -207,8 +208,7 @@ impl Funding {
                 let ours = ours.map(|it| state.waiting_since(it.tx()));
                 let since = ours.into_iter().chain(state.awaited.get(&key).copied()).min();
                 let is_late = since.is_some_and(|since| since.plus(LATE) <= height);
-                let is_missing = is_late || is_beaten || state.is_beaten(key, 1);
-                if is_missing { Standing::Missing } else { Standing::Sound }
+                if is_late || is_beaten { Standing::Missing } else { Standing::Sound }
             }
             (Some(_), None) => Standing::Missing,
             (known, found) if known == found && self.standing == Standing::Sound => Standing::Sound,

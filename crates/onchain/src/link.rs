@@ -145,6 +145,8 @@ pub enum Standing {
     Sound,
     /// It is in no block: it is [late](crate::deadlines::LATE) or cannot confirm, or a reorganisation took it out.
     Missing,
+    /// The same, for a peer's zero-conf funding of which a rival is in a block.
+    TakenBack,
     /// It is back in a block, and not deep enough yet.
     Shallow,
     /// It is deep enough at another place. The channel keeps its short id, by which its peer and
@@ -155,6 +157,11 @@ pub enum Standing {
 }
 
 impl Standing {
+    /// Whether it is in no block, and should be.
+    pub fn is_missing(self) -> bool {
+        matches!(self, Standing::Missing | Standing::TakenBack)
+    }
+
     /// Whether the channel may take new HTLCs.
     pub fn is_usable(self) -> bool {
         matches!(self, Standing::Sound | Standing::Moved)

@@ -364,11 +364,11 @@ impl Directory {
         self.entries.read().unfunded.get(&key).copied().unwrap_or_default()
     }
 
-    /// How many open channels that have been in use have a funding that stands so.
-    pub fn count_fundings(&self, standing: Standing) -> usize {
+    /// How many open channels that have been in use have a funding whose standing `counts`.
+    pub fn count_fundings(&self, counts: impl Fn(Standing) -> bool) -> usize {
         let entries = self.entries.read();
         let is_in_use = |key| entries.open.contains(key) && entries.scids.contains_key(key);
-        entries.unfunded.iter().filter(|(key, it)| **it == standing && is_in_use(*key)).count()
+        entries.unfunded.iter().filter(|(key, it)| counts(**it) && is_in_use(*key)).count()
     }
 
     /// The channels over which a lost state may have paid this first `hop`. A close rules one out

@@ -154,7 +154,7 @@ fn a_funding_that_was_given_up_is_booked_as_a_loss_until_it_confirms() {
 fn a_funding_that_is_taken_back_stops_its_channel_at_once_and_is_dropped_in_the_end() {
     let (mut world, _) = taken_back();
     let named = |world: &World| world.hosts[PEER].service().with_state(|it| it.taken_back());
-    assert_eq!((world.hosts[PEER].standing, named(&world)), (Standing::Missing, 1));
+    assert_eq!((world.hosts[PEER].standing, named(&world)), (Standing::TakenBack, 1));
     world.mine(FINAL - 2);
     assert!(!world.channel(PEER).is_closed());
     world.hosts[PEER].take_over();
@@ -323,5 +323,5 @@ fn a_channel_in_use_answers_to_its_place_from_the_first_confirmation() {
 fn known_bug_a_funding_that_no_mempool_showed_is_taken_back_unseen() {
     let (mut world, funding) = on_trust();
     take_back(&mut world, &funding);
-    assert_eq!(world.hosts[PEER].standing, Standing::Missing, "known bug listed 11");
+    assert!(world.hosts[PEER].standing.is_missing(), "known bug listed 11");
 }

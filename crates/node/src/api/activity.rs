@@ -64,7 +64,7 @@ pub async fn measure(instance: &Instance, active: &Active) -> Activity {
         ),
         (unknown, 1, "payments have an outcome that the node cannot know; the log names them"),
         (
-            active.workers.directory.count_fundings(Standing::Missing),
+            active.workers.directory.count_fundings(Standing::is_missing),
             1,
             "channels carry nothing, since their funding is late or has left the chain; the log \
              names them",
@@ -75,7 +75,7 @@ pub async fn measure(instance: &Instance, active: &Active) -> Activity {
             "zero-conf fundings have been taken back; stop trusting the peers of those channels",
         ),
         (
-            active.workers.directory.count_fundings(Standing::Moved),
+            active.workers.directory.count_fundings(|it| it == Standing::Moved),
             1,
             "channels cannot be announced, since a reorganisation moved their funding; the log \
              names them",

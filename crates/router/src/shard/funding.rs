@@ -33,12 +33,13 @@ impl Shard {
             self.vouch(key);
         }
         self.openings.given_up.insert(key);
-        self.funding_stands(key, Standing::Missing);
+        let known = Some(self.directory.funding(key)).filter(|it| it.is_missing());
+        self.funding_stands(key, known.unwrap_or(Standing::Missing));
     }
 
     pub(super) fn close_if_unfunded(&mut self, key: ChannelKey) {
         match self.directory.funding(key) {
-            Standing::Missing if self.openings.given_up.contains(&key) => {
+            Standing::Missing | Standing::TakenBack if self.openings.given_up.contains(&key) => {
                 self.force_close(key, "the funding output is gone");
             }
             Standing::Supplanted => self.force_close(key, "another channel has its short id"),

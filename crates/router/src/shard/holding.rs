@@ -3,7 +3,7 @@
 //! The parts are logged with the invoice, so a successor neither routes nor fails them. One whose
 //! channel closes stays held, and is claimed on chain: the maker may have paid out for it already.
 
-use picket_channel::{Channel, Height, Preimage, Route, Source};
+use picket_channel::{Channel, Height, Msat, Preimage, Route, Source};
 use picket_onchain::Standing;
 
 use super::Shard;
@@ -27,19 +27,27 @@ impl Shard {
             return Err(Refused::Unsure("the node has looked at how its channels closed"));
         }
         // A zero-conf channel's part was taken on trust, and must not block the rest once it is late.
-        let is_missing = |it: &Part| self.directory.funding(it.source.channel) == Standing::Missing;
+        let standing = |it: &Part| self.directory.funding(it.source.channel);
+        let is_missing = |it: &Part| standing(it).is_missing();
         let has_left =
             |it: &Part| is_missing(it) && !self.directory.trust.counts(it.source.channel);
-        if held.parts.iter().any(has_left) || held.parts.iter().all(is_missing) {
+        // Refusing can lose the rest, and settling what was taken back. The lesser is within the trust.
+        let (taken_back, rest): (Vec<Part>, Vec<Part>) =
+            held.parts.iter().partition(|it| standing(it) == Standing::TakenBack);
+        let sum = |parts: &[Part]| parts.iter().map(|it| it.amount).sum::<Msat>();
+        if held.parts.iter().any(has_left)
+            || held.parts.iter().all(is_missing)
+            || sum(&taken_back) >= sum(&rest)
+        {
             return Err(Refused::Unsure("the fundings of its channels are in the chain"));
         }
         // A payer must not be able to block the rest by adding a part of dust.
-        let (gone, parts): (Vec<Part>, _) = held.parts.iter().partition(|it| self.is_gone(it));
+        let (gone, parts): (Vec<Part>, _) = rest.iter().partition(|it| self.is_gone(it));
         if parts.is_empty() || !gone.iter().all(|it| self.directory.is_dispensable(it.source)) {
             return Err(Refused::Gone);
         }
         self.log_receipt(Invoice { preimage, ..invoice.clone() }, Receipt { parts, ..held });
-        gone.iter().for_each(|part| self.refuse_part(part));
+        gone.iter().chain(&taken_back).for_each(|part| self.refuse_part(part));
         Ok(())
     }
 

@@ -342,3 +342,33 @@ fn a_late_zero_conf_funding_blocks_settling_only_if_no_part_is_elsewhere() {
     node.settle();
     assert_told(&node, PAYER, true);
 }
+
+#[test]
+fn a_part_that_was_taken_back_is_not_counted_and_blocks_settling_unless_it_is_the_lesser() {
+    use picket_onchain::Standing::TakenBack;
+    let lost = [1_000_000, HALF.0, 5_000_000].map(picket_channel::Msat);
+    for (lost, is_given_up) in lost.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut node = crate::zero_conf::unconfirmed();
+        let added = add(&mut node).unwrap();
+        for (peer, amount) in [(PAYER, AMOUNT - lost), (RECEIVER, lost)] {
+            node.offer(peer, added.hash, &to_node(&node, &added, amount), |_| ());
+        }
+        node.settle();
+        let key = node.key(RECEIVER);
+        node.turn(RECEIVER, |shard| shard.handle_finding(key, Finding::Funding(TakenBack)));
+        if is_given_up {
+            node.turn(RECEIVER, |shard| shard.handle_finding(key, Finding::FundingLost));
+        }
+        assert_eq!(node.channel(RECEIVER).is_closed(), is_given_up);
+        if lost >= HALF {
+            assert!(matches!(settle(&mut node), Err(Refused::Unsure(_))));
+            assert_held(&node);
+            continue;
+        }
+        settle(&mut node).unwrap();
+        assert_eq!(invoice(&node).received(), AMOUNT - lost);
+        node.settle();
+        assert_told(&node, PAYER, true);
+        assert_eq!(booked(&node), [(Kind::Receipt, (AMOUNT - lost).0 as i64)]);
+    }
+}
