@@ -1,6 +1,6 @@
 //! Sources that disagree about the fee market.
 
-use bitcoin::{Amount, FeeRate, OutPoint};
+use bitcoin::{FeeRate, OutPoint};
 use picket_onchain::deadlines::{CONFIRM, GRACE};
 use picket_simchain::{Failure, Method, Quote, Service};
 
