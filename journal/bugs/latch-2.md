@@ -12,4 +12,4 @@ After the upgrade they are a `payment` and a `receipt`, with the same amounts. T
 **Fix.** None was built. The history does not say which release wrote a line, or whether it was exported. Packs 1 was worse, since it renamed a line at any later time, and wrongly, so its fix stays.
 The changelog has the step.
 
-**Test.** None: it would demand of the same records the opposite of packs 1's test.
+**Test.** `known_bug_lines_that_0_5_0_exported_as_a_rebalance_are_renamed` is expected to fail. It asks of the same records the opposite of packs 1's test, so a fix must also mark them.

@@ -13,4 +13,4 @@ Those who need a few closes keep only those.
 
 **Cost.** Each page reads the whole table, and twice after a write-off. Memory was not measured on a large history.
 
-**Tests.** `a_page_keeps_nothing_but_its_own_transactions` and `pages_of_any_size_list_each_transaction_once`.
+**Tests.** `a_page_keeps_nothing_but_its_own_transactions` and `pages_of_any_size_list_each_transaction_once`. `known_bug_the_closed_channels_of_an_old_node_are_one_message_of_any_size` is expected to fail.

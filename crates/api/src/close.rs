@@ -45,7 +45,7 @@ pub async fn close(
     let (key, stage) = locate(active, name).await?;
     let obstacle = match stage {
         Stage::InDoubt => return Err(Failure::in_doubt().into()),
-        Stage::Opening if !force => "it has not confirmed; wait, or force the close",
+        Stage::Opening if !force => "one side has yet to see it confirm; wait, or force the close",
         Stage::Inactive if !force => {
             "its peer is not connected, or its funding is missing; wait, or force the close"
         }

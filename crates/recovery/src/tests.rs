@@ -494,21 +494,34 @@ fn a_pending_payment_that_is_in_no_copy_of_the_data_is_taken_back() {
     assert!(sweeper.progress().swept.to_sat() > 2_499_000, "known bug edge 18");
 }
 
+/// How many strays are named, if a channel with these terms is funded after so many `blocks`.
+fn strays_after(blocks: u32, change: impl FnOnce(&mut picket_channel::Terms)) -> usize {
+    let server = chain(blocks);
+    let mut list = funded_on(&server);
+    change(&mut list.channels.get_mut(&KEY).unwrap().terms);
+    let url = format!("http://{}", server.addresses()[0]);
+    let credentials = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&credentials, picket_simchain::CREDENTIALS).unwrap();
+    let credentials_file = Some(credentials.path().into());
+    let (gate, _keeper) = Gate::detached();
+    let endpoint = ChainEndpoint { url: url.parse().unwrap(), credentials_file };
+    let (keys, to, tip) = (keys(), to(), Height(server.client().tip().unwrap().height));
+    let mut strays = crate::Strays::new(&list, &keys, &to, tip.plus(100));
+    strays.advance(&picket_chain::Rpc::gated(endpoint, gate), tip).unwrap();
+    strays.held().open
+}
+
 #[test]
 fn a_stray_that_was_funded_after_it_was_given_up_is_named_only_if_it_has_a_push() {
     for (blocks, pushed, open) in [(2_020, 0, 1), (2_030, 0, 0), (2_030, 1_000_000, 1)] {
-        let server = chain(blocks);
-        let mut list = funded_on(&server);
-        list.channels.get_mut(&KEY).unwrap().terms.pushed = Msat(pushed);
-        let url = format!("http://{}", server.addresses()[0]);
-        let credentials = tempfile::NamedTempFile::new().unwrap();
-        std::fs::write(&credentials, picket_simchain::CREDENTIALS).unwrap();
-        let credentials_file = Some(credentials.path().into());
-        let (gate, _keeper) = Gate::detached();
-        let endpoint = ChainEndpoint { url: url.parse().unwrap(), credentials_file };
-        let (keys, to, tip) = (keys(), to(), Height(server.client().tip().unwrap().height));
-        let mut strays = crate::Strays::new(&list, &keys, &to, tip.plus(100));
-        strays.advance(&picket_chain::Rpc::gated(endpoint, gate), tip).unwrap();
-        assert_eq!(strays.held().open, open, "after {blocks} blocks");
+        let named = strays_after(blocks, |terms| terms.pushed = Msat(pushed));
+        assert_eq!(named, open, "after {blocks} blocks");
     }
+}
+
+#[test]
+#[should_panic(expected = "known bug teller 4")]
+fn known_bug_an_unused_zero_conf_channel_that_is_funded_after_it_was_given_up_is_named() {
+    let named = strays_after(2_030, |terms| (terms.pushed, terms.minimum_depth) = (Msat::ZERO, 0));
+    assert_eq!(named, 0, "known bug teller 4");
 }

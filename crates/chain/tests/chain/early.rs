@@ -69,7 +69,7 @@ fn a_wrong_output_of_a_funding_that_has_confirmed_does_not_cost_the_right_one() 
 
 /// Core Lightning and LDK do not look back either.
 #[test]
-#[should_panic(expected = "known bug early-funding-unseen")]
+#[should_panic(expected = "known bug teller 2")]
 fn known_bug_a_peer_that_signs_after_it_has_read_the_block_never_sees_the_funding() {
     let mut world = World::new(false);
     world.funding = world.fund_with(Amount::from_sat(CAPACITY), |world, output| {
@@ -80,5 +80,5 @@ fn known_bug_a_peer_that_signs_after_it_has_read_the_block_never_sees_the_fundin
     });
     world.mine(6);
     world.until("its place", |world| world.channel(US).scid().is_some());
-    assert!(world.channel(PEER).scid().is_some(), "known bug early-funding-unseen");
+    assert!(world.channel(PEER).scid().is_some(), "known bug teller 2");
 }

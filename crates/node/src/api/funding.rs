@@ -233,9 +233,16 @@ impl Funder for Ties {
         let handed = self.active().chain.with_state(|it| it.outside().handed(&at.txid).cloned());
         let is_mined = self.active().chain.with_state(|it| it.is_funded(offer.key));
         let is_taken_up = || self.active().chain.is_taken_up(at.txid).map_err(refused);
+        // Once it has confirmed, this channel opens whatever becomes of the others.
+        let is_ready = |channels, tx| match self.are_signed(channels) {
+            Err(_) if is_mined || matches!(self.active().chain.block_of(tx), Ok(Some(_))) => {
+                Ok(true)
+            }
+            are_signed => Ok::<_, Failure>(are_signed? && is_taken_up()?),
+        };
         // Its own caller has yet to ask for the broadcast, if another channel's step had it signed.
-        match handed.filter(|handed| handed.publishes || !offer.publishes || is_mined) {
-            Some(handed) if self.are_signed(&handed.channels)? && is_taken_up()? => {
+        match handed.as_ref().filter(|handed| handed.publishes || !offer.publishes || is_mined) {
+            Some(handed) if is_ready(&handed.channels, &handed.tx)? => {
                 picket_api::Node::commit_turns(self).map(|()| Some(at))
             }
             _ => Ok(None),

@@ -417,12 +417,13 @@ fn the_nodes_own_wallet_funds_by_psbt_and_publishes_after_a_takeover() {
 fn a_batch_that_confirmed_early_opens_the_channels_whose_peers_still_wait() {
     with_peers(3, |stage| {
         let (client, vault) = (Client::new(stage), Vault::new(stage, segwit()));
-        let [first, second] = client.open_two();
+        let [first, mut second] = client.open_two();
         let funded = vault.fund(&second.template);
         let whole = with_signature(&funded, signature(&funded, EcdsaSighashType::All));
         client.cancel(&first).unwrap();
         stage.chain.mine_with(vec![whole.clone().extract_tx().unwrap()]).unwrap();
         stage.eventually("the channel", || (pending(stage) == 1).then_some(()));
+        assert!(matches!(client.next(&mut second).unwrap(), Update::ChanPending(_)));
         assert_refused(client.verify(&second, &funded), "1 of its 2 channels open");
         assert_refused(client.finalize(&second, &whole), "1 of its 2 channels open");
         stage.balance();
