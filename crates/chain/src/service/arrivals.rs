@@ -71,7 +71,11 @@ impl Running {
     pub(super) fn give_back(&mut self, key: ChannelKey) {
         // A shard drops a closed channel only once it is resolved.
         let close = self.journal.state().closes.get(&key).cloned();
-        if let Some(mut close) = close.filter(|it| !it.is_resolved) {
+        let Some(mut close) = close.filter(|it| !it.is_resolved) else { return };
+        if self.journal.allows(Level::TWO) {
+            // The history must not have it as final: a reorganisation can undo it, and the channel move again.
+            self.journal.record(Record::Filed(vec![key]));
+        } else {
             (close.progress.limbo, close.is_resolved) = (Amount::ZERO, true);
             self.journal.record(Record::Progressed(key, close));
         }

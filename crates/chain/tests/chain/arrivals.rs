@@ -1,7 +1,7 @@
 //! The books of a cheat on a channel that is moving in.
 
 use picket_channel::Channel;
-use picket_history::{Booking, Kind};
+use picket_history::{Booking, Books, Kind};
 use picket_onchain::ToChain;
 
 use crate::host::KEY;
@@ -48,7 +48,7 @@ fn a_cheat_that_a_reorganisation_undoes_leaves_the_books() {
         if !has_gone_live {
             world.hosts[PEER].service().send(ToChain::Forget(KEY));
             world.hosts[PEER].service().wait_for_review();
-            assert!(world.hosts[PEER].closes()[&KEY].is_resolved);
+            assert_eq!(world.hosts[PEER].closes().len(), 0);
         }
     }
 }
@@ -78,4 +78,32 @@ fn a_move_that_is_undone_before_its_penalty_confirms_books_no_loss() {
     world.hosts[PEER].service().wait_for_review();
     let kinds = [Kind::OpeningBalance, Kind::Penalty, Kind::Dust];
     assert_eq!(kinds.map(|it| booked(&world, it)), [0; 3]);
+}
+
+/// The penalty has confirmed, and the move is undone.
+fn undone_after_the_penalty() -> World {
+    let (mut world, _) = cheated();
+    world.until("the penalty", |world| !world.chain.mempool().unwrap().is_empty());
+    world.block();
+    world.hosts[PEER].service().send(ToChain::Forget(KEY));
+    world.hosts[PEER].service().wait_for_review();
+    world
+}
+
+#[test]
+fn a_move_that_is_undone_files_no_close_that_a_reorganisation_could_undo() {
+    assert_eq!(undone_after_the_penalty().hosts[PEER].closes().len(), 0);
+}
+
+#[test]
+#[should_panic(expected = "known bug executor 2")]
+fn known_bug_a_penalty_that_moves_after_an_undo_is_booked_twice() {
+    let mut world = undone_after_the_penalty();
+    let total =
+        |world: &World| Books::of(world.hosts[PEER].ties.bookings.lock().clone()).total_msat();
+    let before = total(&world);
+    world.chain.reorg(1, Vec::new()).unwrap();
+    world.mine(0);
+    world.mine(1);
+    assert_eq!(total(&world), before, "known bug executor 2");
 }

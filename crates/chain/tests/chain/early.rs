@@ -1,6 +1,7 @@
 //! An outside wallet broadcasts a funding, which confirms before its channel has a commitment.
 
 use bitcoin::{Amount, OutPoint, Script, TxOut};
+use picket_history::Books;
 use picket_simchain::faucet;
 
 use crate::world::{CAPACITY, DEPOSIT, PEER, US, World};
@@ -81,4 +82,27 @@ fn known_bug_a_peer_that_signs_after_it_has_read_the_block_never_sees_the_fundin
     world.mine(6);
     world.until("its place", |world| world.channel(US).scid().is_some());
     assert!(world.channel(PEER).scid().is_some(), "known bug teller 2");
+}
+
+#[test]
+#[should_panic(expected = "known bug teller 5")]
+fn known_bug_reading_an_early_fundings_block_again_books_a_deposit_anew() {
+    let mut world = World::new(false);
+    let mut lines = 0;
+    let deposits = |world: &World| {
+        let books = Books::of(world.hosts[US].ties.bookings.lock().clone());
+        books.lines.iter().filter(|line| line.change_msat.abs() == 70_000_000).count()
+    };
+    world.funding = world.fund_with(Amount::from_sat(CAPACITY), |world, output| {
+        world.offer_address(US, output.clone());
+        world.chain.mine_with(vec![faucet::transaction(vec![output])]).unwrap();
+        world.deposit(US, 70_000);
+        world.mine(1);
+        lines = deposits(world);
+        world.hosts[US].funded.take().unwrap().unwrap()
+    });
+    assert_eq!(lines, 1);
+    world.mine(1);
+    world.until("its place", |world| world.channel(US).scid().is_some());
+    assert_eq!(deposits(&world), 1, "known bug teller 5");
 }

@@ -176,6 +176,31 @@ fn an_idle_channel_that_we_funded_follows_a_rise_in_fees() {
     });
 }
 
+/// LND may read the signature before it has taken up our `channel_ready`, and then never signs back.
+#[test]
+#[should_panic(expected = "known bug teller 6")]
+fn known_bug_a_fee_update_follows_our_channel_ready_at_once() {
+    after_funding_created(|shard, key, env, mut opening, created| {
+        let (peer, mut effects) = (env.keys.node_id(), Effects::default());
+        let Ok(Progress::Funded(mut channel)) = opening.handle(env, created, &mut effects) else {
+            panic!("the peer refused the funding");
+        };
+        let (scid, mut spike) = (ShortChannelId::new(TIP, 1, 0), view(TIP, true));
+        spike.feerates.normal = bitcoin::FeeRate::from_sat_per_kwu(12_500);
+        channel.funding_confirmed(env, scid, &mut effects);
+        let mut sent = answer(shard, |shard| {
+            effects.messages.iter().for_each(|bytes| shard.handle_message(peer, bytes));
+            shard.set_chain(spike);
+            shard.handle_finding(key, Finding::Confirmed(scid));
+        });
+        assert!(sent.iter().any(|it| matches!(decode(it), Ok(Message::ChannelReady(_)))));
+        let soon = Now { online: Duration::from_millis(50), ..Now::default() };
+        sent.extend(answer(shard, |shard| shard.advance(soon)));
+        let has_fee = sent.iter().any(|it| matches!(decode(it), Ok(Message::UpdateFee(_))));
+        assert!(!has_fee, "known bug teller 6");
+    });
+}
+
 #[test]
 fn a_temporary_id_of_zeros_is_taken_unless_a_refusal_by_it_would_fail_a_channel() {
     let mut node = Fixture::new();
