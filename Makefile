@@ -94,10 +94,12 @@ check: build
 RUNS := 100000000
 HOST = $(shell rustc --print host-tuple)
 FUZZER = $(TARGET)/fuzz/$(HOST)/release/picket-fuzz
+# The fuzzer learns from compared values, pointers among them. Some containers forbid this.
+SAME_ADDRESSES = $(shell setarch -R true 2>/dev/null && echo setarch -R)
 COVERAGE := level=4 inline-8bit-counters pc-table trace-compares
 fuzz: build-test-fuzz
 	rm -rf $(TARGET)/fuzz/corpus && mkdir $(TARGET)/fuzz/corpus
-	$(FUZZER) -seed=$(SEED) -runs=$(RUNS) -timeout=60 -verbosity=0 \
+	$(SAME_ADDRESSES) $(FUZZER) -seed=$(SEED) -runs=$(RUNS) -reload=0 -timeout=60 -verbosity=0 \
 		-print_funcs=0 -print_final_stats=1 -artifact_prefix=$(TARGET)/fuzz/ $(TARGET)/fuzz/corpus
 
 # Naming the target keeps the instrumentation out of build scripts.
