@@ -320,8 +320,9 @@ impl Links {
         let Some(known) = known.filter(|_| !is_parked) else { return };
         let version = (tenure.epoch, self.number);
         let mut placement = Placement { version, asking: kept, ..Placement::default() };
-        if self.options.layout != Layout::Fixed {
-            let routed = tenure.routed.get_or_insert_with(|| Routed::inherit(now, known));
+        if let Layout::Routed { is_translated } = self.options.layout {
+            let routed =
+                tenure.routed.get_or_insert_with(|| Routed::inherit(now, known, is_translated));
             routed.decide(now, &fit, stalled);
             placement.asking = from_fn(|host| routed.wanted == Some(host));
             (placement.carrier, placement.is_moving) =

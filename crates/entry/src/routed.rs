@@ -29,9 +29,10 @@ const PRESUMED_AT_FIRST: Duration = Duration::from_secs(3);
 const PRESUMED: Duration = Duration::from_secs(60);
 
 pub(crate) struct Routed {
+    is_translated: bool,
     pub wanted: Option<usize>,
     pub carrier: Option<usize>,
-    /// Whether the address has left the `carrier`, and arrived nowhere.
+    /// Whether the address has left the `carrier`, or may have, and arrived nowhere.
     pub is_gone: bool,
     pub moving_since: Option<Time>,
     /// Whether a knock has ever arrived.
@@ -50,8 +51,9 @@ pub(crate) struct Routed {
 }
 
 impl Routed {
-    pub fn inherit(now: Time, placement: Placement) -> Self {
+    pub fn inherit(now: Time, placement: Placement, is_translated: bool) -> Self {
         Self {
+            is_translated,
             wanted: placement.asking.iter().position(|&asks| asks),
             carrier: placement.carrier.filter(|&host| host < HOSTS),
             is_gone: placement.is_gone,
@@ -82,6 +84,9 @@ impl Routed {
     }
 
     pub fn want(&mut self, now: Time, host: usize) {
+        // Another host has asked, and its move may have worked with nothing to show that.
+        let is_called_off = self.moving_since.is_some() && self.carrier == Some(host);
+        self.is_gone |= is_called_off && self.is_translated && !self.passes_knocks();
         (self.wanted, self.asked) = (Some(host), now);
     }
 

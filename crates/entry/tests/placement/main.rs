@@ -383,6 +383,41 @@ fn a_host_that_peers_still_reach_carries_through_a_slow_move_without_knocks() {
     }
 }
 
+/// With translation and no knocks, nothing has shown whether host 2's command has worked.
+#[test]
+fn the_old_host_asks_again_for_an_address_whose_move_was_called_off() {
+    let call_offs: [fn(&mut Zones); 3] = [
+        |zones| zones.lose(2),
+        |zones| {
+            zones.lose(2);
+            zones.start_instance(0);
+            zones.take_over(1);
+        },
+        |zones| {
+            let now = zones.now;
+            zones.links().move_to(now, 0).unwrap();
+        },
+    ];
+    for (call_off, move_ms) in call_offs.into_iter().flat_map(|it| [(it, 1_000), (it, NEVER)]) {
+        let mut zones = Zones::cold(TRANSLATED);
+        (zones.passes_knocks, zones.peers_speak) = (false, true);
+        zones.run(5_000);
+        zones.peers_speak = false;
+        let now = zones.now;
+        zones.links().move_to(now, 2).unwrap();
+        zones.hosts[2].move_ms = move_ms;
+        zones.run(1_300);
+        call_off(&mut zones);
+        zones.run(2_000);
+        let (now, asking) = (zones.now, zones.address_at.unwrap());
+        assert_eq!(zones.requests()[asking], Move);
+        assert!(zones.links().may_draw_false_resets(now));
+        assert_eq!(zones.links().exit_for_keepalive(now), Some(asking));
+        zones.peers_speak = true;
+        assert!(zones.ms_until(carries) <= 5 && zones.exit() == Some(asking));
+    }
+}
+
 #[test]
 fn a_lost_uplink_moves_the_address_unless_peers_still_get_through() {
     for (peers_speak, exit) in [(true, 0), (false, 1)] {
