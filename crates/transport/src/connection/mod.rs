@@ -48,7 +48,7 @@ pub struct Connection {
     /// It was dialled with a limit on the size of packets.
     pub is_small: bool,
     cipher: Cipher,
-    /// For an inherited session, the first byte that this instance had to read from the socket.
+    /// For an inherited session until it is found whole, the first byte that this instance had to read.
     resumed_at: Option<u32>,
 }
 

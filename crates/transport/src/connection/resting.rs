@@ -45,6 +45,16 @@ impl Connection {
         }
     }
 
+    /// The peer has shown that the predecessor kept none of its input from the log.
+    pub fn find_whole(&mut self) {
+        (self.is_suspect, self.resumed_at) = (false, None);
+    }
+
+    /// Whether the next byte may be one that the predecessor acknowledged, and that no path could bring.
+    pub fn may_have_lost_input(&self) -> bool {
+        self.resumed_at == Some(self.socket.offsets().received)
+    }
+
     /// Packets pass again after so long. Has the peer send at once what it sent in vain, if anything.
     /// A trial finds out first whether there is.
     pub fn hurry_peer(&self, dark_for: Duration, gate: &Gate) {
@@ -69,7 +79,7 @@ impl Connection {
     /// Whether an inherited session may send, and has had new input.
     pub fn has_spoken_both_ways(&self) -> bool {
         matches!(&self.cipher, Cipher::Session(sender, _) if !sender.is_on_trial())
-            && self.resumed_at != Some(self.socket.offsets().received)
+            && !self.may_have_lost_input()
     }
 
     pub fn is_resting(&self) -> bool {

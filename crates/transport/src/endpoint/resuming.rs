@@ -116,7 +116,7 @@ impl Endpoint {
             Verdict::Slow | Verdict::Lost if connection.has_spoken_both_ways() => {
                 connection.is_suspect = false;
             }
-            Verdict::Whole => connection.is_suspect = false,
+            Verdict::Whole => connection.find_whole(),
             // Each of several takeovers in a row would otherwise start the wait afresh.
             Verdict::Slow if !self.plan.can_dial(&peer) => {
                 connection.is_suspect = true;

@@ -71,7 +71,9 @@ impl Endpoint {
     pub fn progress(&mut self, peer: &PublicKey) -> Option<Progress> {
         let connection = &mut self.connections[*self.live.get(peer)?];
         connection.look_for_stall();
-        let (inner, stall) = (connection.socket.inner(), connection.vitals.stall);
+        let is_inherited = connection.vitals.gap.is_some() && connection.may_have_lost_input();
+        let (inner, stall) =
+            (connection.socket.inner(), connection.vitals.stall.filter(|_| !is_inherited));
         (self.passages.of(inner).is_open() && !connection.is_proxied()).then_some(Progress {
             inner,
             stall,

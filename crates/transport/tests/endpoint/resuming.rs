@@ -9,7 +9,7 @@ use picket_log::Position;
 use picket_testbed::isolated;
 use picket_transport::floating::Inherited;
 use picket_transport::noise::KeyPair;
-use picket_transport::{ConnId, Event};
+use picket_transport::{ConnId, Event, Progress, Stall};
 
 use crate::fixture::*;
 use crate::hosts::*;
@@ -229,6 +229,44 @@ fn a_peer_whose_input_was_acknowledged_and_never_logged_is_reset() {
         second.expect_disconnected(&peer, conn, true);
         expect_reset(&peer);
         expect_counted(&second, 0, 1);
+    });
+}
+
+fn progress(node: &Node, peer: &Peer) -> Option<Progress> {
+    let ((give, take), id) = (crossbeam_channel::bounded(1), peer.id);
+    node.on(&peer.id, move |endpoint| give.send(endpoint.progress(&id)).unwrap());
+    take.recv().unwrap()
+}
+
+#[test]
+fn the_gap_that_such_input_leaves_is_not_blamed_on_the_path() {
+    isolated(|| {
+        let (committed, _first, mut peer) = with_input_swallowed();
+        let second = lead(Start::of(2), &committed);
+        expect_resumed(&second, &peer);
+        peer.send(&NOTE).unwrap();
+        wait_until("it is given up", || {
+            let progress = progress(&second, &peer);
+            assert_ne!(progress.and_then(|it| it.stall), Some(Stall::Narrow));
+            progress.is_none()
+        });
+        expect_counted(&second, 0, 1);
+    });
+}
+
+#[test]
+fn a_gap_at_the_same_place_is_once_the_session_has_been_found_whole() {
+    isolated(|| {
+        let (log, _first, mut peer, _) = resting();
+        unplug(1);
+        let second = lead(Start::of(2), &log.so_far());
+        expect_resumed(&second, &peer);
+        expect_counted(&second, 1, 0);
+        ip("link set lan gso_max_segs 1");
+        on_host(&second, || drop_on_loopback("ip length > 1000"));
+        peer.send(&[0x81; 1_500]).unwrap();
+        let stall = || progress(&second, &peer).unwrap().stall;
+        wait_until("the stall is seen", || stall() == Some(Stall::Narrow));
     });
 }
 
