@@ -3,14 +3,15 @@
 use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::PathBuf;
+use std::process::Command;
 use std::time::Duration;
 
 use picket_config::HostId;
 use picket_log::keys::HEAD;
-use picket_store::Waiting;
+use picket_store::{Report, Waiting};
 use tokio::time::sleep;
 
-use crate::fixture::{ALL, Cluster, copy, member};
+use crate::fixture::{ALL, Cluster, copy, member, picket};
 
 const LOG: &str = "raft/log/0000000000000001.raftlog";
 
@@ -69,6 +70,43 @@ async fn a_flipped_bit_in_an_image_is_named_and_repaired() {
         assert_set_aside(&cluster, ALL[0], "raft/image").await;
         assert_rebuilt(&mut cluster, ALL[0], "the head").await;
     }
+}
+
+/// None runs yet. Returns the first host's `store/raft`.
+fn with_a_damaged_image() -> (Cluster, PathBuf) {
+    let cluster = Cluster::new();
+    for config in &cluster.configs {
+        picket_store::found(config, 1, [(HEAD.into(), "the head".into())]).unwrap();
+    }
+    let raft = cluster.configs[0].store_dir().join("raft");
+    flip(raft.join("image"), "the head");
+    (cluster, raft)
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug executor-1")]
+async fn a_damaged_disk_is_set_aside_although_it_is_a_mount() {
+    let (mut cluster, raft) = with_a_damaged_image();
+    let script = r#"mount --bind "$1" "$1" && exec "$0" store"#;
+    let mut command = Command::new("unshare");
+    command.args(["--map-root-user", "--mount", "sh", "-c", script]).args([&picket(), &raft]);
+    cluster.start_by(ALL[0], &mut command);
+    let has_tried = |it: &Report| it.problem.is_some() || it.set_aside.is_some();
+    let report = cluster.until(ALL[0], "the attempt", has_tried).await;
+    assert!(report.set_aside.is_some(), "known bug executor-1: {report}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug executor-1")]
+async fn no_volume_is_awaited_after_a_link_to_one_was_set_aside() {
+    let (mut cluster, raft) = with_a_damaged_image();
+    let volume = tempfile::tempdir_in("/dev/shm").unwrap();
+    fs::copy(raft.join("image"), volume.path().join("image")).unwrap();
+    fs::remove_dir_all(&raft).and_then(|()| symlink(&volume, &raft)).unwrap();
+    cluster.start(ALL[0]);
+    cluster.until(ALL[0], "the damage", |report| report.set_aside.is_some()).await;
+    let member = cluster.config(ALL[0]).member();
+    assert_eq!(member.missing_volume(&member.store_dir()), None, "known bug executor-1");
 }
 
 #[tokio::test]
