@@ -174,7 +174,7 @@ impl Links {
     /// have come. If no knock can, its answer proves the move. It carries no data, and so loses none.
     pub fn exit_for_keepalive(&mut self, now: Time) -> Option<usize> {
         let host = self.routed()?.wanted.filter(|&it| self.takes_early_calls(it))?;
-        if self.expects_knock() || self.permit(now, 0).is_some() {
+        if self.expects_knock() || self.permit(now, 0).is_some_and(|(exit, _)| exit == host) {
             return None;
         }
         self.tenure.as_mut()?.routed.as_mut()?.spoke_first = Some(now);

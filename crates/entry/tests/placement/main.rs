@@ -383,6 +383,19 @@ fn a_host_that_peers_still_reach_carries_through_a_slow_move_without_knocks() {
     }
 }
 
+#[test]
+fn without_knocks_keepalives_also_leave_by_the_new_host_while_the_old_one_carries() {
+    for (passes_knocks, exit) in [(false, Some(2)), (true, None)] {
+        let mut zones = Zones::cold(TRANSLATED);
+        (zones.passes_knocks, zones.peers_speak) = (passes_knocks, true);
+        zones.run(5_000);
+        let now = zones.now;
+        assert_eq!(zones.links().exit_for_keepalive(now), None);
+        zones.links().move_to(now, 2).unwrap();
+        assert_eq!((zones.exit(), zones.links().exit_for_keepalive(now)), (Some(0), exit));
+    }
+}
+
 /// With translation and no knocks, nothing has shown whether host 2's command has worked.
 #[test]
 fn the_old_host_asks_again_for_an_address_whose_move_was_called_off() {

@@ -332,10 +332,10 @@ impl Shared {
             return self.send(state, (path, early), packet, now);
         }
         state.outbound[path].push(packet);
-        if state.paths[path].state != PathState::Carrying {
-            // An answer would show that the address has moved.
-            let is_keepalive = packets::is_bare_ack(packet);
-            let exit = is_keepalive.then(|| state.links.exit_for_keepalive(now)).flatten();
+        // An answer would show that the address has moved, also from a host that still carries.
+        let is_keepalive = packets::is_bare_ack(packet);
+        let exit = is_keepalive.then(|| state.links.exit_for_keepalive(now)).flatten();
+        if exit.is_some() || state.paths[path].state != PathState::Carrying {
             self.send(state, (path, exit), packet, now);
         }
         Some(())
