@@ -42,17 +42,15 @@ impl MemberConfig {
         let volumes = BTreeMap::from_iter(
             volumes.map(|it| (it.clone(), path_in_file_system(&it).unwrap_or_default())),
         );
-        let lines = volumes.iter().flat_map(|(volume, within)| {
-            [volume.as_os_str().as_bytes(), b"\t", within.as_os_str().as_bytes(), b"\n"].concat()
-        });
-        let saved = match volumes.is_empty() {
-            _ if volumes == read(&note) => Ok(()),
-            false => replace_file(&note, &Vec::from_iter(lines)),
-            true => fs::remove_file(&note),
-        };
-        if let Err(error) = saved {
-            tracing::warn!(%error, "cannot write {}", note.display());
-        }
+        write(&note, &volumes);
+    }
+
+    /// Ends the wait for a `volume` that the service with this `folder` has itself stopped using.
+    pub fn forget_volume(&self, folder: &Path, volume: &Path) {
+        let note = self.note_of(folder);
+        let mut volumes = read(&note);
+        volumes.remove(volume);
+        write(&note, &volumes);
     }
 
     /// The volume that a service with this `folder` waits for. A damaged note names no folder that is above
@@ -89,6 +87,20 @@ fn read(note: &Path) -> BTreeMap<PathBuf, PathBuf> {
         (fields.next().unwrap_or_default(), fields.next().unwrap_or_default())
     };
     lines.map(paths).collect()
+}
+
+fn write(note: &Path, volumes: &BTreeMap<PathBuf, PathBuf>) {
+    let lines = volumes.iter().flat_map(|(volume, within)| {
+        [volume.as_os_str().as_bytes(), b"\t", within.as_os_str().as_bytes(), b"\n"].concat()
+    });
+    let saved = match volumes.is_empty() {
+        _ if *volumes == read(note) => Ok(()),
+        false => replace_file(note, &Vec::from_iter(lines)),
+        true => fs::remove_file(note),
+    };
+    if let Err(error) = saved {
+        tracing::warn!(%error, "cannot write {}", note.display());
+    }
 }
 
 fn is_mount(path: &Path) -> bool {

@@ -83,6 +83,8 @@ pub struct Folder {
     pub(super) disk: PathBuf,
     /// The store and the member, which an image must name.
     pub(super) owner: String,
+    /// Of the machine whose folder it is, unless it is a copy.
+    pub(super) config: Option<MemberConfig>,
 }
 
 impl Folder {
@@ -102,6 +104,7 @@ impl Folder {
             store: config.store_dir(),
             disk: "raft".into(),
             owner: format!("cluster {name}, {id}"),
+            config: Some(config.clone()),
         }
     }
 
@@ -146,7 +149,10 @@ impl Folder {
         _ = fs::write(self.raft().join(REASON), reason);
         fs::rename(self.raft(), kept)?;
         sync(&self.damaged())?;
-        sync(&self.store)
+        sync(&self.store)?;
+        // If `raft` was a link to a volume, that has gone aside too.
+        self.config.iter().for_each(|it| it.forget_volume(&self.store, &self.raft()));
+        Ok(())
     }
 
     /// Why the last disk that is still kept was set aside. Releases up to 0.5.0 kept one, unnumbered.

@@ -39,7 +39,7 @@ pub fn salvage(config: &Config, disk: &Path) -> Result<Salvage> {
     let config = config.member();
     let (store, disk) =
         disk.parent().zip(disk.file_name()).context("it is no folder of a store")?;
-    let moved = |folder| Folder { store: store.into(), disk: disk.into(), ..folder };
+    let moved = |folder| Folder { store: store.into(), disk: disk.into(), config: None, ..folder };
     let folders = Vec::from_iter(Folder::of_any_member(&config).map(moved));
     let path = folders[0].image();
     let exists = path.try_exists().with_context(|| format!("cannot read {}", path.display()))?;
@@ -143,7 +143,8 @@ mod tests {
         for (name, is_ours) in [(format!("{id} with arbiters"), true), ("another".into(), false)] {
             for seat in picket_config::Members::FIVE.iter() {
                 let owner = format!("cluster {name}, {seat}");
-                let folder = Folder { store: store.clone(), disk: "raft".into(), owner };
+                let folder =
+                    Folder { store: store.clone(), disk: "raft".into(), owner, config: None };
                 fs::create_dir_all(folder.raft()).unwrap();
                 let (empty, level) = (Image::founded(0, []), picket_format::Level::NEWEST);
                 image::write(&folder, &folder.image(), &empty, level, image::Pace::Hurried)

@@ -97,16 +97,16 @@ async fn a_damaged_disk_is_set_aside_although_it_is_a_mount() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug executor-1")]
 async fn no_volume_is_awaited_after_a_link_to_one_was_set_aside() {
     let (mut cluster, raft) = with_a_damaged_image();
     let volume = tempfile::tempdir_in("/dev/shm").unwrap();
     fs::copy(raft.join("image"), volume.path().join("image")).unwrap();
     fs::remove_dir_all(&raft).and_then(|()| symlink(&volume, &raft)).unwrap();
     cluster.start(ALL[0]);
-    cluster.until(ALL[0], "the damage", |report| report.set_aside.is_some()).await;
+    let has_loaded = |it: &Report| it.set_aside.is_some() && it.status.is_some();
+    cluster.until(ALL[0], "the damage", has_loaded).await;
     let member = cluster.config(ALL[0]).member();
-    assert_eq!(member.missing_volume(&member.store_dir()), None, "known bug executor-1");
+    assert_eq!(member.missing_volume(&member.store_dir()), None);
 }
 
 #[tokio::test]

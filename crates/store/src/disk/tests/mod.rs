@@ -21,7 +21,12 @@ fn write(term: u64, indexes: impl IntoIterator<Item = u64>) -> Write {
 }
 
 fn folder(root: &TempDir) -> Folder {
-    Folder { store: root.path().join("store"), disk: "raft".into(), owner: "test".into() }
+    Folder {
+        store: root.path().join("store"),
+        disk: "raft".into(),
+        owner: "test".into(),
+        config: None,
+    }
 }
 
 fn open(root: &TempDir) -> Result<(Disk, Stored), Trouble> {
