@@ -19,3 +19,4 @@ A first version held back only channel peers, and changed nothing: a peer is a s
 **The second loss.** After one loss every connection is at one of two hosts, so one has at least half, and the workload may strike that one. Only ending sound connections could spread them again.
 Both workloads are back to what they were before `864f605a`. The standby's loss has a workload of its own for each layout, with the same limit of 40% and an outage of 20 s.
 Two losses in a row go on as `zones-own-two-losses` and `zones-proxy-two-losses`, with the same limit of 40%, which they are expected to miss.
+CI has no expected failure for it: only a real cluster spreads its callers, and a chance takeover there would change the count.

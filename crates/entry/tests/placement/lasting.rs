@@ -353,28 +353,3 @@ fn with_nobody_to_try_a_fixed_entry_that_cannot_send_is_given_up() {
     survive(&mut Cluster::new(network, 1), Fault::WayOut(0))
         .expect("known bug one-way-cut-keeps-the-address");
 }
-
-/// Host 0 has no way out. Of its five callers, all but one are dark.
-#[test]
-#[should_panic(expected = "known bug quiet-neighbour-keeps-an-entry")]
-fn a_neighbour_that_answers_keeps_no_callers_at_an_own_address_with_no_way_out() {
-    let is_given_up = |neighbour_answers: bool| {
-        let (mut zones, mut entries) = (Zones::settled(Layout::Fixed, 1), Entries::default());
-        zones.set_uplinks([true, false, false]);
-        let far =
-            Connection { capacity_sat: 1, entry: Some(0), is_dark: true, ..Connection::default() };
-        let callers = [far, far, far, far, Connection { is_dark: !neighbour_answers, ..far }];
-        for _ in 0..PROMISED_MS / TICK_MS {
-            zones.run(TICK_MS);
-            let now = zones.now;
-            if neighbour_answers {
-                zones.links().handle_receipt(now, 0, Sender::Caller);
-            }
-            let reaches = [0.0, 1.0, 1.0].map(Reach::Share);
-            zones.links().handle_stalls(entries.judge(now, &callers, reaches));
-        }
-        zones.requests()[0] == Request::Withdraw
-    };
-    assert!(is_given_up(false));
-    assert!(is_given_up(true), "known bug quiet-neighbour-keeps-an-entry");
-}

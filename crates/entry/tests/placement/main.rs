@@ -258,6 +258,26 @@ fn behind_a_proxy_a_host_that_reaches_no_peer_keeps_only_the_channel_peers_that_
     }
 }
 
+/// Without a proxy, the answers of one caller say nothing of the rest.
+#[test]
+#[should_panic(expected = "known bug quiet-neighbour-keeps-an-entry")]
+fn a_neighbour_that_answers_keeps_no_callers_at_an_own_address_with_no_way_out() {
+    let is_given_up = |neighbour_answers: bool| {
+        let mut zones = Zones::settled(Layout::Fixed, 1);
+        zones.set_uplinks([true, false, false]);
+        for _ in 0..10 {
+            zones.run(1_000);
+            let now = zones.now;
+            if neighbour_answers {
+                zones.links().handle_receipt(now, 0, Sender::Caller);
+            }
+        }
+        zones.requests()[0] == Withdraw
+    };
+    assert!(is_given_up(false));
+    assert!(is_given_up(true), "known bug quiet-neighbour-keeps-an-entry");
+}
+
 /// The tests show a cut of 4 s for about 2 s.
 #[test]
 fn a_brief_cut_from_the_peers_loses_no_fixed_path() {
