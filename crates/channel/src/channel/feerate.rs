@@ -24,6 +24,9 @@ const OPENING_FEE_DIVISOR: u64 = 10;
 const CROSSING_DIVISOR: u64 = 20;
 /// LDK has failed its excess dust back by this many calls of [`Channel::age_held_feerate`].
 const HELD_TICKS: u8 = 4;
+/// After a reconnection, LND can read a signature before the `channel_ready` that went ahead of it.
+/// It then never signs back, so a fee rate waits for this many calls of [`Channel::age_readiness`].
+pub(super) const FRESH_TICKS: u8 = 4;
 
 impl Env<'_> {
     /// The rate for a commitment that we fund, on which the peer may fill so many `slots` at our
@@ -116,6 +119,11 @@ impl Channel {
         self.session.held_ticks >= HELD_TICKS
     }
 
+    /// Counts a second or more in which the peer has had our `channel_ready`.
+    pub fn age_readiness(&mut self) {
+        self.session.fresh_ticks = self.session.fresh_ticks.saturating_sub(self.is_live().into());
+    }
+
     /// Whether dust held back a pressing rise at the last tick.
     pub fn is_rise_held(&self) -> bool {
         self.session.held_ticks > 0
@@ -151,7 +159,8 @@ impl Channel {
         let current = self.remote.feerate;
         let is_changing = self.local.feerate != current
             || self.remote.signed_feerate.is_some_and(|signed| signed != current);
-        if self.terms.funder == Side::Remote || is_changing || self.is_shutting_down() {
+        let is_fresh = self.session.fresh_ticks > 0 && self.local.number.0 == 0;
+        if self.terms.funder == Side::Remote || is_changing || is_fresh || self.is_shutting_down() {
             return None;
         }
         let is_worthwhile = |rate: &Feerate| {

@@ -122,6 +122,8 @@ struct Session {
     held_ticks: u8,
     /// The peer's commitment at the last of those ticks, and whether its revocation was awaited.
     held_at: Option<(CommitmentNumber, bool)>,
+    /// How many more ticks a new channel that was reestablished lets pass before it changes its fee rate.
+    fresh_ticks: u8,
     /// The fee in our last `closing_signed`.
     closing_fee: Option<Amount>,
     /// Whether the peer has warned about a closing fee of ours. This outlasts the connection, because

@@ -118,6 +118,7 @@ impl Channel {
 
         if self.local.number.0 == 0 && reestablish.next_local_commitment_number == 1 {
             self.send_channel_ready(&secrets, effects);
+            self.session.fresh_ticks = super::feerate::FRESH_TICKS;
         }
         // A signature covers what was acknowledged before it, so the two must keep their order.
         if missed.revocation && !self.revoked_last {

@@ -23,6 +23,7 @@ impl Channel {
             // These only delay a fee rate, and a successor counts afresh.
             held_ticks: _,
             held_at: _,
+            fresh_ticks: _,
             // These only save work.
             next_point: _,
             peer_point: _,

@@ -92,6 +92,9 @@ impl Shard {
         let links = self.state.links.range((after, Unbounded)).take(REVIEWED_PER_TICK);
         let keys: Vec<ChannelKey> = links.map(|(key, _)| *key).collect();
         self.announcing.reviewed = keys.get(REVIEWED_PER_TICK - 1).copied();
+        for key in &keys {
+            self.state.links.get_mut(key).expect("just seen").channel.age_readiness();
+        }
         let env = Env { peak_feerate: self.peak.rate(), ..self.settings.env(&self.chain) };
         let owes_feerate = |key: &&ChannelKey| self.state.links[key].channel.owes_feerate(&env);
         self.scheduler.touch(keys.iter().filter(owes_feerate).copied());

@@ -176,29 +176,35 @@ fn an_idle_channel_that_we_funded_follows_a_rise_in_fees() {
     });
 }
 
-/// LND may read the signature before it has taken up our `channel_ready`, and then never signs back.
+/// LND could read the signature before our `channel_ready`, and would then never sign back.
 #[test]
-#[should_panic(expected = "known bug teller 6")]
-fn known_bug_a_fee_update_follows_our_channel_ready_at_once() {
-    after_funding_created(|shard, key, env, mut opening, created| {
-        let (peer, mut effects) = (env.keys.node_id(), Effects::default());
-        let Ok(Progress::Funded(mut channel)) = opening.handle(env, created, &mut effects) else {
-            panic!("the peer refused the funding");
-        };
-        let (scid, mut spike) = (ShortChannelId::new(TIP, 1, 0), view(TIP, true));
+fn after_a_reconnection_no_fee_update_follows_our_channel_ready_at_once() {
+    for is_away in [false, true] {
+        let mut node = Fixture::without_channels([usual_limits(), usual_limits()], |_| ());
+        node.open_by_node(PAYER);
+        node.settle();
+        let (key, place) = (node.key(PAYER), scid(PAYER));
+        node.as_peer(PAYER, |channel, env, fx| channel.funding_confirmed(env, place, fx));
+        node.settle();
+        node.hang_up(PAYER);
+        if !is_away {
+            node.connect(PAYER);
+        }
+        let mut spike = view(TIP, true);
         spike.feerates.normal = bitcoin::FeeRate::from_sat_per_kwu(12_500);
-        channel.funding_confirmed(env, scid, &mut effects);
-        let mut sent = answer(shard, |shard| {
-            effects.messages.iter().for_each(|bytes| shard.handle_message(peer, bytes));
-            shard.set_chain(spike);
-            shard.handle_finding(key, Finding::Confirmed(scid));
+        node.turn(PAYER, |shard| shard.set_chain(spike));
+        node.wait(10);
+        node.turn(PAYER, |shard| shard.handle_finding(key, Finding::Confirmed(place)));
+        if is_away {
+            node.connect(PAYER);
+        }
+        let signatures = [3, 2].map(|seconds| {
+            node.wait(seconds);
+            node.settle();
+            node.channel(PAYER).remote_number().0
         });
-        assert!(sent.iter().any(|it| matches!(decode(it), Ok(Message::ChannelReady(_)))));
-        let soon = Now { online: Duration::from_millis(50), ..Now::default() };
-        sent.extend(answer(shard, |shard| shard.advance(soon)));
-        let has_fee = sent.iter().any(|it| matches!(decode(it), Ok(Message::UpdateFee(_))));
-        assert!(!has_fee, "known bug teller 6");
-    });
+        assert_eq!(signatures, [0, 1]);
+    }
 }
 
 #[test]
