@@ -173,12 +173,15 @@ fn channel_ready_is_answered_on_a_new_channel_that_is_not_reestablished() {
 #[test]
 fn a_close_is_proposed_although_our_fee_update_crossed_the_peers_shutdown() {
     let mut node = funded_by_node();
+    // A channel that has had no update would wait with its first.
+    estimate(&mut node, 500);
+    node.wait(1);
     node.hang_up(RECEIVER);
     estimate(&mut node, 750);
     node.as_peer(RECEIVER, Channel::shutdown);
     node.connect(RECEIVER);
     assert_eq!(node.settle_losing(RECEIVER, &[COMMITMENT_SIGNED]), 1);
-    assert_eq!(feerates(&node), [750]);
+    assert_eq!(feerates(&node), [500, 750]);
     node.wait(9);
     assert!(node.heard(RECEIVER, CLOSING_SIGNED).is_empty());
     node.wait(1);
