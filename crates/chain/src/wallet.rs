@@ -5,9 +5,11 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use bdk_wallet::KeychainKind;
+use bdk_wallet::chain::DescriptorExt;
+use bdk_wallet::chain::local_chain::LocalChain;
 use bdk_wallet::descriptor::calc_checksum;
 use bdk_wallet::template::Bip84;
+use bdk_wallet::{ChangeSet, KeychainKind};
 use bitcoin::bip32::{DerivationPath, Xpriv};
 use bitcoin::secp256k1::{PublicKey, SecretKey};
 use bitcoin::{Address, Amount, Block, Network, OutPoint, ScriptBuf, Transaction, TxOut};
@@ -50,6 +52,12 @@ impl State {
     /// How many addresses for deposits the wallet has given out, or seen paid.
     pub fn deposit_addresses(&self) -> u32 {
         self.revealed.max(self.books.used[0]).map_or(0, |last| last + 1)
+    }
+
+    /// The last address of each kind that the wallet has before it is shown its blocks.
+    fn last_addresses(&self) -> impl Iterator<Item = (KeychainKind, Option<u32>)> {
+        let [deposits, change] = self.books.used;
+        KEYCHAINS.into_iter().zip([deposits.max(self.revealed), change])
     }
 
     /// The confirmed transactions that the wallet keeps, which include those of all its coins.
@@ -101,8 +109,7 @@ impl Addresses {
     }
 
     fn derive(&mut self, state: &State, most: u32) {
-        let [deposits, change] = state.books.used;
-        let wanted = || KEYCHAINS.into_iter().zip([deposits.max(state.revealed), change]);
+        let wanted = || state.last_addresses();
         // Those of another state would move the next address.
         if wanted().any(|(keychain, last)| self.bdk.derivation_index(keychain) > last) {
             self.take();
@@ -123,9 +130,27 @@ impl Wallet {
         Wallet::replay(Addresses::new(seed, network), state)
     }
 
-    /// Starts again from `state`, after a reorganisation.
+    /// Starts again from `state`, after a reorganisation or a pruning. It keeps only the scripts
+    /// that it has derived, since BDK cannot forget a transaction.
     pub fn reload(&mut self, state: &State) {
-        *self = Wallet::replay(Addresses::of(self.master, self.bdk.network()), state);
+        let descriptor = |keychain| self.bdk.public_descriptor(keychain);
+        let mut kept = ChangeSet {
+            descriptor: Some(descriptor(KeychainKind::External).clone()),
+            change_descriptor: Some(descriptor(KeychainKind::Internal).clone()),
+            network: Some(self.bdk.network()),
+            local_chain: LocalChain::from_genesis_hash(self.bdk.local_chain().genesis_hash()).1,
+            ..ChangeSet::default()
+        };
+        for (keychain, last) in state.last_addresses() {
+            let (id, all) = (descriptor(keychain).descriptor_id(), self.bdk.spk_index().inner());
+            let scripts = all.all_spks().range((keychain, 0)..=(keychain, u32::MAX));
+            let scripts = scripts.map(|((_, index), script)| (*index, script.clone()));
+            kept.indexer.spk_cache.insert(id, scripts.collect());
+            kept.indexer.last_revealed.extend(last.map(|last| (id, last)));
+        }
+        let bdk = bdk_wallet::Wallet::load().lookahead(LOOKAHEAD).use_spk_cache(true);
+        let bdk = bdk.load_wallet_no_persist(kept).ok().flatten().expect("it has all its parts");
+        *self = Wallet::replay(Addresses { master: self.master, bdk }, state);
     }
 
     pub fn replay(mut addresses: Addresses, state: &State) -> Wallet {
@@ -312,6 +337,38 @@ mod tests {
         assert!(ahead.bdk.mark_used(KeychainKind::External, 9));
         let mut wallet = Wallet::replay(ahead.take(), &having_used(12, 40));
         assert!(wallet.bdk.unmark_used(KeychainKind::External, 9));
+    }
+
+    /// BDK stages each script that it has had to derive for its cache, with the next address.
+    #[test]
+    fn a_reload_derives_no_address_again() {
+        let state = having_used(1_000, 100);
+        let mut wallet = Wallet::load(&[7; 32], Network::Regtest, &state);
+        wallet.reload(&state);
+        wallet.reveal();
+        let derived = &wallet.bdk.staged().unwrap().indexer.spk_cache;
+        let derived = Vec::from_iter(derived.values().flat_map(|it| it.keys().copied()));
+        assert_eq!(derived, [1_001 + LOOKAHEAD]);
+    }
+
+    #[test]
+    fn a_reload_gives_the_wallet_of_a_cold_start() {
+        let load = |state: &State| Wallet::load(&[7; 32], Network::Regtest, state);
+        let mut paid = having_used(40, 100);
+        let mut block = bitcoin::constants::genesis_block(Network::Regtest);
+        block.header.prev_blockhash = block.block_hash();
+        block.txdata[0].output[0].script_pubkey = load(&paid).payout_script();
+        paid.wallet.push((Height(1), block));
+        let seen = |it: &mut Wallet| {
+            let scripts = it.bdk.spk_index().inner().all_spks().clone();
+            let coins = Vec::from_iter(it.unspent());
+            (scripts, coins, it.last_used(), it.reveal(), it.payout_script())
+        };
+        let mut wallet = load(&paid);
+        for state in [&having_used(40, 100), &paid, &having_used(900, 400), &State::default()] {
+            wallet.reload(state);
+            assert_eq!(seen(&mut wallet), seen(&mut load(state)));
+        }
     }
 
     #[test]
