@@ -25,6 +25,19 @@ pub(crate) fn swept(trail: &Trail, wallet: &Wallet) -> Amount {
     wallet.received(&trail.tx) + total(taken.map(|(_, output)| output))
 }
 
+/// The tip's lines for sweeps of a close that is no longer followed, as its move was undone. No
+/// channel's value rises again if they leave the chain.
+pub(crate) fn forgotten_sweeps(state: &State) -> impl Iterator<Item = &Line> {
+    let is_followed = |at: &OutPoint| {
+        state.trails.values().any(|trail| trail.txid == at.txid || trail.spends.contains_key(at))
+    };
+    let txs = state.wallet.last().into_iter().flat_map(|(_, block)| &block.txdata);
+    let others = txs.filter(|tx| !tx.input.iter().any(|it| is_followed(&it.previous_output)));
+    let others: HashSet<_> = others.map(|tx| Some(written(tx.compute_txid()))).collect();
+    let lines = state.tip().and_then(|(height, _)| state.booked.get(&height)).into_iter().flatten();
+    lines.filter(move |line| line.kind == Kind::Sweep && others.contains(&line.reference))
+}
+
 /// The wallet's transactions, read against the channels that they fund, close and sweep.
 pub(crate) struct Classifier<'a> {
     state: &'a State,

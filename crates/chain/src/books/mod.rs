@@ -17,7 +17,7 @@ use picket_history::clock::unix_ms;
 use picket_history::{Booking, Kind, Line};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::classify::{Classifier, swept};
+pub(crate) use self::classify::{Classifier, forgotten_sweeps, swept};
 
 /// What the log holds about the books, beside their lines.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -13,7 +13,7 @@ use picket_suspects::{Suspect, blame};
 
 use super::Running;
 use crate::books::pruning::{self, Pruning};
-use crate::books::{Classifier, Step, msat, outputs, swept, total, written};
+use crate::books::{Classifier, Step, forgotten_sweeps, msat, outputs, swept, total, written};
 use crate::node::Audit;
 use crate::state::{Digest, Record};
 use crate::{Coin, Purse, State, Worth};
@@ -85,8 +85,15 @@ impl Running {
                 Some(Booking::Undone(height.0, reversals.collect()))
             }
         });
+        // Such a sweep is a deposit if it confirms again, and otherwise LND's to make.
+        let taken_back = forgotten_sweeps(&state).map(|sweep| Line {
+            scid: sweep.scid,
+            reference: sweep.reference,
+            ..Line::new(unix_ms, Kind::OpeningBalance, -sweep.moved_msat)
+        });
+        let bookings = booking.into_iter().chain(taken_back.map(Booking::Line)).collect();
         drop(state);
-        self.journal.book(Record::Disconnected, Vec::from_iter(booking));
+        self.journal.book(Record::Disconnected, bookings);
     }
 
     /// Brings the lines of every closed channel up to date. Returns, for those whose outputs are

@@ -96,14 +96,25 @@ fn a_move_that_is_undone_files_no_close_that_a_reorganisation_could_undo() {
 }
 
 #[test]
-#[should_panic(expected = "known bug executor 2")]
-fn known_bug_a_penalty_that_moves_after_an_undo_is_booked_twice() {
-    let mut world = undone_after_the_penalty();
-    let total =
+fn the_books_follow_a_penalty_that_a_reorganisation_moves_after_an_undo() {
+    let coins_msat = |world: &World| {
+        let coins = world.hosts[PEER].service().purse().unwrap().coins.into_iter();
+        coins.map(|coin| 1000 * coin.output.value.to_sat() as i64).sum::<i64>()
+    };
+    let total_msat =
         |world: &World| Books::of(world.hosts[PEER].ties.bookings.lock().clone()).total_msat();
-    let before = total(&world);
-    world.chain.reorg(1, Vec::new()).unwrap();
-    world.mine(0);
-    world.mine(1);
-    assert_eq!(total(&world), before, "known bug executor 2");
+    // The second also takes out the cheat.
+    for depth in [1, 2] {
+        let mut world = undone_after_the_penalty();
+        let rest = total_msat(&world) - coins_msat(&world);
+        for depth in [depth, 1] {
+            world.chain.reorg(depth, Vec::new()).unwrap();
+            world.mine(0);
+            let without = coins_msat(&world);
+            assert_eq!(total_msat(&world), rest + without);
+            world.mine(1);
+            assert!(coins_msat(&world) > without, "the penalty has confirmed again");
+            assert_eq!(total_msat(&world), rest + coins_msat(&world));
+        }
+    }
 }
