@@ -11,7 +11,7 @@ Rank 2. Fixed.
 **Fix.** With translation and no knocks, the address counts as gone when a move goes back to the old host. That host asks for it, and resets are ignored until a packet proves that it has come.
 This also covers a move that an operator takes back, and one that has run out of patience.
 
-**Test.** `the_old_host_asks_again_for_an_address_whose_move_was_called_off`, in virtual time.
+**Test.** `the_old_host_asks_again_for_an_address_whose_move_was_called_off`, in virtual time, seen to fail.
 
 **Cost.** If the address had never left, the command runs needlessly, and nothing but keepalives leaves until a channel peer is heard. With no connection and no caller, dials wait [up to 60 s](relay-8.md).
 

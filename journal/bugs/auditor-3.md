@@ -10,7 +10,7 @@ Rank 2. Partly fixed.
 
 **Fix.** If no knock can come, each bare ACK also leaves by the new host while the old one carries. Once the address is there, the answer to a keepalive proves the move.
 
-**Test.** `without_knocks_keepalives_also_leave_by_the_new_host_while_the_old_one_carries`, in virtual time. Only the tester's script shows that the tunnel sends them.
+**Test.** `without_knocks_keepalives_also_leave_by_the_new_host_while_the_old_one_carries`, in virtual time, seen to fail. Only the tester's script shows that the tunnel sends them.
 
 **Cost.** Until the address has moved, each copy draws a reset, which is ignored.
 

@@ -12,4 +12,4 @@ entry on another device, so that an absent share for `node/archive` would have k
 
 **Cost.** An operator who moves data off a volume must delete the note that the log names.
 
-**Test.** `a_volume_of_the_historys_own_is_awaited_whatever_lies_beneath_it`.
+**Test.** `a_volume_of_the_historys_own_is_awaited_whatever_lies_beneath_it`, which fails with either half of the fix undone.

@@ -10,6 +10,6 @@ Rank 3. Fixed.
 
 **Fix.** It waits, and says why, until the newcomer reads all that every running member reads. The first form had [two gaps](assayer-3.md).
 
-**Test.** `a_newcomer_is_awaited_until_it_reads_what_every_member_that_runs_reads` tests the rule alone. The tester's script shows it on a cluster.
+**Test.** `a_newcomer_is_awaited_until_it_reads_what_every_member_that_runs_reads` tests the rule alone, and fails without it. The tester's script shows it on a cluster.
 
 **Cost.** Once every machine is upgraded, a newcomer needs the new release even before `picket upgrade finish`.

@@ -10,4 +10,4 @@ Rank 2. Fixed. The first fix of [stack 2](stack-2.md) caused it, and no release 
 
 **Fix.** The longest lease is 5 s again, and stack 2 is fixed another way.
 
-**Test.** `a_store_that_crawls_gets_copies_only_just_before_the_probes_and_no_lease_over_5_s` in `crates/log`. It replaces the test that asked for 8 s.
+**Test.** `a_store_that_crawls_gets_copies_only_just_before_the_probes_and_no_lease_over_5_s` in `crates/log`. It fails with a lease of 8 s, and replaces the test that asked for one.
