@@ -3,6 +3,7 @@
 //! `make test` builds that node, as `picket-sabotaged`.
 
 use std::fs;
+use std::sync::mpsc;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use picket_lab::{
     run_beside,
 };
 use picket_log::{Epoch, Sequence, Takeover, keys};
-use picket_peers::Step;
+use picket_peers::{Direction, Message, PeerIndex, Script, Step};
 use picket_testbed::{Host, isolated};
 
 const KILL: &str = "faults = [{ at_s = 3, target = 'active', action = 'kill', for_s = 1 }]";
@@ -127,14 +128,33 @@ fn output_released_before_its_commit_is_uncommitted() {
     caught("release_before_commit", SLOW_STORE, Measure::UncommittedMessages);
 }
 
-/// The active goes unheard before it dies. So its last batch accepts a commitment that a peer will
-/// send again, and no peer has the revocation that would halt the successor before it acts.
+/// The active goes unheard before it dies. So its last batch answers a commitment that the peer will
+/// send again, and the peer has no revocation that would halt the successor before it acts.
 #[test]
 fn a_successor_one_batch_behind_is_caught() {
-    let faults = "faults = [
-        { at_s = 2.5, target = 'active', action = 'partition', from = 'peers', direction = 'outbound', for_s = 1.5 },
-        { at_s = 3, target = 'active', action = 'kill', for_s = 1 }]";
-    caught("resume_behind", faults, Measure::UncommittedMessages);
+    isolated(|| {
+        let scenario =
+            Scenario::start(Setup { node: sabotaged("resume_behind"), ..Setup::with_peers(2) });
+        let (lose, lost) = mpsc::channel();
+        let script: Script = Box::new(move |direction, message| match (direction, message) {
+            (Direction::FromNode, Message::RevokeAndACK(_) | Message::CommitmentSigned(_)) => {
+                _ = lose.send(());
+                picket_peers::Verdict::Drop
+            }
+            _ => picket_peers::Verdict::Pass,
+        });
+        scenario.swarm.set_script(PeerIndex(0), Some(script));
+        scenario.assert_nothing_stale();
+        scenario.while_at_rest(0, || {
+            scenario.send(scenario.payment(0, 1, 10_000));
+            (0..2).for_each(|_| lost.recv_timeout(Scenario::PATIENCE).unwrap());
+            scenario.take_over();
+        });
+        scenario.eventually("a batch that does not follow from the log", || {
+            let found = scenario.testbed.audit().uncommitted.examples;
+            found.into_iter().find(|it| it.contains("does not follow from the log"))
+        });
+    });
 }
 
 #[test]
