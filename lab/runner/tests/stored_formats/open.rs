@@ -81,6 +81,21 @@ fn a_cluster_of_0_7_0_with_psbt_fundings_a_held_payment_a_keysend_and_macaroons(
     isolated(|| opens_whole("0.7.0-level-2"));
 }
 
+#[test]
+fn an_aged_cluster_of_0_8_0() {
+    isolated(|| opens_whole("0.8.0-aged"));
+}
+
+#[test]
+fn a_troubled_cluster_of_0_8_0() {
+    isolated(|| opens_whole("0.8.0-troubled"));
+}
+
+#[test]
+fn a_cluster_of_0_8_0_with_psbt_fundings_a_held_payment_a_keysend_and_macaroons() {
+    isolated(|| opens_whole("0.8.0-level-2"));
+}
+
 fn opens_whole(name: &str) {
     Unpacked::new(name).opens_whole();
 }
