@@ -17,7 +17,9 @@ Bugs of the tests. The [stale `channel_reestablish`](loose-reestablish-check.md)
 | `c45ee76f` | The simulation clears halts before a planned stop | Kept. A halted cluster has no active to stop, and any halt but the storm's own fails the run |
 | `0ec0307b` | A wait for connections to rest | Kept, beside the form with no wait. That a takeover resets busy connections is [core 15](core-15.md), which has its own failing test |
 
-**Left.** Two failures of the move's set-up had led to its shrinking: an ldk-node found no route through LND, and the load drained small channels. Neither came in two runs, and neither was mended.
+**Left.** Two failures of the move's set-up had led to its shrinking: an ldk-node found no route through LND, and the load drained small channels. Neither was mended. Two runs passed. In a third, a payment over one named channel was refused after the move, and the later steps did not run.
+The likely cause is a drained channel: LND had logged 7,102 sat of room on one, which is less than Picket's buffer for fees.
 
 In c92b08de the tests of `resuming` lost their peers' pings, which is looser. They have them again, and still demand that every session is resumed. A ping that falls due in the 3 s before a takeover waits until just after it, when every peer sends one.
 Another likely cause of their flakes is gone too: [the node's own gossip](listed-5.md), 5 s after the takeover before.
+Since [ci 30](ci-30.md), those tests, two of `field_reports` and one of `graph` also stop the blocks and wait for silence. That is looser: a session may take 3.5 s after its last message to rest, where `field_reports` allowed 1 s.
