@@ -16,6 +16,6 @@ The earlier failure was the test's. It closed the channel just as a source fell 
 
 **Wrong guesses.** That the test only looks too soon, and that a refused split waits long for its next try.
 
-**Test.** `a_successor_frees_the_coin_of_a_lost_child_without_waiting_for_a_block`.
+**Test.** `a_successor_frees_the_coin_of_a_lost_child_without_waiting_for_a_block`, seen to fail. It and the older test passed 96 of 96 starved runs.
 
 **Cost.** One more review for each source, whenever new outputs are watched while such a child is out.

@@ -10,6 +10,6 @@ Rank 3. Fixed.
 
 **Fix.** It is left out, like one that is off. The store's leader still guards the quorum.
 
-**Test.** `no_link_is_awaited_to_a_member_that_has_failed` tests the rule alone. The tester's script shows it on a cluster, also if the full disk is a host's.
+**Test.** `no_link_is_awaited_to_a_member_that_has_failed` tests the choice of links. The tester's script shows it on a cluster, also if the full disk is a host's.
 
 **Cost.** None.
