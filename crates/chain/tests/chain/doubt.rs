@@ -52,7 +52,7 @@ fn a_withheld_commitment_that_is_out_already_is_raised() {
 #[test]
 fn the_peers_commitment_ends_a_withheld_close() {
     let mut world = with_a_logged_close(false);
-    world.set_fees(1, 1, 1);
+    world.lower_fees(1);
     world.hosts[PEER].force_close();
     world.confirm(world.funding);
     let is_known =

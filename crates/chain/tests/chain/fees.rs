@@ -103,7 +103,7 @@ fn a_forced_close_leaves_the_agreed_one_whose_last_signature_was_lost() {
             world.until_closing();
             let funding = world.funding;
             bid_until_confirmed(&mut world, funding);
-            world.set_fees(1, 1, 1);
+            world.lower_fees(1);
             let kind = if is_broadcast { CloseKind::Cooperative } else { CloseKind::LocalForce };
             world.audit(kind, 0, 16_000);
         });
@@ -222,7 +222,7 @@ fn a_slow_withdrawal_is_raised_when_a_claim_needs_its_change() {
         let (funding, deadline) = (world.funding, world.height().plus(CONFIRM));
         bid_until_confirmed(&mut world, funding);
         assert!(world.height() <= deadline);
-        world.set_fees(1, 1, 1);
+        world.lower_fees(1);
         world.audit(CloseKind::LocalForce, -100_000, 40_000);
     });
 }
@@ -283,7 +283,7 @@ fn a_child_is_not_sent_again_once_its_parent_has_confirmed() {
         world.hosts[US].force_close();
         world.until("the child", |world| world.spender(coin).is_some());
         assert!(world.rate_paid_for(coin) > 80);
-        world.set_fees(1, 1, 2);
+        world.lower_fees(2);
         world.chain.mine_with(vec![commitment]).unwrap();
         world.mine(0);
         world.settle();

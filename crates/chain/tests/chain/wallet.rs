@@ -91,7 +91,7 @@ fn an_htlc_that_is_worth_less_than_its_fee_is_not_claimed() {
     world.mine_to(payment.expiry);
     (0..2).for_each(|_| world.block());
     assert!(!world.is_mined(htlc));
-    world.set_fees(1, 1, 1);
+    world.lower_fees(1);
     world.confirm_by([htlc], world.height().plus(2));
     assert!(before - world.hosts[US].wallet() < Amount::from_sat(1_000));
 }

@@ -315,6 +315,14 @@ impl World {
         self.has_new_fees.set(true);
     }
 
+    /// Lets any fee into blocks, and waits until we believe the lower estimate. A fall counts only once
+    /// both sources have told of it, and a claim that is made meanwhile pays the old rate.
+    pub fn lower_fees(&mut self, estimate_sat_vb: u64) {
+        self.set_fees(1, 1, estimate_sat_vb);
+        let urgent = |world: &World| world.hosts[US].service().feerates().unwrap().urgent;
+        self.until("the fall", |world| urgent(world).to_sat_per_vb_floor() <= estimate_sat_vb);
+    }
+
     /// Has the peer's wallet put a payment in the mempool, so that the next block shows this rate.
     pub fn send_a_dear_payment(&mut self, sat_vb: u64) {
         let peer = self.hosts[PEER].service();
