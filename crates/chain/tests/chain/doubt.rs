@@ -53,8 +53,10 @@ fn a_withheld_commitment_that_is_out_already_is_raised() {
 fn the_peers_commitment_ends_a_withheld_close() {
     let mut world = with_a_logged_close(false);
     world.lower_fees(1);
+    // If we saw it in a mempool first, we would raise it with the bid that we had made for ours.
+    world.chain.mine_with(vec![world.commitment_of(PEER)]).unwrap();
     world.hosts[PEER].force_close();
-    world.confirm(world.funding);
+    world.mine(0);
     let is_known =
         |world: &World| world.hosts[US].evidence.clone().flatten().is_some_and(|it| it.is_known);
     world.until("the report of the close", is_known);
