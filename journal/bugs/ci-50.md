@@ -6,10 +6,11 @@ A fault of the test. Fixed.
 
 **Showed.** The close cost 5,365 sat, and the test allows 5,000.
 
-**Cause.** The test lowered the estimate from 30 sat/vB to 1, and had the close confirm at once. The node believes a fall only once both sources have told of it, so a claim could still pay the old rate.
-With the fall held back until both claims were out, the close cost 8,582 sat.
+**Cause.** The test lowered the estimate from 30 sat/vB to 1, and had the close confirm at once. The node could see that block before one source had told of the fall.
+A claim near its deadline rightly pays the highest estimate, so the timeout cost 4,110 sat and not 139.
 
-With that mended it still failed in 1 of 30 runs. If the node sees the peer's commitment in a mempool before the block, it rightly raises that for the overdue HTLC, at the bid that it had made for its own.
-Forced to, it paid 18,587 sat, against 1,394.
+A second race was found on the way. If the node sees the peer's commitment in a mempool before the block, it raises that at the bid that it had made for its own. Forced to, it paid 18,587 sat.
 
-**Fix.** The test waits until the node has the lower rate, and so do four others that count fees after a fall. The peer's commitment goes straight into a block. No limit has changed.
+**Failed attempt.** Waiting until the node shows the lower rate, which one source can bring about. The test still failed in 1 of 240 runs.
+
+**Fix.** A successor, which has heard no old estimate, sees the close, and the peer's commitment goes straight into a block. Four other tests that count fees after a fall wait for the lower rate. No limit has changed.

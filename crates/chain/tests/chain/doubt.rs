@@ -53,6 +53,9 @@ fn a_withheld_commitment_that_is_out_already_is_raised() {
 fn the_peers_commitment_ends_a_withheld_close() {
     let mut world = with_a_logged_close(false);
     world.lower_fees(1);
+    // An overdue claim pays the highest estimate of any source, and a successor has no old one.
+    world.hosts[US].take_over();
+    world.until("the close", |world| world.hosts[US].service().needs().withheld_closes == 1);
     // If we saw it in a mempool first, we would raise it with the bid that we had made for ours.
     world.chain.mine_with(vec![world.commitment_of(PEER)]).unwrap();
     world.hosts[PEER].force_close();

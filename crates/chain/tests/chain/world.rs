@@ -315,8 +315,8 @@ impl World {
         self.has_new_fees.set(true);
     }
 
-    /// Lets any fee into blocks, and waits until we believe the lower estimate. A fall counts only once
-    /// both sources have told of it, and a claim that is made meanwhile pays the old rate.
+    /// Lets any fee into blocks, and waits until we believe the lower estimate. One source may still
+    /// have the old one.
     pub fn lower_fees(&mut self, estimate_sat_vb: u64) {
         self.set_fees(1, 1, estimate_sat_vb);
         let urgent = |world: &World| world.hosts[US].service().feerates().unwrap().urgent;
