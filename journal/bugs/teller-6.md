@@ -1,6 +1,6 @@
 # teller 6: a close by agreement with LND stalled for good
 
-Rank 3. Fixed for fee updates.
+Rank 3. Narrowed, and still open.
 
 **Found** by a tester, a model, with LND, on 7 of 8 channels.
 
@@ -13,3 +13,10 @@ Rank 3. Fixed for fee updates.
 **Test.** `after_a_reconnection_no_fee_update_follows_our_channel_ready_at_once`.
 
 **Cost.** Such a channel's fee rate follows the market 4 s later, or four rounds of the review of channels on a large node. An HTLC is not held back, so one that is offered in that instant can meet the same race.
+
+**Left**, as a second tester showed with LND.
+
+- A successor that resumes the session does not wait. `known_bug_it_does_if_a_successor_has_resumed_that_connection` is expected to fail. Setting the count in `Channel::carry_on` should mend it, and was not tried.
+- If LND restarts before it has read them, `channel_ready` and the signature are sent again together. That has no test.
+
+A payment over the channel heals it, but only before the close has begun.

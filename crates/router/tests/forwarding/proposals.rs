@@ -176,35 +176,46 @@ fn an_idle_channel_that_we_funded_follows_a_rise_in_fees() {
     });
 }
 
+/// How many commitments we have signed, 3 and 5 s after our `channel_ready`, if fees rose while the
+/// peer was ready and had reconnected. `before` and `after` run around our confirmation.
+fn signed_after_ready(before: fn(&mut Fixture), after: fn(&mut Fixture)) -> [u64; 2] {
+    let mut node = Fixture::without_channels([usual_limits(), usual_limits()], |_| ());
+    node.open_by_node(PAYER);
+    node.settle();
+    let (key, place) = (node.key(PAYER), scid(PAYER));
+    node.as_peer(PAYER, |channel, env, fx| channel.funding_confirmed(env, place, fx));
+    node.settle();
+    node.hang_up(PAYER);
+    before(&mut node);
+    let mut spike = view(TIP, true);
+    spike.feerates.normal = bitcoin::FeeRate::from_sat_per_kwu(12_500);
+    node.turn(PAYER, |shard| shard.set_chain(spike));
+    node.wait(10);
+    node.turn(PAYER, |shard| shard.handle_finding(key, Finding::Confirmed(place)));
+    after(&mut node);
+    [3, 2].map(|seconds| {
+        node.wait(seconds);
+        node.settle();
+        node.channel(PAYER).remote_number().0
+    })
+}
+
 /// LND could read the signature before our `channel_ready`, and would then never sign back.
 #[test]
 fn after_a_reconnection_no_fee_update_follows_our_channel_ready_at_once() {
-    for is_away in [false, true] {
-        let mut node = Fixture::without_channels([usual_limits(), usual_limits()], |_| ());
-        node.open_by_node(PAYER);
-        node.settle();
-        let (key, place) = (node.key(PAYER), scid(PAYER));
-        node.as_peer(PAYER, |channel, env, fx| channel.funding_confirmed(env, place, fx));
-        node.settle();
-        node.hang_up(PAYER);
-        if !is_away {
-            node.connect(PAYER);
-        }
-        let mut spike = view(TIP, true);
-        spike.feerates.normal = bitcoin::FeeRate::from_sat_per_kwu(12_500);
-        node.turn(PAYER, |shard| shard.set_chain(spike));
-        node.wait(10);
-        node.turn(PAYER, |shard| shard.handle_finding(key, Finding::Confirmed(place)));
-        if is_away {
-            node.connect(PAYER);
-        }
-        let signatures = [3, 2].map(|seconds| {
-            node.wait(seconds);
-            node.settle();
-            node.channel(PAYER).remote_number().0
-        });
-        assert_eq!(signatures, [0, 1]);
-    }
+    assert_eq!(signed_after_ready(|node| node.connect(PAYER), |_| ()), [0, 1]);
+    assert_eq!(signed_after_ready(|_| (), |node| node.connect(PAYER)), [0, 1]);
+}
+
+#[test]
+#[should_panic(expected = "known bug teller 6")]
+fn known_bug_it_does_if_a_successor_has_resumed_that_connection() {
+    let resume = |node: &mut Fixture| {
+        node.connect(PAYER);
+        node.wait(2);
+        assert!(node.take_over_resuming()[PAYER]);
+    };
+    assert_eq!(signed_after_ready(resume, |_| ()), [0, 1], "known bug teller 6");
 }
 
 #[test]
