@@ -13,6 +13,7 @@ This also covers a move that an operator takes back, and one that has run out of
 
 **Test.** `the_old_host_asks_again_for_an_address_whose_move_was_called_off`, in virtual time, seen to fail.
 
-**Cost.** If the address had never left, the command runs needlessly, and nothing but keepalives leaves until a channel peer is heard. With no connection and no caller, dials wait [up to 60 s](relay-8.md).
+**Cost.** If the address had never left, the command runs needlessly, and the status shows no entry until a channel peer is heard.
+The first form also [held the node's output](surveyor-1.md) until then.
 
 **Left.** A request that the cloud carries out only after the old host's proof still takes the address away, as in [courier 2](courier-2.md).

@@ -246,6 +246,7 @@ impl Links {
     fn must_speak_first(&self) -> bool {
         let unproven = self.routed().filter(|it| !it.passes_knocks() && it.moving_since.is_some());
         unproven.and_then(|it| it.carrier).is_some_and(|host| self.links[host].has_stalled)
+            || unproven.is_some_and(Routed::is_asked_back)
     }
 
     /// The permit of a packet that must leave through `host`, if the gate lets it go.

@@ -93,6 +93,9 @@ impl Routed {
     /// `fit` are the hosts that can serve, the best first. At those that have `stalled`, most
     /// connections get nowhere.
     pub fn decide(&mut self, now: Time, fit: &[usize], stalled: [bool; HOSTS]) {
+        if self.is_asked_back() {
+            self.spoke_first = Some(now);
+        }
         let Some(&best) = fit.first() else { return };
         let is_owed = self.passes_knocks() || self.carrier.is_some_and(|host| stalled[host]);
         self.is_gone |= is_owed && now >= self.proven + GONE;
@@ -120,6 +123,12 @@ impl Routed {
     pub fn is_unsettled(&self, now: Time) -> bool {
         self.moving_since.is_some_and(|since| now < since + FIRST_PATIENCE + SLOW)
             || self.moved.is_some_and(|at| now < at + SETTLED_AFTER)
+    }
+
+    /// Whether the last carrier asks for a translated address that it may still have, with no knock to show that.
+    pub fn is_asked_back(&self) -> bool {
+        let is_unproven = self.is_translated && self.is_gone && !self.passes_knocks();
+        is_unproven && self.carrier.is_some() && self.carrier == self.wanted
     }
 
     /// Whether answers to what left before a proof may still be on their way.

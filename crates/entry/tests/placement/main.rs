@@ -445,9 +445,14 @@ fn the_old_host_asks_again_for_an_address_whose_move_was_called_off() {
         let (now, asking) = (zones.now, zones.address_at.unwrap());
         assert_eq!(zones.requests()[asking], Move);
         assert!(zones.links().may_draw_false_resets(now));
-        assert_eq!(zones.links().exit_for_keepalive(now), Some(asking));
+        assert_eq!(zones.exit(), Some(asking), "a connection with output sends no keepalive");
         zones.peers_speak = true;
         assert!(zones.ms_until(carries) <= 5 && zones.exit() == Some(asking));
+        let heeded_ms = zones.ms_until(|zones| {
+            let now = zones.now;
+            !zones.links().may_draw_false_resets(now)
+        });
+        assert!(heeded_ms.abs_diff(1_500) <= 10, "{heeded_ms}");
     }
 }
 
