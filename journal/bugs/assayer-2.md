@@ -18,7 +18,7 @@ A service waits while the path is the noted one with more in front. That path is
 | Waiting at any change of the path | An orchestrator may give the same data a new path at each start |
 
 **Cost.** A bind does not follow a later mount, so the container must be restarted, as the log says. Whoever moves the data from a volume's top into a folder, and binds that in the same place, must delete the note,
-as after any move off a volume.
+as after any move off a volume. So must whoever [replaces a whole volume by a folder](surveyor-2.md).
 
 **Left.** A volume that is itself a folder of its file system, as a subvolume of btrfs is, has that folder's name in its path. What lies beneath it is not noticed. Nor is it if the path is the same on both.
 

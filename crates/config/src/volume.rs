@@ -28,7 +28,7 @@ impl MemberConfig {
         if let Some(volume) = self.missing_volume(folder) {
             tracing::error!(
                 "waiting for the volume at {} to be mounted. A container must then be restarted. If \
-                 this machine is to do without that volume, delete {}",
+                 another has replaced it, or this machine is to do without it, delete {}",
                 volume.display(),
                 note.display()
             );
@@ -66,7 +66,8 @@ impl MemberConfig {
     pub fn ensure_mounted(&self, folder: &Path) -> Result<()> {
         let Some(volume) = self.missing_volume(folder) else { return Ok(()) };
         bail!(
-            "the volume at {} is not mounted. If this machine is to do without it, delete {}",
+            "the volume at {} is not mounted. If another has replaced it, or this machine is to do \
+             without it, delete {}",
             volume.display(),
             self.note_of(folder).display()
         )
