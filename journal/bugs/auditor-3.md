@@ -16,3 +16,5 @@ Rank 2. Partly fixed.
 
 **Left.** A connection with unacknowledged output sends no keepalive. If all have some before the proof, only the stall shows the move, as before. Of four moves with the fix, three payments took 0.1 s.
 One took 5.3 s, and the old host was avoided, probably for that reason.
+A second tester, a model, saw 15 to 30 s in four runs of eight, with one peer, payments in flight and a command of 6 s. The programs before the fix took 30 and 100 s.
+`without_knocks_output_follows_a_planned_move_in_time` is expected to fail.

@@ -13,3 +13,6 @@ Rank 2. Fixed. The first fix of [auditor-2](auditor-2.md) caused it, and no rele
 **Test.** `the_old_host_asks_again_for_an_address_whose_move_was_called_off`, whose new assertion was seen to fail.
 
 **Cost.** If the address had left, that output is lost, and TCP sends it again.
+
+**Left.** If another host is asked before any packet has proved the address back, output is held until that move ends. The tester saw 72 and 78 s with the first fix, where the proof came late.
+With this one, no payment in four runs of that case took over 3.4 s.

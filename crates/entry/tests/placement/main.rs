@@ -416,6 +416,21 @@ fn without_knocks_keepalives_also_leave_by_the_new_host_while_the_old_one_carrie
     }
 }
 
+/// The only peer's connection has output, and so sends no keepalive. One peer's stall counts for nothing.
+#[test]
+#[should_panic(expected = "known bug auditor-3")]
+fn without_knocks_output_follows_a_planned_move_in_time() {
+    let mut zones = Zones::cold(TRANSLATED);
+    (zones.passes_knocks, zones.peers_speak) = (false, true);
+    zones.run(5_000);
+    zones.peers_speak = false;
+    let now = zones.now;
+    zones.links().move_to(now, 2).unwrap();
+    zones.run(11_000);
+    assert_eq!(zones.address_at, Some(2));
+    assert_eq!(zones.exit(), Some(2), "known bug auditor-3");
+}
+
 /// With translation and no knocks, nothing has shown whether host 2's command has worked.
 #[test]
 fn the_old_host_asks_again_for_an_address_whose_move_was_called_off() {
