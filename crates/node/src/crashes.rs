@@ -52,6 +52,7 @@ pub fn admit(event: &Event, shard: &Shard, endpoint: &mut Endpoint) -> Option<Bl
     let blamed = blame(suspect);
     if sabotaged("panic_on_input")
         && let Event::Message { bytes, .. } = event
+        && shard.is_connected((*peer).into())
     {
         assert!(!bytes.ends_with(b"panic"));
     }
