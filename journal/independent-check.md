@@ -391,3 +391,37 @@ The manual's run has another seed, which timed no slow disks in that form.
 | `routed` | 78,754 | 2.5 s | 5.5 s |
 | `proxy` | 79,226 | 5.9 s | 8.4 s |
 | `imported` | Not counted. Its peers saw 11 of 1,153 payments fail across 12 takeovers | Not timed | |
+
+### The released 0.7.0
+
+These are the five forms on 0.7.0: one run each, with seed 81463 and 180 s of load, two at a time beside `imported`, and [looser checks](bugs/loose-reestablish-check.md) than today's. **No promise was broken.**
+`upgrade` still counts as failed: no call fell in a time without a quorum, so that promise was untested there. In `proxy`, an HTLC too small to claim cost 467 sat on a closed channel.
+
+| Form | Accepted payments | Worst time until 99% of channels forwarded | With no allowance |
+|---|---|---|---|
+| `upgrade` | 78,046 | 0.5 s | 5.1 s |
+| `members` | 79,309 | 1.4 s | 4.1 s |
+| `routed` | 81,072 | 7.2 s | 9.4 s |
+| `proxy` | 82,188 | 6.6 s | 11.9 s |
+| `imported`, with 4 channels to LND peers | 445 across 12 takeovers, and none failed | Not timed | |
+
+**Other seeds have broken the promised 10 s.** `members` took 16.1 s while disks took 400 ms to sync. In [earlier runs on a busy machine](#what-it-found-in-070), `routed` missed it in all four, with 16 to 32 s,
+and five members once took 50 s. Most were backlogs that further faults interrupted. In one, [a standby that could not send kept the address](bugs/one-way-cut-keeps-the-address.md), which has since been fixed.
+
+## What it found in 0.8.0
+
+Build `f942cec5` ran four forms at once on a machine of 32 cores that did nothing else, with seeds 128959, 119877 and 116158, and upgraded from `fa78207d`.
+The lab started 4 to 10% of the payments late in every form, so no time is valid. The runs of 0.7.0 were two at a time, and cannot be compared.
+
+| Form | Worst time until 99% of channels forwarded, s |
+|---|---|
+| `upgrade` | 9.9; **13.0**; 9.3 |
+| `members` | **10.2**; **10.3**; 8.7 |
+| `routed` | 5.6; 6.3; 5.9 |
+| `proxy` | **15.9**; **13.0**; **18.6**, and **22.3** on slow disks |
+
+`proxy` raised two alarms of safety: [check 1](bugs/check-1.md) in the third run, and [check 2](bugs/check-2.md) in the second.
+Its third run was repeated three times side by side, with under 2% of payments late. Those kept every safety promise, and took 7.7 to **10.6 s**, and **11.5 to 12.8 s** on slow disks.
+Four runs of `proxy` beside compilers took **36 to 69 s**.
+
+`imported` ran once, with seed 90417, on a busy machine. After the move, Picket refused to pay 3,000 sat over one channel. The trial's load had probably drained it, as in 0.7.0.
