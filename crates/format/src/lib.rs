@@ -29,8 +29,10 @@ impl Level {
     pub const TWO: Self = Self::new(2).unwrap();
     /// What 0.8.0 adds.
     pub const THREE: Self = Self::new(3).unwrap();
+    /// What 0.9.0 adds.
+    pub const FOUR: Self = Self::new(4).unwrap();
     /// The highest that this program reads, and the one at which a new cluster starts.
-    pub const NEWEST: Self = Self::THREE;
+    pub const NEWEST: Self = Self::FOUR;
 
     /// The level of this number, which may be above [`NEWEST`](Self::NEWEST).
     pub const fn new(number: u8) -> Option<Self> {
