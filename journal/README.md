@@ -89,6 +89,7 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [transport](transport.md) | Reconnecting thousands of peers at once |
 | [floating-address](floating-address.md) | Peers that refuse a second connection; hosts that are cut off. Most connections are now resumed, not reset |
 | [session-resumption](session-resumption.md) | Carrying TCP and BOLT 8 sessions through a takeover |
+| [stream-model](stream-model.md) | The rules for carrying on a session from any point, and what counts as evidence |
 | [zones](zones.md) | Takeovers in a routed network, by relays and a tunnel |
 | [zones-entry](zones-entry.md) | Where packets enter, and how permits are recalled |
 | [peer-addresses](peer-addresses.md) | Keeping the address that worked; names and a proxy |
