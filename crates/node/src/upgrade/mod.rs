@@ -78,8 +78,15 @@ fn check(args: Check) -> Result<()> {
     check_secrets(&config)?;
     crate::fencing::check(&config).context("run this check as root; if you did, mend the host")?;
     picket_store::check_cluster(&config)?;
-    check_others(&member)?;
+    let members_read = check_others(&member)?;
     let (head, leftovers) = read_log(&config)?;
+    // A cluster that was upgraded while it was stopped runs no other release, and may restart.
+    ensure!(
+        head.level >= Level::THREE || members_read >= Level::NEWEST,
+        "the cluster is at format level {}, and a rolling upgrade starts from level 3; run `picket \
+         upgrade finish` on 0.8.0 first",
+        head.level
+    );
     picket_chain::probe(&config.chain, config.network.bitcoin(), &leftovers.landmark())
         .context("this host could not take over, since no `[[chain]]` serves it")?;
     if config.entry.is_some() {
@@ -134,7 +141,8 @@ fn check_secrets(config: &Config) -> Result<()> {
 }
 
 /// A restart beside a member that is away or behind, or with no instance to take over, would stop the node.
-fn check_others(config: &MemberConfig) -> Result<()> {
+/// Returns the highest level that every member reads.
+fn check_others(config: &MemberConfig) -> Result<Level> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let client = picket_mesh::Client::new(&config.tls()?);
     let reports = runtime.block_on(picket_store::reports(config, &client));
@@ -162,6 +170,8 @@ fn check_others(config: &MemberConfig) -> Result<()> {
     let is_no_obstacle = |other: Host| {
         other.protects != Some(false) || ask(config.id).is_ok_and(|own| is_no_fitter(&own, &other))
     };
+    let levels = reports.iter().filter_map(|(_, it)| Some(it.as_ref().ok()?.reads_level));
+    let members_read = levels.min().unwrap_or_default();
     for (host, report) in reports.into_iter().filter(|(id, _)| *id != config.id) {
         let report =
             report.with_context(|| format!("bring back the store member of {host} first"))?;
@@ -169,7 +179,7 @@ fn check_others(config: &MemberConfig) -> Result<()> {
         let version = report.status.map(|status| status.version).unwrap_or_default();
         ensure!(
             rolls_from(&version),
-            "{host} runs {version}, and a rolling upgrade is from 0.6.0 only; the changelog has the steps"
+            "{host} runs {version}, and a rolling upgrade is from 0.8.0 only; the changelog has the steps"
         );
         if config.is_arbiter() || HostId::of(host).is_none() {
             continue;
@@ -186,7 +196,7 @@ fn check_others(config: &MemberConfig) -> Result<()> {
             sleep(LOOK_EVERY);
         }
     }
-    Ok(())
+    Ok(members_read)
 }
 
 /// Then this host's restart takes nothing away, and may be the cure.
@@ -197,7 +207,7 @@ fn is_no_fitter(own: &Host, other: &Host) -> bool {
 }
 
 fn rolls_from(version: &str) -> bool {
-    version.split('.').map_while(|part| part.parse::<u32>().ok()).ge([0, 6])
+    version.split('.').map_while(|part| part.parse::<u32>().ok()).ge([0, 8])
 }
 
 /// Reads the log as an instance of this release would, at least up to what has committed by now.
@@ -247,7 +257,7 @@ mod tests {
 
     #[test]
     fn a_rolling_upgrade_is_from_the_last_release_on() {
-        let verdicts = ["0.5.0", "", "0.6.0", "0.10.1", "1.0.0"].map(super::rolls_from);
+        let verdicts = ["0.7.0", "", "0.8.0", "0.10.1", "1.0.0"].map(super::rolls_from);
         assert_eq!(verdicts, [false, false, true, true, true]);
     }
 }

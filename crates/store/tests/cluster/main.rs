@@ -8,6 +8,7 @@ mod level;
 mod load;
 mod members;
 mod names;
+mod old_disks;
 mod orders;
 mod restarts;
 mod reverts;

@@ -14,6 +14,7 @@ use picket_testbed::{CHAIN_ADDRESS, FLOATING_ADDRESS, Host, host_address, isolat
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
+use crate::rolling::LAST;
 use crate::{BLOCKS, RECORDED, Recorded, Rows, ask, ask_text, conversion, fixture, level_2, run};
 
 #[test]
@@ -96,6 +97,45 @@ fn a_cluster_of_0_8_0_with_psbt_fundings_a_held_payment_a_keysend_and_macaroons(
     isolated(|| opens_whole("0.8.0-level-2"));
 }
 
+#[test]
+fn a_rolling_upgrade_waits_for_the_finish_on_the_last_release() {
+    isolated(|| {
+        let cluster = Unpacked::new("0.7.0-aged");
+        let (folder, _chain) = (cluster.scratch.path(), cluster.serve_chain());
+        let mut local = cluster.start(LAST);
+        insist(folder, "the refusal", || {
+            let said = cluster.check_upgrade().unwrap_err();
+            said.contains("run `picket upgrade finish` on 0.8.0 first").then_some(()).ok_or(said)
+        });
+        insist(folder, "the raise", || cluster.run_with(LAST, "upgrade finish"));
+        insist(folder, "the check", || cluster.check_upgrade());
+        local.kill().and_then(|()| local.wait()).unwrap();
+    });
+}
+
+#[test]
+fn an_entry_is_refused_until_the_upgrade_is_finished() {
+    isolated(|| {
+        let cluster = Unpacked::new("0.6.0-aged");
+        let (folder, server) = (cluster.scratch.path(), cluster.serve_chain());
+        let mut local = cluster.start_and_compare(&server.client(), false);
+        let path = cluster.config(Host::ALL[0]).path;
+        let text = fs::read_to_string(&path).unwrap();
+        fs::write(path, text + "[entry]\nlayout = \"own\"\n").unwrap();
+        insist(folder, "the check's refusal", || {
+            let said = cluster.check_upgrade().unwrap_err();
+            said.contains("`[entry]` needs format level 2").then_some(()).ok_or(said)
+        });
+        crash(local);
+        local = cluster.start("picket");
+        insist(folder, "the instance's refusal", || {
+            let log = fs::read_to_string(folder.join("host-1/node.log")).unwrap();
+            log.contains("`[entry]` needs format level 2").then_some(()).ok_or(String::new())
+        });
+        local.kill().and_then(|()| local.wait()).unwrap();
+    });
+}
+
 fn opens_whole(name: &str) {
     Unpacked::new(name).opens_whole();
 }
@@ -131,11 +171,8 @@ impl Unpacked {
     /// First all hosts crash once for each of `faults`, which then strikes their disks.
     pub fn opens_whole_after(&self, faults: &[&dyn Fn()]) {
         let folder = self.scratch.path();
-        let server = Server::start(Args { listen: vec![CHAIN_ADDRESS], block_ms: 0 }).unwrap();
+        let server = self.serve_chain();
         let chain = server.client();
-        let blocks = fs::read(folder.join(BLOCKS)).unwrap();
-        let blocks: Vec<Block> = serde_json::from_slice(&blocks).unwrap();
-        blocks.into_iter().for_each(|block| chain.replay(block).unwrap());
         let mut local = self.start_and_compare(&chain, false);
         for fault in faults {
             insist(folder, "three members", || ask_text(folder, "store status").map(drop));
@@ -184,13 +221,31 @@ impl Unpacked {
         local.kill().and_then(|()| local.wait()).unwrap();
     }
 
+    fn serve_chain(&self) -> Server {
+        let server = Server::start(Args { listen: vec![CHAIN_ADDRESS], block_ms: 0 }).unwrap();
+        let chain = server.client();
+        let blocks = fs::read(self.scratch.path().join(BLOCKS)).unwrap();
+        let blocks: Vec<Block> = serde_json::from_slice(&blocks).unwrap();
+        blocks.into_iter().for_each(|block| chain.replay(block).unwrap());
+        server
+    }
+
+    fn start(&self, program: &str) -> Child {
+        let mut local = Command::new(executable(program).unwrap());
+        local.args(["local", "--dir"]).arg(self.scratch.path()).spawn().unwrap()
+    }
+
     fn check_upgrade(&self) -> Result<(), String> {
         self.run("upgrade check")
     }
 
     /// Runs a command that has no `--json`.
     fn run(&self, line: &str) -> Result<(), String> {
-        let mut command = Command::new(executable("picket").unwrap());
+        self.run_with("picket", line)
+    }
+
+    fn run_with(&self, program: &str, line: &str) -> Result<(), String> {
+        let mut command = Command::new(executable(program).unwrap());
         command.args(line.split(' ')).arg("--config").arg(self.config(Host::ALL[0]).path);
         let output = command.output().unwrap();
         output.status.success().then_some(()).ok_or(String::from_utf8(output.stderr).unwrap())
@@ -198,8 +253,7 @@ impl Unpacked {
 
     fn start_and_compare(&self, chain: &Client, has_run: bool) -> Child {
         let folder = self.scratch.path();
-        let mut local = Command::new(executable("picket").unwrap());
-        let local = local.args(["local", "--dir"]).arg(folder).spawn().unwrap();
+        let local = self.start("picket");
 
         let is_converted = || conversion::is_converted(self) == has_run;
         insist(folder, "the conversion", || is_converted().then_some(()).ok_or(String::new()));

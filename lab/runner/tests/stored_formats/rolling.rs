@@ -1,4 +1,5 @@
-//! All through a rolling upgrade, a standby of the real 0.7.0 or 0.6.0 can take over from today's active.
+//! All through a rolling upgrade, a standby of the real 0.8.0 can take over from today's active.
+//! `make build-test-release` builds that program.
 
 use std::fs;
 use std::path::Path;
@@ -11,19 +12,20 @@ use picket_format::Level;
 use picket_lab::{Scenario, Setup, executable};
 use picket_log::{Head, keys};
 use picket_peers::{Event, Outcome, PaymentId};
+use picket_router::features;
 use picket_testbed::{Action, Fault, Host, Service, Target, isolated};
 
 use crate::life::{QUESTIONS, do_one_of_each};
 use crate::{ask, level_2, run};
 
-const LAST: &str = "picket-0.7.0";
-const AT_LEVEL_1: &str = "picket-0.6.0";
+pub const LAST: &str = "picket-0.8.0";
+const LAST_LEVEL: Level = Level::THREE;
 const TODAY: &str = "picket";
 
-fn start_on(release: &str, folder: &Path) -> Scenario {
+fn start_on_the_last_release(folder: &Path) -> Scenario {
     let mut setup = Setup { floating_address: true, ..Setup::with_peers(5) };
     setup.node.keep = Some(folder.into());
-    setup.node.picket = Some(executable(release).unwrap());
+    setup.node.picket = Some(executable(LAST).unwrap());
     Scenario::start(setup)
 }
 
@@ -96,12 +98,11 @@ fn under_load(scenario: &Scenario, steps: impl FnOnce()) -> Vec<PaymentId> {
 }
 
 #[test]
-#[ignore = "needs picket-0.7.0"]
 fn the_last_release_rolls_forward_back_and_forward_and_each_host_takes_over_at_each_step() {
     isolated(|| {
         let scratch = tempfile::tempdir().unwrap();
         let folder = scratch.path().join("cluster");
-        let scenario = &start_on(LAST, &folder);
+        let scenario = &start_on_the_last_release(&folder);
         let payments = under_load(scenario, || {
             scenario.eventually("the refusal", || {
                 ask(&folder, "upgrade finish").unwrap_err().contains("older release").then_some(())
@@ -116,7 +117,7 @@ fn the_last_release_rolls_forward_back_and_forward_and_each_host_takes_over_at_e
                     });
                 }
             }
-            assert_eq!(level(scenario), Level::TWO);
+            assert_eq!(level(scenario), LAST_LEVEL);
             scenario.eventually("the finish", || ask(&folder, "upgrade finish").ok());
             scenario.take_over();
             assert_eq!(level(scenario), Level::NEWEST);
@@ -129,12 +130,11 @@ fn the_last_release_rolls_forward_back_and_forward_and_each_host_takes_over_at_e
 }
 
 #[test]
-#[ignore = "needs picket-0.7.0"]
 fn both_standbys_of_the_last_release_take_over_with_all_that_todays_active_has_logged() {
     isolated(|| {
         let scratch = tempfile::tempdir().unwrap();
         let folder = scratch.path().join("cluster");
-        let scenario = &start_on(LAST, &folder);
+        let scenario = &start_on_the_last_release(&folder);
         let upgraded = scenario.testbed.active().others()[0];
         restart_as(scenario, upgraded, TODAY);
         let held = do_one_of_each(scenario, &folder, || make_active(scenario, upgraded));
@@ -154,35 +154,11 @@ fn both_standbys_of_the_last_release_take_over_with_all_that_todays_active_has_l
 }
 
 #[test]
-#[ignore = "needs picket-0.6.0"]
-fn an_entry_is_refused_until_the_upgrade_is_finished() {
-    isolated(|| {
-        let mut setup = Setup::with_peers(2);
-        setup.node.picket = Some(executable(AT_LEVEL_1).unwrap());
-        let scenario = Scenario::start(setup);
-        let (testbed, host) = (&scenario.testbed, scenario.testbed.active().others()[0]);
-        await_standbys(&scenario);
-        await_members(&scenario);
-        let text = fs::read_to_string(testbed.config_path(host)).unwrap();
-        fs::write(testbed.config_path(host), text + "[entry]\nlayout = \"own\"\n").unwrap();
-        let check = command(&scenario, TODAY, host, &["upgrade", "check"]).output().unwrap();
-        let said = String::from_utf8(check.stderr).unwrap();
-        assert!(said.contains("`[entry]` needs format level 2"), "{said}");
-        testbed.restart(host, Service::Node, Some(&executable(TODAY).unwrap())).unwrap();
-        let is_refused =
-            || testbed.log(host, Service::Node).contains("`[entry]` needs format level 2");
-        scenario.eventually("a refusal", || is_refused().then_some(()));
-        scenario.pay(0, 1, 1_000);
-    });
-}
-
-#[test]
-#[ignore = "needs picket-0.6.0"]
-fn a_standby_of_0_6_0_takes_over_with_all_that_todays_active_has_logged() {
+fn the_check_names_what_is_amiss_and_held_payments_outlast_each_step() {
     isolated(|| {
         let scratch = tempfile::tempdir().unwrap();
         let folder = scratch.path().join("cluster");
-        let scenario = start_on(AT_LEVEL_1, &folder);
+        let scenario = start_on_the_last_release(&folder);
         let last = scenario.testbed.active();
         let [first, second] = last.others();
 
@@ -226,12 +202,11 @@ fn a_standby_of_0_6_0_takes_over_with_all_that_todays_active_has_logged() {
 }
 
 #[test]
-#[ignore = "needs picket-0.6.0"]
 fn a_cluster_rolls_forward_and_back_and_is_raised_with_a_kill_at_each_step() {
     isolated(|| {
         let scratch = tempfile::tempdir().unwrap();
         let folder = scratch.path().join("cluster");
-        let scenario = &start_on(AT_LEVEL_1, &folder);
+        let scenario = &start_on_the_last_release(&folder);
         let [first, second, third] = Host::ALL;
         let step = |host, program| {
             restart_as(scenario, host, program);
@@ -248,7 +223,7 @@ fn a_cluster_rolls_forward_and_back_and_is_raised_with_a_kill_at_each_step() {
             }
             step(second, TODAY);
             step(third, TODAY);
-            Host::ALL.into_iter().for_each(|host| step(host, AT_LEVEL_1));
+            Host::ALL.into_iter().for_each(|host| step(host, LAST));
             Host::ALL.into_iter().for_each(|host| step(host, TODAY));
 
             let away = Fault::new(Target::Member(second), Action::Kill, 600.0);
@@ -256,7 +231,7 @@ fn a_cluster_rolls_forward_and_back_and_is_raised_with_a_kill_at_each_step() {
             assert!(refusal().contains("picket-store on host-2 does not answer"), "{}", refusal());
             scenario.testbed.undo(away[0].id);
             await_members(scenario);
-            assert_eq!(level(scenario), Level::ONE);
+            assert_eq!(level(scenario), LAST_LEVEL);
 
             std::thread::scope(|scope| {
                 scope.spawn(|| ask(&folder, "upgrade finish"));
@@ -274,11 +249,8 @@ fn a_cluster_rolls_forward_and_back_and_is_raised_with_a_kill_at_each_step() {
         let config = Config::load(&folder.join("host-3/picket.toml")).unwrap();
         scenario.testbed.inject(&[Fault::new(Target::Member(third), Action::Kill, 600.0)]);
         fs::remove_dir_all(config.store_dir().join("raft")).unwrap();
-        scenario
-            .testbed
-            .restart(third, Service::Node, Some(&executable(AT_LEVEL_1).unwrap()))
-            .unwrap();
-        scenario.eventually("0.6.0 to stop", || {
+        scenario.testbed.restart(third, Service::Node, Some(&executable(LAST).unwrap())).unwrap();
+        scenario.eventually("the last release to stop", || {
             let log = scenario.testbed.log(third, Service::Node);
             (log.contains("cannot read picket/head") && log.contains("cannot run on this host"))
                 .then_some(())
@@ -289,12 +261,11 @@ fn a_cluster_rolls_forward_and_back_and_is_raised_with_a_kill_at_each_step() {
 }
 
 #[test]
-#[ignore = "needs picket-0.6.0"]
-fn after_the_raise_each_connection_is_replaced_once_even_by_a_successor() {
+fn the_raise_replaces_each_connection_once_if_it_adds_a_feature_even_with_a_successor() {
     isolated(|| {
         let scratch = tempfile::tempdir().unwrap();
         let folder = scratch.path().join("cluster");
-        let scenario = start_on(AT_LEVEL_1, &folder);
+        let scenario = start_on_the_last_release(&folder);
         Host::ALL.into_iter().for_each(|host| restart_as(&scenario, host, TODAY));
         let pay_all = || (0..5).for_each(|peer| scenario.pay(peer, (peer + 1) % 5, 1_000));
         pay_all();
@@ -308,9 +279,12 @@ fn after_the_raise_each_connection_is_replaced_once_even_by_a_successor() {
         };
         scenario.eventually("the raise", || ask(&folder, "upgrade finish").ok());
         scenario.take_over();
-        scenario.eventually("new connections", || (reconnected().len() >= 5).then_some(()));
+        let adds_a_feature = features(LAST_LEVEL) != features(Level::NEWEST);
+        let replaced = Vec::from_iter((0..5).filter(|_| adds_a_feature));
+        let are_back = || reconnected().len() >= replaced.len();
+        scenario.eventually("new connections", || are_back().then_some(()));
         pay_all();
-        assert_eq!(reconnected(), [0, 1, 2, 3, 4]);
+        assert_eq!(reconnected(), replaced);
         scenario.assert_safe();
     });
 }
