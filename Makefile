@@ -4,13 +4,15 @@ SHELL := bash
 .SHELLFLAGS := -eu -o pipefail -c
 .NOTPARALLEL:
 .PHONY: build deb demo quick test check check-all interop protocol-tests simulate bench lint tools test-tools
-.PHONY: build-test-node build-test-lab build-test-sim build-test-releases build-ldk-peer
-.PHONY: exporter exporter-messages fuzz build-test-fuzz
+.PHONY: build-test-node build-test-sabotaged build-test-release build-test-lab build-test-sim
+.PHONY: test-python test-go test-node test-vectors test-sabotaged-sim test-lab test-full-size
+.PHONY: build-ldk-peer exporter exporter-messages fuzz build-test-fuzz list-not-run repeat
 
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 BIN := $(TARGET)/release
-# The tests' three builds differ in their features. With a folder each, they can run side by side.
+# The tests' builds differ in their features. With a folder each, they can run side by side.
 NODE := --locked --release -p picket --target-dir $(TARGET)/node
+SABOTAGED := --locked --release -p picket --features sabotage --target-dir $(TARGET)/sabotaged
 LAB := --locked --release --workspace --exclude picket
 SIM := --locked --release -p picket-sim -p picket-quorum --features sabotage \
 	--test sabotage --test members --test planned_stop --target-dir $(TARGET)/sim
@@ -42,38 +44,66 @@ demo: build
 
 # For every change: the linters, the tests that start no cluster, and a few hundred simulated runs.
 SLOW := kind(test) & package(/^picket-(lab|testbed|store)$$/) | binary(seeds)
-quick: test-tools lint
-	python3 -m unittest discover lab/check
-	$(GO) test
+quick: test-tools lint test-python test-go
 	cargo nextest run $(NODE) -E 'kind(bin) | binary(layers)'
 	cargo nextest run $(LAB) -E 'not ($(SLOW))'
 	for workload in counters store together payments; do $(BIN)/picket-sim $$workload --count 100; done
 
-test: test-tools exporter build-test-node build-test-lab build-test-sim build-test-releases
+# Tests on real clocks share the machine with no build. `.ci/run` adds stages of its own.
+test:
+	@scripts/stages $(TARGET)/stages test-tools+exporter \
+		"build-test-node build-test-sabotaged build-test-lab build-test-release \
+			build-test-sim+test-sabotaged-sim $(WITH_BUILDS)" \
+		test-python+test-go+test-node+test-vectors test-lab test-full-size $(AFTER_TESTS) list-not-run
+
+test-python:
 	python3 -m unittest discover lab/check
+
+test-go:
 	$(GO) test
-	cargo nextest run $(NODE) --no-tests=pass
-	cargo nextest run $(LAB)
-	if [[ -x $(BIN)/picket-0.5.0 ]]; then \
-		cargo nextest run $(LAB) --run-ignored only -E 'test(/^(rolling|level)::/)'; \
-	else echo "NOT RUN: the tests with earlier releases, which need this repository's history"; fi
-	$(if $(VECTORS),cargo nextest run $(LAB) --run-ignored only -E 'test(/^vectors::/) | binary(bolt8_vectors)')
-	cargo nextest run $(SIM) -E 'binary(sabotage) | test(/^sabotage::/)'
+
+test-node:
+	cargo nextest run $(NODE) --profile node
+
+test-vectors:
+	$(if $(VECTORS),cargo nextest run $(LAB) --profile vectors --run-ignored only, \
+		@echo "NOT RUN: the BOLTs' test vectors, which are not in ../shared/bolt-vectors")
+
+test-sabotaged-sim:
+	cargo nextest run $(SIM) --profile sabotage
+
+HAS_RELEASE = $(wildcard $(BIN)/picket-0.8.0)
+test-lab:
+	$(if $(HAS_RELEASE),,@echo "NOT RUN: the tests with 0.8.0, which need this repository's history")
+	cargo nextest run $(LAB) $(if $(HAS_RELEASE),,-E 'not test(/^(rolling|level)::|on_the_last_release$$/)')
+
+test-full-size:
 	$(BIN)/picket-lab scale
 	cargo nextest run $(LAB) --profile full-size
 
-# The tests look for both nodes beside the lab.
+# A test that this machine cannot run says so, and passes.
+list-not-run:
+	@grep -sho 'NOT RUN: .*' target/nextest/{default,node}/junit.xml | sed 's/: /: a test, since /' || true
+	@grep -rhoP --include='*.rs' '#\[ignore = "\K[^"]*' crates lab | grep -Ev 'vectors|other tests' \
+		| sort | uniq -c | sed -E 's/ *([0-9]+) (.*)/NOT RUN: \1 ignored as "\2"/'
+	@echo 'NOT RUN: `make check`, `make simulate`, `make bench` and `make protocol-tests`'
+
+# `make repeat OPTIONS=--help` says how to choose the tests, the count and the crowding.
+repeat: test-tools build-test-node build-test-sabotaged build-test-release
+	scripts/repeat.py $(OPTIONS)
+
+# The tests look for these three nodes beside the lab.
 build-test-node: tools
-	cargo build $(NODE) --features sabotage
-	install -D $(TARGET)/node/release/picket $(BIN)/picket-sabotaged
 	cargo test $(NODE) --no-run
 	cargo build $(NODE)
 	install -D $(TARGET)/node/release/picket $(BIN)/picket
 
-build-test-releases: tools
-	scripts/build-release 6711597 $(TARGET)/releases $(BIN)/picket-0.5.0
-	scripts/build-release 56e81b1 $(TARGET)/releases $(BIN)/picket-0.6.0
-	scripts/build-release fa78207 $(TARGET)/releases $(BIN)/picket-0.7.0
+build-test-sabotaged: tools
+	cargo build $(SABOTAGED)
+	install -D $(TARGET)/sabotaged/release/picket $(BIN)/picket-sabotaged
+
+build-test-release: tools
+	scripts/build-release a3ba462d $(BIN)/picket-0.8.0
 
 build-test-lab: tools
 	cargo test $(LAB) --no-run
@@ -128,10 +158,10 @@ check-all: build test-tools exporter build-ldk-peer $(BITCOIND)
 # LNPROTOTEST is a checkout of that suite. It needs a node whose keys it knows.
 protocol-tests: tools $(BITCOIND)
 	$(if $(LNPROTOTEST),,$(error give the folder of lnprototest as LNPROTOTEST))
-	cargo build $(NODE) --features sabotage
+	cargo build $(SABOTAGED)
 	python3 -m venv $(TARGET)/lnprototest
 	$(TARGET)/lnprototest/bin/pip install --quiet $(abspath $(LNPROTOTEST)) 'pytest<8' pytest-xdist
-	PICKET=$(TARGET)/node/release/picket BITCOIND=$(abspath $(BITCOIND)) \
+	PICKET=$(TARGET)/sabotaged/release/picket BITCOIND=$(abspath $(BITCOIND)) \
 		PYTHONPATH=lab/interop/protocol unshare --map-root-user --net --pid --kill-child \
 		--mount-proc sh -c 'ip link set lo up && "$$@"' - $(TARGET)/lnprototest/bin/pytest \
 		-p picket_runner --runner=picket_runner.Runner -n 4 -rfxs $(LNPROTOTEST)/tests
@@ -160,6 +190,7 @@ simulate: tools
 	cargo run --locked --release -p picket-sim -- partial --count 100000
 	cargo run --locked --release -p picket-sim -- partial-payments --count 10000
 	MODEL_WRITES=5 cargo test --locked --release -p picket-sim --test model
+	MODEL_TAKEOVERS=4 cargo test --locked --release -p picket-sim --test stream_model
 	MODEL_THREADS=$$(nproc) cargo test --locked --release -p picket-quorum --test members -- \
 		::large:: --ignored --nocapture --test-threads 1
 
@@ -177,11 +208,12 @@ lint: tools exporter-messages
 	$(GO) vet
 	$(TARGET)/tools/bin/tsc --noEmit --allowJs --checkJs --noUnusedLocals --target es2023 \
 		crates/api/src/watch/page.js
-	$(TARGET)/tools/python/bin/ruff format --check --no-cache lab/check lab/interop
-	$(TARGET)/tools/python/bin/ruff check --no-cache lab/check lab/interop
+	$(TARGET)/tools/python/bin/ruff format --check --no-cache lab/check lab/interop scripts
+	$(TARGET)/tools/python/bin/ruff check --no-cache lab/check lab/interop scripts
 	$(TARGET)/tools/python/bin/mypy --strict --cache-dir $(TARGET)/lint/mypy lab/check
 	$(TARGET)/tools/python/bin/mypy --strict --cache-dir $(TARGET)/lint/mypy-interop lab/interop
-	shellcheck .ci/run scripts/* packaging/{build-deb,postinst,prerm,postrm}
+	$(TARGET)/tools/python/bin/mypy --strict --cache-dir $(TARGET)/lint/mypy-scripts scripts
+	shellcheck .ci/run $(filter-out %.py %.toml,$(wildcard scripts/*)) packaging/{build-deb,postinst,prerm,postrm}
 
 tools:
 	@scripts/install-tools $(TARGET)/tools run

@@ -1,5 +1,5 @@
-//! Runs of 4,000 channels, or of as many as this machine carries. `make test` runs them last, one
-//! at a time.
+//! Runs of 4,000 channels, or of as many as this machine carries. `make test` runs them last, each
+//! on cores of its own.
 
 mod aged_store;
 #[path = "../payments/client.rs"]

@@ -1,6 +1,6 @@
-//! The shipped workloads, unchanged.
+//! The shipped workloads, with their loads and faults unchanged.
 
-use picket_lab::{Node, Verdict};
+use picket_lab::{Measure, Node, Verdict, Workload};
 use picket_testbed::isolated;
 
 fn passes(name: &str) {
@@ -33,6 +33,23 @@ fn forgetful_disks() {
 #[test]
 fn cheats() {
     passes("cheats");
+}
+
+/// The headline, judged on its counts: safety, failed payments, takeovers and ended connections.
+/// `make bench` holds it to its times.
+#[test]
+fn zones() {
+    /// Quiet runs ended 0.7 to 1.6% at their worse fault.
+    const ENDED_SHARE: f64 = 0.04;
+    isolated(|| {
+        let workload: Workload = crate::shipped("zones").parse().unwrap();
+        // Packets are delayed only while some outage is expected.
+        let workload = workload
+            .expecting(Measure::OutageP50S, Some(10.0))
+            .expecting(Measure::OutageP99S, None)
+            .expecting(Measure::ConnectionsEndedShare, Some(ENDED_SHARE));
+        crate::assert_holds(&crate::run(workload, Node::default(), |_, _| {}));
+    });
 }
 
 /// It expects no time, so payments that start late take nothing from it.
