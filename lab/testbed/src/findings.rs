@@ -128,6 +128,20 @@ impl Tally {
             self.examples.push(describe());
         }
     }
+
+    pub(crate) fn include(&mut self, other: Self) {
+        self.count += other.count;
+        self.examples.extend(other.examples);
+    }
+}
+
+/// The verdict on what the node sent in its streams to peers. It needs no word from the store.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct StreamContents {
+    /// TCP segments that gave a place in a stream a second content.
+    pub conflicts: Tally,
+    /// Bytes that were sent again, and compared with the first sending.
+    pub bytes_compared: u64,
 }
 
 /// The verdict on everything that left the hosts.
@@ -141,6 +155,8 @@ pub struct Audit {
     /// Messages that left before their update was committed, and committed updates that a later
     /// instance did not know.
     pub uncommitted: Tally,
+    /// Times when the node had acknowledged input that a successor would lack, or did lack.
+    pub early_acks: Tally,
     /// Packets that were judged.
     pub packets_checked: u64,
     /// Messages that were matched against the committed log.

@@ -160,11 +160,12 @@ impl Routes {
     }
 
     /// Each session that a successor would resume: our inner address if it has one, our port, the
-    /// peer's address, and the TCP sequence number of the first byte that the successor would send.
-    pub fn resting(&self) -> impl Iterator<Item = (Option<Ipv4Addr>, u16, SocketAddrV4, u32)> {
+    /// peer's address, and the TCP sequence numbers after its logged output and its logged input.
+    pub fn resting(&self) -> impl Iterator<Item = (Option<Ipv4Addr>, u16, SocketAddrV4, [u32; 2])> {
         let resting = self.entries.values().filter(|entry| entry.rest.is_some());
         resting.filter_map(|Entry { route, offsets, .. }| {
-            Some((route.inner, route.local_port, route.remote, (*offsets)?.sent))
+            let Offsets { sent, received } = (*offsets)?;
+            Some((route.inner, route.local_port, route.remote, [sent, received]))
         })
     }
 

@@ -1,5 +1,6 @@
 //! Peers that never notice a takeover, and the checks that would catch a resumption gone wrong.
 
+mod observed;
 mod zones;
 
 use std::time::Duration;

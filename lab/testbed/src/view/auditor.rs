@@ -13,18 +13,17 @@ use parking_lot::Mutex;
 
 use super::Origin;
 use super::flows::Emission;
+use super::positions::{Position, Positions};
 use super::replica::Replica;
-use super::streams::Ends;
 use super::superseded::{self, Starts};
 use super::timeline::Timeline;
 use crate::{Audit, EpochSeen, Host, SentMessage};
 
 pub(super) enum Evidence {
     Packets(Vec<Emission>),
+    Positions(Vec<Position>),
     Message(SentMessage),
     Missed(String),
-    /// Two instances sent at one place in a stream.
-    Overlap(String),
 }
 
 pub(super) struct Auditor {
@@ -35,7 +34,7 @@ pub(super) struct Auditor {
     /// By when they left, then by order of arrival.
     messages: BTreeMap<(Instant, u64), SentMessage>,
     arrivals: u64,
-    ends: Ends,
+    positions: Positions,
     pub(super) replica: Replica,
     pub(super) audit: Audit,
     /// Everything that left before this has been judged.
@@ -49,6 +48,10 @@ impl Auditor {
         evidence: Receiver<Evidence>,
         replica: Replica,
     ) -> Self {
+        let wire_delay = match origin {
+            Origin::Started(_) => Duration::ZERO,
+            Origin::Attached { wire_delay } => wire_delay,
+        };
         Self {
             timeline,
             origin,
@@ -56,7 +59,7 @@ impl Auditor {
             packets: VecDeque::new(),
             messages: BTreeMap::new(),
             arrivals: 0,
-            ends: Ends::default(),
+            positions: Positions::new(wire_delay),
             replica,
             audit: Audit::default(),
             judged_until: None,
@@ -79,7 +82,7 @@ impl Auditor {
                 timeline.epochs.clone()
             };
             self.judge_packets(bound.began, &epochs);
-            self.ends.judge(&self.replica.routes, &mut self.audit.uncommitted);
+            self.positions.judge(bound.began, &epochs, self.replica.offered(), &mut self.audit);
             while let Some(entry) =
                 self.messages.first_entry().filter(|it| it.key().0 <= bound.began)
             {
@@ -95,11 +98,11 @@ impl Auditor {
         for evidence in self.evidence.try_iter() {
             match evidence {
                 Evidence::Packets(packets) => self.packets.extend(packets),
+                Evidence::Positions(positions) => self.positions.extend(positions),
                 Evidence::Message(message) => {
                     self.arrivals += 1;
                     self.messages.insert((message.left, self.arrivals), message);
                 }
-                Evidence::Overlap(what) => self.audit.uncommitted.add(|| what),
                 Evidence::Missed(what) => self.audit.blind_spots.push(what),
             }
         }
@@ -122,9 +125,6 @@ impl Auditor {
         };
         while let Some(sent) = self.packets.pop_front_if(|sent| sent.at <= until) {
             self.audit.packets_checked += 1;
-            if let Some((ports, end)) = sent.stream_end {
-                self.ends.note(ports, end);
-            }
             if let Some(why) = superseded::judge(&sent, epochs, starts(sent.host)) {
                 let Emission { kind, host, by, to, .. } = sent;
                 let host =

@@ -4,10 +4,13 @@ use std::collections::HashMap;
 use std::net::SocketAddrV4;
 use std::time::Instant;
 
+use anyhow::Result;
 use picket_config::{Config, Service};
 
+use super::contents::Contents;
+use super::positions::Position;
 use super::streams::{Ports, Streams};
-use super::tap::Captured;
+use super::tap::{Captured, Tap};
 use crate::Host;
 use crate::address::{host_address, host_mac, host_ttl};
 
@@ -23,8 +26,6 @@ pub(super) struct Emission {
     /// When the host sent its connection's first packet.
     pub(super) connected: Instant,
     pub(super) kind: Kind,
-    /// On a connection that can be resumed: its name, and the sequence number after the packet's.
-    pub(super) stream_end: Option<(Ports, u32)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,18 +48,44 @@ pub(super) struct Flows {
     chain_ports: Vec<u16>,
     /// A resumed connection has a flow for each socket that has carried it.
     flows: HashMap<(Host, SocketAddrV4, SocketAddrV4, usize), Flow>,
-    pub(super) streams: Streams,
+    streams: Streams,
+    pub(super) contents: Contents,
+    /// One for each packet that advanced a connection which can be resumed.
+    pub(super) positions: Vec<Position>,
 }
 
 impl Flows {
     pub(super) fn new(config: &Config) -> Self {
         let ports = config.chain.iter().filter_map(|chain| chain.url.port_or_known_default());
-        let (flows, streams) = (HashMap::new(), Streams::new());
-        Self { config: config.clone(), chain_ports: ports.collect(), flows, streams }
+        Self {
+            config: config.clone(),
+            chain_ports: ports.collect(),
+            flows: HashMap::new(),
+            streams: Streams::new(),
+            contents: Contents::new(Contents::BUDGET_BYTES),
+            positions: Vec::new(),
+        }
     }
 
-    /// Leaves out repeats of data that has already arrived, the kernel's answers to dials, and the
-    /// hosts' answers to the lab and to operators.
+    /// Starts to capture. It leaves out the hosts' answers to the lab and to operators, and what
+    /// they send each other, which in zones passes through the lab's router.
+    pub(super) fn tap(&self) -> Result<Tap> {
+        let answers = [
+            Service::StoreClient,
+            Service::Api,
+            Service::Health,
+            Service::NodeMesh,
+            Service::StoreMesh,
+            Service::StorePeer,
+            Service::Entry,
+            Service::Tunnel,
+        ];
+        let machines = Vec::from_iter(picket_kv::Members::FIVE.iter().map(host_address));
+        Tap::open(&answers.map(|service| self.config.ports.of(service)), &machines)
+    }
+
+    /// Leaves out bare ACKs, repeats of data that has already arrived, and the kernel's answers to
+    /// dials.
     pub(super) fn follow(&mut self, packet: Captured) -> Option<Emission> {
         let Captured { at, source, destination: to, ref tcp, .. } = packet;
         let by = Host::ALL.into_iter().find(|&host| {
@@ -71,29 +98,17 @@ impl Flows {
                     .into_iter()
                     .any(|it| has_mac(it) && ip == host_address(it))
         })?;
-        // In zones, what hosts send each other passes through the lab's router.
-        if picket_kv::Members::FIVE
-            .without(by.into())
-            .iter()
-            .any(|other| host_address(other) == *to.ip())
-        {
-            return None;
-        }
-        let answers = [
-            Service::StoreClient,
-            Service::Api,
-            Service::Health,
-            Service::NodeMesh,
-            Service::StoreMesh,
-            Service::StorePeer,
-            Service::Entry,
-            Service::Tunnel,
-        ];
-        if answers.iter().any(|&service| self.config.ports.of(service) == source.port()) {
-            return None;
-        }
         let maker = Host::ALL.into_iter().find(|&host| host_ttl(host) == packet.time_to_live);
         let (host, stream) = (maker.unwrap_or(by), self.stream(by, source, to));
+        let is_for_chain = self.chain_ports.contains(&to.port());
+        if !is_for_chain {
+            let ports = stream.unwrap_or((Some(*source.ip()), source.port(), to));
+            let position = self.contents.follow(host, ports, &packet);
+            self.positions.extend(position.filter(|_| stream.is_some()));
+        }
+        if !tcp.syn() && packet.data_bytes == 0 {
+            return None;
+        }
         let socket = stream.map_or(0, |ports| self.streams.follow(host, ports, &packet));
         let sequence = tcp.sequence_number();
         let fresh = || Flow { connected: at, first_sequence: sequence, next_sequence: sequence };
@@ -109,14 +124,13 @@ impl Flows {
                 return None;
             }
             flow.next_sequence = end;
-            match self.chain_ports.contains(&to.port()) {
+            match is_for_chain {
                 true if is_broadcast(packet.data) => Kind::Broadcast,
                 true => Kind::ChainCall,
                 false => Kind::PeerData,
             }
         };
-        let stream_end = stream.zip(Some(flow.next_sequence));
-        Some(Emission { at, host, by, to, connected: flow.connected, kind, stream_end })
+        Some(Emission { at, host, by, to, connected: flow.connected, kind })
     }
 
     /// Names a connection as the log does, if it is one that a successor may resume.
@@ -144,7 +158,6 @@ mod tests {
 
     use picket_config::init;
 
-    use super::super::tap::Tap;
     use super::*;
 
     #[test]
@@ -155,7 +168,7 @@ mod tests {
             let folder = std::env::temp_dir().join("cluster");
             let arguments = init::Args::regtest(&folder, hosts, "http://a:b@127.0.0.9:18443");
             let mut flows = Flows::new(&init::write(&arguments).unwrap()[0]);
-            let mut tap = Tap::open().unwrap();
+            let mut tap = flows.tap().unwrap();
 
             let began = Instant::now();
             let broadcast = r#"{"method":"sendrawtransaction"}"#;
@@ -170,6 +183,7 @@ mod tests {
             let span = began..Instant::now();
 
             let mut sent = Vec::new();
+            tap.settle();
             assert_eq!(tap.drain(|packet| sent.extend(flows.follow(packet))).unwrap(), 0);
             assert!(sent.iter().all(|sent| span.contains(&sent.at) && sent.host == Host::ALL[0]));
             let kinds: Vec<_> = sent.iter().map(|sent| sent.kind).collect();

@@ -1,9 +1,11 @@
 //! The lab's own view of the cluster: the store as it reads it, and the packets that reach it.
 
 mod auditor;
+mod contents;
 mod flows;
 mod framing;
 mod members;
+mod positions;
 mod replica;
 mod streams;
 mod superseded;
@@ -29,6 +31,7 @@ use self::flows::Flows;
 use self::replica::Replica;
 use self::tap::Tap;
 pub(crate) use self::timeline::Timeline;
+use crate::findings::StreamContents;
 use crate::patience::{Ticker, wait_until};
 use crate::{Audit, CommittedChannel, EpochSeen, Host, SentMessage};
 
@@ -74,12 +77,17 @@ impl Capture {
             Ok(count) => Some(format!("the capture fell behind and missed {count} packets")),
             Err(error) => Some(format!("the capture failed: {error}")),
         };
-        let overlaps = self.flows.streams.overlaps.drain(..).map(Evidence::Overlap);
-        for evidence in
-            overlaps.chain(missed.map(Evidence::Missed)).chain([Evidence::Packets(packets)])
-        {
+        let positions = std::mem::take(&mut self.flows.positions);
+        let seen = [Evidence::Packets(packets), Evidence::Positions(positions)];
+        for evidence in missed.map(Evidence::Missed).into_iter().chain(seen) {
             self.evidence.send(evidence).ok();
         }
+    }
+
+    /// Takes in every packet that has arrived so far.
+    fn catch_up(&mut self) {
+        self.tap.settle();
+        self.drain();
     }
 }
 
@@ -122,9 +130,9 @@ impl View {
         let pollers = members::poll(config, &timeline, &hurry)?;
 
         let (evidence, collected) = mpsc::channel();
-        let (tap, flows) = (Tap::open()?, Flows::new(config));
+        let flows = Flows::new(config);
         let capture = Capture {
-            tap,
+            tap: flows.tap()?,
             flows,
             evidence: evidence.clone(),
             last_heard: [None; 3],
@@ -174,7 +182,9 @@ impl View {
     }
 
     pub(crate) fn senders(&self) -> Vec<(Host, [Instant; 2])> {
-        self.capture.lock().spoken.iter().map(|(&(host, ..), &span)| (host, span)).collect()
+        let mut capture = self.capture.lock();
+        capture.catch_up();
+        capture.spoken.iter().map(|(&(host, ..), &span)| (host, span)).collect()
     }
 
     pub(crate) fn witness(&self, message: SentMessage) {
@@ -183,13 +193,19 @@ impl View {
 
     /// Brings the audit up to `now`, and says whether the store let it.
     fn catch_up(&self, now: Instant) -> (MutexGuard<'_, Auditor>, bool) {
-        self.capture.lock().drain();
+        self.capture.lock().catch_up();
         let mut auditor = self.auditor.lock();
         let caught_up = wait_until(PATIENCE, || {
             auditor.advance(Duration::ZERO);
             auditor.judged_until >= Some(now)
         });
         (auditor, caught_up)
+    }
+
+    pub(crate) fn stream_contents(&self) -> StreamContents {
+        let mut capture = self.capture.lock();
+        capture.catch_up();
+        capture.flows.contents.found.clone()
     }
 
     pub(crate) fn audit(&self) -> Audit {
@@ -203,6 +219,7 @@ impl View {
         for batch in &self.timeline().rewritten {
             audit.uncommitted.add(|| format!("batch {batch} was committed, and then written over"));
         }
+        audit.uncommitted.include(self.stream_contents().conflicts);
         if let count @ 1.. = auditor.unjudged(now) {
             audit
                 .blind_spots

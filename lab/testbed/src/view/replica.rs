@@ -10,6 +10,7 @@ use picket_log::{Observed, Sequence};
 use picket_router::{Item, Record, State};
 use picket_transport::floating::Routes;
 
+use super::positions::Offer;
 use super::uncommitted;
 use crate::{CommittedChannel, Content, Tally};
 
@@ -92,6 +93,16 @@ impl Replica {
                 .map_err(|_| anyhow!("applying it panics"))?;
         }
         Ok(())
+    }
+
+    /// The sessions that a successor would carry on.
+    pub(super) fn offered(&self) -> impl Iterator<Item = Offer> {
+        self.routes.resting().map(|(inner, port, peer, [sent, received])| Offer {
+            ports: (inner, port, peer),
+            sent,
+            received,
+            holds_acks: false,
+        })
     }
 
     /// Whether the log so far accounts for a message. A channel that it once held and has since

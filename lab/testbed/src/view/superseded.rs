@@ -69,15 +69,7 @@ mod tests {
         });
         let to = "10.10.0.1:9735".parse().unwrap();
         judge(
-            &Emission {
-                at: ms(at),
-                host,
-                by: host,
-                to,
-                connected: ms(connected),
-                kind,
-                stream_end: None,
-            },
+            &Emission { at: ms(at), host, by: host, to, connected: ms(connected), kind },
             &epochs,
             starts,
         )

@@ -1,9 +1,10 @@
 //! The TCP packets that reach the lab, with the kernel's time of arrival.
 //!
-//! The kernel copies their first bytes into a shared ring, so capture costs the sender no wake-up.
+//! The kernel copies them into a shared ring, so capture costs the sender no wake-up.
 
 use std::io;
-use std::net::SocketAddrV4;
+use std::mem::offset_of;
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::num::NonZeroUsize;
 use std::os::fd::AsRawFd;
 use std::ptr::NonNull;
@@ -13,38 +14,45 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use anyhow::{Context, Result};
 use etherparse::{Ipv4HeaderSlice, TcpHeaderSlice};
 use libc::{
-    BPF_ABS, BPF_ADD, BPF_ALU, BPF_AND, BPF_B, BPF_IND, BPF_JEQ, BPF_JGT, BPF_JMP, BPF_JSET,
-    BPF_LD, BPF_LDX, BPF_LEN, BPF_MISC, BPF_MSH, BPF_RET, BPF_RSH, BPF_TAX, BPF_X, c_int, c_void,
+    BPF_ABS, BPF_B, BPF_H, BPF_IND, BPF_JEQ, BPF_JMP, BPF_LD, BPF_LDX, BPF_MSH, BPF_RET, BPF_W,
+    c_int, c_void,
 };
 use nix::errno::Errno;
 use nix::sys::mman::{MapFlags, ProtFlags, mmap, munmap};
 use socket2::{Domain, Protocol, SockFilter, Socket, Type};
 
 use crate::bpf::{jump, statement};
+use crate::patience::wait_until;
 
-const FRAME_BYTES: usize = 1024;
-/// Over half a second of packets at 5,000 payments a second.
-const FRAMES: usize = 65_536;
+/// The kernel hands a block over when it is full, or after this long.
+const BLOCK_MS: u32 = 8;
 const BLOCK_BYTES: usize = 65_536;
-const RING_BYTES: usize = FRAMES * FRAME_BYTES;
+/// Eight seconds of packets at 400 payments a second, and over two at 5,000.
+const BLOCKS: usize = 1024;
+const RING_BYTES: usize = BLOCKS * BLOCK_BYTES;
+/// What fits a block beside the kernel's headers.
+const PACKET_BYTES: u32 = 65_280;
 
-/// Keeps TCP packets that have the SYN flag or data.
-const FILTER: [libc::sock_filter; 14] = [
-    statement(BPF_LD | BPF_B | BPF_ABS, 9),
-    jump(BPF_JMP | BPF_JEQ, libc::IPPROTO_TCP as u32, 0, 11),
-    statement(BPF_LDX | BPF_B | BPF_MSH, 0), // X is the length of the IP header.
-    statement(BPF_LD | BPF_B | BPF_IND, 13),
-    jump(BPF_JMP | BPF_JSET, 0x02, 7, 0),
-    statement(BPF_LD | BPF_B | BPF_IND, 12),
-    statement(BPF_ALU | BPF_RSH, 2),
-    statement(BPF_ALU | BPF_AND, 0x3c),
-    statement(BPF_ALU | BPF_ADD | BPF_X, 0),
-    statement(BPF_MISC | BPF_TAX, 0), // X is the length of both headers.
-    statement(BPF_LD | BPF_LEN, 0),
-    jump(BPF_JMP | BPF_JGT | BPF_X, 0, 0, 1),
-    statement(BPF_RET, FRAME_BYTES as u32),
-    statement(BPF_RET, 0),
-];
+/// Keeps TCP packets, but for those from these ports and those to these addresses.
+fn filter(from_ports: &[u16], to_addresses: &[Ipv4Addr]) -> Vec<SockFilter> {
+    let discard = statement(BPF_RET, 0);
+    let discard_if = |value: u32| [jump(BPF_JMP | BPF_JEQ, value, 0, 1), discard];
+    let mut program = vec![
+        statement(BPF_LD | BPF_B | BPF_ABS, 9),
+        jump(BPF_JMP | BPF_JEQ, libc::IPPROTO_TCP as u32, 1, 0),
+        discard,
+        statement(BPF_LD | BPF_W | BPF_ABS, (libc::SKF_AD_OFF + libc::SKF_AD_HATYPE) as u32),
+    ];
+    // What comes out of the delaying device was captured on its way in.
+    program.extend(discard_if(libc::ARPHRD_NONE.into()));
+    program.push(statement(BPF_LD | BPF_W | BPF_ABS, 16));
+    program.extend(to_addresses.iter().flat_map(|&address| discard_if(address.into())));
+    program.push(statement(BPF_LDX | BPF_B | BPF_MSH, 0)); // X is the length of the IP header.
+    program.push(statement(BPF_LD | BPF_H | BPF_IND, 0));
+    program.extend(from_ports.iter().flat_map(|&port| discard_if(port.into())));
+    program.push(statement(BPF_RET, PACKET_BYTES));
+    program.iter().map(|op| SockFilter::new(op.code, op.jt, op.jf, op.k)).collect()
+}
 
 pub(super) struct Captured<'a> {
     pub(super) at: Instant,
@@ -54,69 +62,92 @@ pub(super) struct Captured<'a> {
     pub(super) destination: SocketAddrV4,
     pub(super) tcp: TcpHeaderSlice<'a>,
     pub(super) data_bytes: u32,
-    /// The start of the data.
+    /// The data, less what of a very large packet did not fit.
     pub(super) data: &'a [u8],
 }
 
 pub(super) struct Tap {
     socket: Socket,
     ring: NonNull<c_void>,
-    next_frame: usize,
+    next_block: usize,
 }
 
 // SAFETY: the mapping belongs to the tap alone, and is not tied to a thread.
 unsafe impl Send for Tap {}
 
 impl Tap {
-    pub(super) fn open() -> Result<Self> {
+    /// Leaves out the packets from these ports, and those to these addresses.
+    pub(super) fn open(from_ports: &[u16], to_addresses: &[Ipv4Addr]) -> Result<Self> {
         let ip = Protocol::from(c_int::from((libc::ETH_P_IP as u16).to_be()));
         let socket = Socket::new(Domain::PACKET, Type::DGRAM, Some(ip))
             .context("cannot capture packets, which needs CAP_NET_RAW")?;
-        socket.attach_filter(&FILTER.map(|op| SockFilter::new(op.code, op.jt, op.jf, op.k)))?;
-        let layout = libc::tpacket_req {
+        socket.attach_filter(&filter(from_ports, to_addresses))?;
+        let layout = libc::tpacket_req3 {
             tp_block_size: BLOCK_BYTES as u32,
-            tp_block_nr: (RING_BYTES / BLOCK_BYTES) as u32,
-            tp_frame_size: FRAME_BYTES as u32,
-            tp_frame_nr: FRAMES as u32,
+            tp_block_nr: BLOCKS as u32,
+            tp_frame_size: BLOCK_BYTES as u32,
+            tp_frame_nr: BLOCKS as u32,
+            tp_retire_blk_tov: BLOCK_MS,
+            tp_sizeof_priv: 0,
+            tp_feature_req_word: 0,
         };
-        set_option(&socket, libc::PACKET_VERSION, libc::tpacket_versions::TPACKET_V2 as c_int)?;
+        set_option(&socket, libc::PACKET_VERSION, libc::tpacket_versions::TPACKET_V3 as c_int)?;
         set_option(&socket, libc::PACKET_RX_RING, layout)?;
-        let length = NonZeroUsize::new(RING_BYTES).expect("the ring has frames");
+        let length = NonZeroUsize::new(RING_BYTES).expect("the ring has blocks");
         let access = ProtFlags::PROT_READ | ProtFlags::PROT_WRITE;
         // SAFETY: this maps the ring just made, at an address of the kernel's choice.
         let ring = unsafe { mmap(None, length, access, MapFlags::MAP_SHARED, &socket, 0) }?;
-        let tap = Self { socket, ring, next_frame: 0 };
+        let tap = Self { socket, ring, next_block: 0 };
         // The capture starts here. Until the ring was ready, the kernel counted packets as dropped.
         tap.dropped()?;
         Ok(tap)
     }
 
-    /// Hands over each packet captured since the last call. Returns how many the ring had no room
-    /// for.
+    /// Hands over each packet that the kernel has passed on since the last call. Returns how many
+    /// the ring had no room for.
     pub(super) fn drain(&mut self, mut take: impl FnMut(Captured)) -> io::Result<u32> {
         let clocks = read_both_clocks();
-        loop {
-            // SAFETY: the frame is inside the ring, and starts with an aligned status word.
-            let (frame, status) = unsafe {
-                let frame = self.ring.as_ptr().byte_add(self.next_frame * FRAME_BYTES);
-                (frame, AtomicU32::from_ptr(frame.cast()))
-            };
-            if status.load(Ordering::Acquire) & libc::TP_STATUS_USER == 0 {
-                return self.dropped();
-            }
-            // SAFETY: the kernel leaves the frame alone until its status is reset. It holds a
-            // header, then the sender's address, and the captured bytes where the header says.
-            let (header, link, bytes) = unsafe {
-                let header = &*frame.cast::<libc::tpacket2_hdr>();
-                let link = &*frame.byte_add(size_of_val(header)).cast::<libc::sockaddr_ll>();
-                let start = frame.byte_add(header.tp_net.into()).cast();
-                (header, link, std::slice::from_raw_parts(start, header.tp_snaplen as usize))
-            };
-            if let Some(packet) = parse(header, link, bytes, clocks) {
-                take(packet);
+        while self.is_ours(self.next_block) {
+            let (block, [status, packets, first]) = self.block(self.next_block);
+            let mut offset = first.load(Ordering::Relaxed);
+            for _ in 0..packets.swap(0, Ordering::Relaxed) {
+                // SAFETY: the kernel leaves the block alone until its status is reset. Each packet
+                // has a header, then the sender's address, and its bytes where the header says.
+                let (header, link, bytes) = unsafe {
+                    let frame = block.byte_add(offset as usize);
+                    let header = &*frame.cast::<libc::tpacket3_hdr>();
+                    let link = &*frame.byte_add(size_of_val(header)).cast::<libc::sockaddr_ll>();
+                    let start = frame.byte_add(header.tp_net.into()).cast();
+                    (header, link, std::slice::from_raw_parts(start, header.tp_snaplen as usize))
+                };
+                parse(header, link, bytes, clocks).map(&mut take);
+                offset += header.tp_next_offset;
             }
             status.store(libc::TP_STATUS_KERNEL, Ordering::Release);
-            self.next_frame = (self.next_frame + 1) % FRAMES;
+            self.next_block = (self.next_block + 1) % BLOCKS;
+        }
+        self.dropped()
+    }
+
+    /// Waits until the next [`drain`](Self::drain) will have every packet captured so far.
+    pub(super) fn settle(&self) {
+        let mut blocks = (self.next_block..self.next_block + BLOCKS).map(|index| index % BLOCKS);
+        let Some(open) = blocks.find(|&index| !self.is_ours(index)) else { return };
+        let (_, [_, packets, _]) = self.block(open);
+        wait_until(Duration::MAX, || packets.load(Ordering::Acquire) == 0 || self.is_ours(open));
+    }
+
+    fn is_ours(&self, index: usize) -> bool {
+        let (_, [status, ..]) = self.block(index);
+        status.load(Ordering::Acquire) & libc::TP_STATUS_USER != 0
+    }
+
+    /// A block, with its status, its number of packets, and the offset of the first.
+    fn block(&self, index: usize) -> (*mut c_void, &[AtomicU32; 3]) {
+        // SAFETY: the block is inside the ring, and its header starts with those aligned words.
+        unsafe {
+            let block = self.ring.as_ptr().byte_add(index * BLOCK_BYTES);
+            (block, &*block.byte_add(offset_of!(libc::tpacket_block_desc, hdr)).cast())
         }
     }
 
@@ -159,15 +190,11 @@ fn read_both_clocks() -> (Instant, SystemTime) {
 }
 
 fn parse<'a>(
-    header: &libc::tpacket2_hdr,
+    header: &libc::tpacket3_hdr,
     link: &libc::sockaddr_ll,
     bytes: &'a [u8],
     (now, wall_now): (Instant, SystemTime),
 ) -> Option<Captured<'a>> {
-    // What comes out of the delaying device was captured on its way in.
-    if link.sll_hatype == libc::ARPHRD_NONE {
-        return None;
-    }
     let ip = Ipv4HeaderSlice::from_slice(bytes).ok()?;
     let tcp = TcpHeaderSlice::from_slice(&bytes[ip.slice().len()..]).ok()?;
     let headers = ip.slice().len() + tcp.slice().len();
