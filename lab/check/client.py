@@ -314,10 +314,14 @@ class Client:
         span = random.choice(self.past)
         self.call("past", "forwards", *span, keep=past.digest, asked=span[1])
 
+    def read_doubt(self) -> Json:
+        return self.call("in doubt", "channels", keep=count_in_doubt)
+
     def read_books(self) -> bool:
         columns = ("local_sat", "htlcs", "capacity_sat")
         span = past.period(self.load_start - 60, time.time() + 86_400) if self.past else ALL_TIME
         answers = [
+            self.read_doubt(),
             self.call("history", "history"),
             self.call("fees", "fees", keep=self.own_fees),
             self.call(
@@ -356,7 +360,7 @@ class Client:
             (2, partial(self.call, "address", "wallet", "address")),
             (3, partial(self.read_forwards, "forwards", "--since", "2s")),
             (3, partial(self.call, "balance", "balance")),
-            (3, partial(self.call, "in doubt", "channels", keep=count_in_doubt)),
+            (3, self.read_doubt),
             *(
                 (0.5, partial(self.while_loaded, partial(self.trade, channel)))
                 for channel in self.traders

@@ -12,7 +12,6 @@ from service import LIMIT_S
 WIRE_S = 0.05
 # A handover has committed when its command ends, so it explains no takeover after the next polls.
 HANDOVER_S = 1
-HIDDEN = "a hidden host"
 
 
 def holders(record: Record) -> dict[int, set[str]]:
@@ -92,22 +91,23 @@ def moves_only_with_cause(record: Record) -> Result:
 def superseded_is_silent(record: Record) -> Result:
     """All that a connection or a broadcast brought from the node falls within one term.
 
-    A slow reader's bytes lose their arrival times while they wait, and prove nothing. A floating
-    address or a relay hides the host, and a successor may carry the connection on. But it does so
-    only from rest, so all up to the last `channel_reestablish` falls within one term, of any host.
-    The captured packets name the host that made each, and cover all the rest.
+    A read is dated by its last packet, so a late one proves nothing. That is any of a slow reader,
+    and any behind a floating address, a relay or a proxy, where that packet may be a successor's or
+    the proxy's own. The captured packets date those, and name the host that made each. The capture
+    must have every such connection.
     """
     spans, result, slow = terms(record), Result(), record.slow_peers
-    spans[HIDDEN] = [span for own in spans.values() for span in own]
-    heard = [
-        (c.host, c.first, c.last)
-        if record.entry is None or (record.entry == "segment" and c.host in record.hosts)
-        else (HIDDEN, c.first, max(c.first, c.last_reestablish))
-        for c in record.wire.connections.values()
-        if c.peer not in slow
-    ]
+    heard, hidden, senders = [], 0, record.end.get("senders", [])
+    for c in record.wire.connections.values():
+        if record.entry is not None and (record.entry != "segment" or c.host not in record.hosts):
+            hidden += c.first < record.end["drained"]
+        elif c.peer not in slow:
+            heard.append((c.host, c.first, c.last))
+    if hidden:
+        said = f"the capture has only {len(senders)} of {hidden} connections"
+        result.expect(len(senders) >= hidden, said)
     heard += [(tx.host, tx.at, tx.at) for tx in record.transactions if tx.host]
-    for host, first, last in [*heard, *record.end.get("senders", [])]:
+    for host, first, last in [*heard, *senders]:
         result.expect(
             any(start <= first and last <= end + WIRE_S for start, end in spans[host]),
             f"{host} spoke from {record.when(first)} to {record.when(last)}, outside its epochs",

@@ -4,8 +4,10 @@ from collections.abc import Iterator
 from hashlib import sha256
 from math import inf
 
+import doubt
 from finding import Result
 from record import Call, Json, Record
+from service import LIMIT_S
 from wallet import PAYEE_SCRIPT
 from wire import Htlc
 
@@ -55,6 +57,16 @@ def statements(
         yield from ((call, name, rows.get(name)) for name in names)
 
 
+def is_kept_by_doubt(record: Record, name: str, at: float) -> bool:
+    """An unpaid payment that a doubt found in flight stays so while any channel is in doubt."""
+    polls = [poll for poll in record.answered("in doubt") if poll.end <= at]
+    if not polls or not polls[-1].answer or was_paid(record.paid[name]):
+        return False
+    calls = (call for what in PAYING for call in record.calls[what] if call.asked == name)
+    began = min((call.start for call in calls), default=inf)
+    return any(began < end + LIMIT_S for _, end in doubt.causes(record))
+
+
 def outcomes_are_true(record: Record) -> Result:
     """Each answer was true at some moment of its call. No success is ever taken back."""
     told = list(statements(record, (*PAYING, "payment state"), "last payments", [*record.paid]))
@@ -77,7 +89,8 @@ def outcomes_are_true(record: Record) -> Result:
         elif status == "unknown":
             holds = not earlier
         else:
-            holds = call.what != "last payments" and call.start < succeeded.get(name, inf)
+            may_last = call.what != "last payments" or is_kept_by_doubt(record, name, call.start)
+            holds = may_last and call.start < succeeded.get(name, inf)
         result.expect(holds, f"{name} was {status} on {call.host} at {record.when(call.start)}")
     return result
 

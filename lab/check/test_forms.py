@@ -17,8 +17,15 @@ import plan
 import service
 from allowance import is_healthy
 from record import Call, Json, Record
-from test_promises import END, KIND, LINK, START, TIME, TRUE, Doctored
-from wire import NODE, REESTABLISH, Wire
+from test_promises import END, LINK, START, TIME, TRUE, Doctored
+from wire import NODE, REESTABLISH
+
+# The sample is older than the capture.
+CAPTURED: list[Json] = [
+    [c.host, c.first, c.first]
+    for c in TRUE.wire.connections.values()
+    if c.first < TRUE.end["drained"]
+]
 
 
 def call(what: str, answer: Json, asked: Json = None, error: str | None = None) -> Call:
@@ -77,25 +84,30 @@ class Special(Doctored):
         with patch("doubt.causes", return_value=[(closed, closed + 5)]):
             self.assertFalse(closes.endings(cut)[number].is_right)
 
+    def silence_behind(self, entry: str, senders: list[Json]) -> list[str]:
+        self.end["senders"] = senders
+        with patch.object(Record, "entry", entry):
+            return epochs.superseded_is_silent(self.doctored()).breaches
+
     def test_late_packets_of_a_host_that_a_relay_hides(self) -> None:
         over, host = min((end, host) for host, own in epochs.terms(TRUE).items() for _, end in own)
-        with patch.object(Record, "entry", "routed"):
-            for last, breaches in ((over, 0), (over + 0.1, 1)):
-                self.end["senders"] = [[host, START, last]]
-                found = epochs.superseded_is_silent(self.doctored()).breaches
-                self.assertEqual(len(found), breaches)
+        for last, breaches in ((over, 0), (over + 0.1, 1)):
+            found = self.silence_behind("routed", [*CAPTURED[1:], [host, START, last]])
+            self.assertEqual(len(found), breaches)
 
-    def test_a_greeting_through_a_relay_that_outlasts_its_epoch(self) -> None:
+    def test_a_greeting_through_a_relay_is_dated_by_its_packet_and_not_by_a_late_read(self) -> None:
         line = self.said(NODE, REESTABLISH)[0]
         over = min(at for at in epochs.first_known(TRUE).values() if at > float(line[TIME]) + 1)
-        late = Wire(" ".join(x) for x in [*self.lines, [str(over + 0.1), *line[LINK:]]])
-        resumed = [str(over + 0.1), *line[LINK:KIND], "0", "00", "x"]
-        carried_on = Wire(" ".join(x) for x in [*self.lines, resumed])
+        self.lines.append([str(over + 0.1), *line[LINK:]])
+        greeted = TRUE.wire.connections[line[LINK]]
+        late = [greeted.host, greeted.first, over + 0.1]
         for entry in ("routed", "proxy", "own"):
-            with self.subTest(entry), patch.object(Record, "entry", entry):
-                for wire, breaches in ((late, 1), (carried_on, 0)):
-                    record = Record(TRUE.start, self.end, wire, self.calls)
-                    self.assertEqual(len(epochs.superseded_is_silent(record).breaches), breaches)
+            with self.subTest(entry):
+                self.assertEqual(self.silence_behind(entry, CAPTURED), [])
+                self.assertEqual(len(self.silence_behind(entry, [*CAPTURED, late])), 1)
+
+    def test_a_hidden_connection_that_the_capture_lacks(self) -> None:
+        self.assertIn("the capture has only", self.silence_behind("proxy", CAPTURED[1:])[0])
 
 
 class StandIn(Doctored):

@@ -1,12 +1,13 @@
 """The checks of own payments, receipts and books fail on a true record with a breach written in."""
 
 from dataclasses import replace
+from unittest.mock import patch
 
 import money
 import own
 import test_promises
 from record import Call, Json
-from test_promises import BODY, END, TIME, TRUE, Line
+from test_promises import BODY, END, START, TIME, TRUE, Line
 from wire import ADD, FAIL, FULFILL, NODE, PEER, Htlc
 
 PAID = next(name for name, htlcs in TRUE.paid.items() if [it.settled for it in htlcs] == [True])
@@ -60,6 +61,27 @@ class Breaches(test_promises.Doctored):
                 self.setUp()
                 self.tell("payment state", name, error, status=status)
                 self.caught_by(own.outcomes_are_true)
+
+    def test_a_payment_stays_in_flight_only_if_a_lasting_doubt_found_it_so(self) -> None:
+        last = TRUE.answered("last payments")[-1]
+        for name, cause, doubted, is_right in (
+            (REFUSED, END, [7], True),
+            (REFUSED, END, [7, 0], False),
+            (REFUSED, START - 20, [7], False),
+            (PAID, END, [7], False),
+        ):
+            with self.subTest((name, cause, doubted)):
+                self.setUp()
+                rows = [
+                    r | {"status": "in flight"} if r["hash"] == name else r for r in last.answer
+                ]
+                self.calls["last payments"] = [replace(last, answer=rows)]
+                self.calls["in doubt"] = [Call("in doubt", "", END, END, it) for it in doubted]
+                # Nobody has been told of a success, so only the wire knows.
+                for what in ("pay", "pay again", "payment state"):
+                    self.calls[what] = [replace(it, error="no answer") for it in self.calls[what]]
+                with patch("doubt.causes", return_value=[(cause - 2, cause)]):
+                    self.assertEqual(not own.outcomes_are_true(self.doctored()).breaches, is_right)
 
     def test_a_host_that_lists_one_too_few(self) -> None:
         for what, check in (("payments", own.outcomes_are_true), ("invoices", own.keeps_receipts)):

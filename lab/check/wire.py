@@ -54,7 +54,6 @@ class Connection:
     first: float
     last: float
     last_promise: float = 0  # Of a new signature or secret.
-    last_reestablish: float = 0
 
 
 @dataclass(slots=True)
@@ -185,9 +184,6 @@ class Wire:
         node = channel.sides[NODE]
         channel.resumed.append((at, self.connections[link].host))
         channel.links.add(link)
-        # A channel that has closed by agreement answers only when it is asked.
-        if not channel.is_shut_down:
-            self.connections[link].last_reestablish = at
         channel.revocation.is_reported |= revocation >= channel.sides[PEER].revoked
         self.seen["stale"] += 1
         # Revoking n takes commitment n + 1, and signing n takes the revocation of n - 2.
