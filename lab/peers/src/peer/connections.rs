@@ -48,6 +48,8 @@ pub(super) struct Connection {
     pub host: IpAddr,
     dialed: bool,
     last_heard: Instant,
+    /// The first ping since then.
+    pinged: Option<Instant>,
     timer: Option<Instant>,
     pub numbering: HashMap<ChannelIndex, Numbering>,
     pub withheld: Withheld,
@@ -155,6 +157,7 @@ impl Peer {
             state: State::Opening,
             host,
             last_heard: now,
+            pinged: None,
             timer: None,
             numbering: HashMap::new(),
             withheld: Withheld::default(),
@@ -220,7 +223,7 @@ impl Peer {
         let Some(connection) = self.connections.get_mut(&serial) else { return };
         let Some(session) = &mut connection.session else { return };
         let heard = session.receive(bytes);
-        connection.last_heard = Instant::now();
+        (connection.last_heard, connection.pinged) = (Instant::now(), None);
         connection.unsent.get_or_insert_default();
         if !heard.iter().any(|heard| matches!(heard, Heard::Message(_))) {
             self.record(serial, None, arrived);
@@ -334,8 +337,14 @@ impl Peer {
         self.ping();
     }
 
+    /// A thread that is late must not take its own delay for the node's silence. So it first reads
+    /// what has come, and gives a late ping as long as one on time.
     pub(super) fn check_silence(&mut self, serial: u32) {
-        let Some(&Connection { state, last_heard, .. }) = self.connections.get(&serial) else {
+        if self.connections.get(&serial).is_some_and(|it| it.session.is_some()) {
+            self.socket_ready(serial);
+        }
+        let Some(&Connection { state, last_heard, pinged, .. }) = self.connections.get(&serial)
+        else {
             return;
         };
         let timeout = match state {
@@ -349,20 +358,24 @@ impl Peer {
             State::Current | State::Left => self.spec.silence_timeout,
         };
         let now = Instant::now();
-        if now >= last_heard + timeout {
+        let due = last_heard + self.ping_interval();
+        let ping_delay = pinged.unwrap_or(now).saturating_duration_since(due);
+        let deadline = last_heard + timeout + ping_delay * u32::from(state == State::Current);
+        if now >= deadline {
             if state == State::Current {
                 self.leave(Disconnect::Silence);
             }
             return self.discard(serial);
         }
-        let mut next = last_heard + self.ping_interval();
+        let mut next = due;
         if now >= next {
             next = now + self.ping_interval();
             if state == State::Current {
+                self.current_mut().map(|it| it.pinged.get_or_insert(now));
                 self.ping();
             }
         }
-        self.set_timer(next.min(last_heard + timeout), Timer::Silence(serial));
+        self.set_timer(next.min(deadline), Timer::Silence(serial));
     }
 
     /// Puts each session's output on its link, and sets the links' timers.
