@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
+use bitcoin::constants::COINBASE_MATURITY;
 use bitcoin::{Transaction, Txid};
 use picket_channel::{ChannelKey, Height, ShortChannelId, Side};
 use picket_onchain::deadlines::{LATE, is_buried};
@@ -193,8 +194,14 @@ impl Funding {
         self.is_void || self.is_overdue
     }
 
+    /// No commitment can spend a coinbase until that is mature.
+    fn is_deep(&self, place: ShortChannelId, height: Height) -> bool {
+        let least = if place.is_coinbase() { COINBASE_MATURITY } else { 0 };
+        is_buried(place.block(), self.watch.depth.max(least), height)
+    }
+
     fn judge(&self, state: &State, height: Height) -> Standing {
-        let Watch { key, outpoint, scid: known, depth, .. } = self.watch;
+        let Watch { key, outpoint, scid: known, .. } = self.watch;
         match (known, state.fundings.get(&key).copied()) {
             (None, Some(_)) => Standing::Sound,
             (None, None) if state.is_beaten(key, 1) => Standing::TakenBack,
@@ -212,7 +219,7 @@ impl Funding {
             }
             (Some(_), None) => Standing::Missing,
             (known, found) if known == found && self.standing == Standing::Sound => Standing::Sound,
-            (_, Some(found)) if !is_buried(found.block(), depth, height) => Standing::Shallow,
+            (_, Some(found)) if !self.is_deep(found, height) => Standing::Shallow,
             (known, found) if known == found => Standing::Sound,
             (Some(old), _) if state.fundings.values().any(|it| *it == old) => Standing::Supplanted,
             _ => Standing::Moved,
@@ -224,7 +231,41 @@ impl Funding {
             // Said at every block, because a shard that is in doubt does not close at once.
             return Some(Finding::FundingLost);
         }
-        let scid = found.filter(|scid| is_buried(scid.block(), self.watch.depth, height))?;
+        let scid = found.filter(|scid| self.is_deep(*scid, height))?;
         self.watch.scid.is_none().then(|| Finding::Confirmed(*self.watch.scid.insert(scid)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::constants::genesis_block;
+    use bitcoin::{Network, OutPoint};
+    use picket_channel::Msat;
+
+    use super::*;
+    use crate::scan::Scanner;
+    use crate::state::Sighting;
+    use crate::wallet::Wallet;
+
+    #[test]
+    fn a_coinbase_funds_a_channel_once_it_is_mature() {
+        let (block, key) = (genesis_block(Network::Regtest), ChannelKey(7));
+        let (mut fundings, state) = (Fundings::default(), State::default());
+        fundings.watch(Watch {
+            key,
+            outpoint: OutPoint::new(block.txdata[0].compute_txid(), 0),
+            output: block.txdata[0].output[0].clone(),
+            worth: Msat::ZERO,
+            funder: Side::Remote,
+            is_trusted: false,
+            depth: 3,
+            scid: None,
+        });
+        let wallet = Wallet::load(&[1; 32], Network::Regtest, &state);
+        let digest = Scanner::default().scan(&block, Height(10), &state, &fundings, &wallet);
+        let [(_, Sighting::Funded(place))] = digest.sightings[..] else { panic!("{digest:?}") };
+        let funding = fundings.all.get_mut(&key).unwrap();
+        assert_eq!(funding.review(Some(place), Height(108)), None);
+        assert_eq!(funding.review(Some(place), Height(109)), Some(Finding::Confirmed(place)));
     }
 }

@@ -58,13 +58,16 @@ impl Scanner {
         let mut funded = HashSet::new();
         let mut spenders = HashMap::new();
         let contested: HashSet<_> = state.undone.values().flat_map(|(_, inputs)| inputs).collect();
-        // A coinbase can neither fund a channel nor pay a fee for a hundred blocks.
-        for (tx, position) in block.txdata.iter().zip(0..).skip(1) {
+        for (tx, position) in block.txdata.iter().zip(0..) {
             let txid = tx.compute_txid();
             for watch in fundings.funded_by(tx, &txid) {
                 let scid = ShortChannelId::new(height, position, watch.outpoint.vout as u16);
                 sightings.push((watch.key, Sighting::Funded(scid)));
                 funded.insert(watch.key);
+            }
+            // A coinbase spends nothing, and the wallet gets its reward only once that is mature.
+            if position == 0 {
+                continue;
             }
             let mut touches_wallet = wallet.is_touched_by(tx);
             for (index, input) in tx.input.iter().enumerate() {

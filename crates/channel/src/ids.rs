@@ -143,6 +143,11 @@ impl ShortChannelId {
         self.0 >> 40 == crate::keys::FIRST_ALIAS >> 40
     }
 
+    /// Whether the funding transaction is the first of its block.
+    pub const fn is_coinbase(self) -> bool {
+        self.0 >> 16 & 0xff_ffff == 0
+    }
+
     /// The block that holds the funding transaction.
     pub const fn block(self) -> crate::Height {
         crate::Height((self.0 >> 40) as u32)
