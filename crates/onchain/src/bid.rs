@@ -31,14 +31,17 @@ pub fn price_of_patience(locked: Amount) -> Amount {
 }
 
 impl Claim {
+    /// Whether its deadline is so near that no block can be spared.
+    pub fn is_pressing(&self, height: Height) -> bool {
+        self.deadline.is_some_and(|by| by <= height.plus(CONFIRM / 2))
+    }
+
     /// What the market asks of it, after a block has left out the rate that has `failed`.
     fn estimate(&self, height: Height, failed: Option<FeeRate>, market: &Market) -> FeeRate {
         let most = market.trial.filter(|_| failed.is_none()).unwrap_or(FeeRate::MAX);
         match self.deadline {
-            // No block can be spared to learn which source is right.
-            Some(by) if by <= height.plus(CONFIRM / 2) => {
-                market.near_deadline(failed.or(Some(FeeRate::ZERO)))
-            }
+            // There is no time to learn which source is right.
+            _ if self.is_pressing(height) => market.near_deadline(failed.or(Some(FeeRate::ZERO))),
             Some(by) if by < height.plus(URGENT_WITHIN) => market.near_deadline(failed).min(most),
             _ => market.within_reason().normal.min(most),
         }

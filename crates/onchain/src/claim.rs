@@ -12,6 +12,7 @@ use bitcoin::{
 use picket_channel::commitment::ANCHOR;
 use picket_channel::{Height, curve};
 
+use crate::Kin;
 use crate::bid::price_of_patience;
 
 /// The longest DER signature with a low S, and its sighash byte.
@@ -42,6 +43,8 @@ pub struct Claim {
     /// Whether it goes out even while its parent pays enough. From Bitcoin Core 31 the peer can fill
     /// the parent's cluster, and only a child that is in it already can then be raised.
     pub keeps_place: bool,
+    /// What further outputs must be to join it, if any may.
+    pub kin: Option<Kin>,
 }
 
 /// An unconfirmed transaction that its child pays for.
@@ -93,9 +96,7 @@ impl Input {
 
     /// Whether `tx` spends the output by a branch of its script other than ours.
     pub fn is_rivalled_by(&self, tx: &Transaction) -> bool {
-        let mut spends = tx.input.iter().filter(|input| input.previous_output == self.outpoint);
-        self.after.is_some()
-            && spends.any(|input| input.witness.second_to_last() != self.after.as_deref())
+        is_rival(tx, self.outpoint, &self.witness(&[]))
     }
 
     /// Gives `tx`, whose first input this is, another witness id and the same txid. Bitcoin Core
@@ -139,6 +140,14 @@ impl Input {
     }
 }
 
+/// Whether `tx` spends `outpoint` by another branch of its script than the witness `ours` does.
+/// Only we can sign for our branch, so any other spend is a version of our own claim.
+pub fn is_rival(tx: &Transaction, outpoint: OutPoint, ours: &Witness) -> bool {
+    let mut spends = tx.input.iter().filter(|input| input.previous_output == outpoint);
+    // A signature and a script or a key leave no room for a choice.
+    ours.len() > 2 && spends.any(|input| input.witness.second_to_last() != ours.second_to_last())
+}
+
 impl Claim {
     /// A plain spend of `inputs` that is in no hurry and may pay `budget`.
     pub fn sweep(inputs: Vec<Input>, budget: Amount) -> Claim {
@@ -151,6 +160,7 @@ impl Claim {
             budget,
             parent: None,
             keeps_place: false,
+            kin: None,
         }
     }
 
@@ -182,6 +192,12 @@ impl Claim {
             (self.stake, self.budget) = (self.stake + other.stake, self.budget + other.budget);
         }
         fits
+    }
+
+    /// Whether the outputs of `other` may join it.
+    pub fn has_room_for(&self, other: &Claim) -> bool {
+        let count = self.inputs.len() + other.inputs.len();
+        self.kin == other.kin && self.kin.is_some_and(|kin| count <= kin.batch_size())
     }
 
     /// Whether its own inputs cannot pay its fee.

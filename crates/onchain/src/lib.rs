@@ -20,8 +20,8 @@ pub mod reserve;
 mod trail;
 
 pub use bid::{Bid, price_of_patience};
-pub use claim::{Claim, Input, Parent};
-pub use enforcer::{Enforcer, Evidence, Plan, Settlement};
+pub use claim::{Claim, Input, Parent, is_rival};
+pub use enforcer::{Enforcer, Evidence, Kin, Plan, Settlement, Spender};
 pub use holdings::Holdings;
 pub use link::{Batch, CloseKind, Feerates, Finding, Progress, Standing, ToChain, View, Watch};
 pub use market::{HEADROOM, Market, Quote};

@@ -102,6 +102,11 @@ impl<'a> Bidder<'a> {
         // unconfirmed input (BIP 125, rule 2), and with its parent only under narrow rules.
         let others = self.purse.held().take(if claim.parent.is_none() { MAX_COINS } else { 0 });
         let others = others.map(|coin| (coin, self.purse.spenders(&coin.outpoint).collect()));
+        // Two batches that grow in turn would take one coin back and forth, at a higher fee each time.
+        let is_fresh = |txid: &Txid| self.purse.serves_a_bid_of(txid, self.height);
+        let others = others.filter(|(_, holders): &(_, Vec<_>)| {
+            claim.is_pressing(self.height) || !holders.iter().any(is_fresh)
+        });
         let mut candidates = at_hand.iter().map(|coin| (*coin, Vec::new())).chain(others);
         let fee_at = |rate, plan: &Plan| self.fee(claim, rate, plan.coins.len(), 1, &plan.rivals);
         let rate_of = |plan: &Plan| self.rate_paid(claim, plan.fee, plan.coins.len(), 1);

@@ -1,11 +1,14 @@
 //! Turns claims into signed transactions: sets their fees, finds them coins, and replaces them.
 
+mod batches;
 mod build;
 mod bump;
 mod payment;
 mod purse;
 mod round;
 mod spent;
+#[cfg(test)]
+mod tests;
 mod vetting;
 
 use std::collections::{BTreeSet, HashSet};

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use bitcoin::{Amount, FeeRate, OutPoint, Transaction, Txid, Weight};
+use picket_channel::Height;
 use picket_onchain::{Bid, Claim, Input};
 
 use super::Lineage;
@@ -64,6 +65,8 @@ pub(super) struct Purse<'a> {
     pub expected: usize,
     /// Change is split until there are this many.
     pub wanted: usize,
+    /// Commitments of ours that must not go out.
+    pub withheld: HashSet<Txid>,
 }
 
 impl<'a> Purse<'a> {
@@ -89,6 +92,7 @@ impl<'a> Purse<'a> {
             total: Amount::ZERO,
             expected: 0,
             wanted: 0,
+            withheld: HashSet::new(),
         };
         for (txid, attempt) in &state.attempts {
             match (attempt.ended, attempt.bid) {
@@ -221,6 +225,11 @@ impl<'a> Purse<'a> {
         self.live[txid].turn == usize::MAX && !self.live[txid].is_protected
     }
 
+    /// Whether the attempt is for a claim of this pass, and was bid at `height`.
+    pub fn serves_a_bid_of(&self, txid: &Txid, height: Height) -> bool {
+        !self.serves_no_claim(txid) && self.live[txid].bid.is_some_and(|bid| bid.height == height)
+    }
+
     /// After a reorganisation, a payment may spend the very output that a child would.
     pub fn is_spent_by_payment(&self, claim: &Claim) -> bool {
         let mut spenders = claim.inputs.iter().flat_map(|input| self.spenders(&input.outpoint));
@@ -231,17 +240,23 @@ impl<'a> Purse<'a> {
     pub fn covers(&self, claim: &Claim, own: &BTreeSet<Txid>) -> bool {
         let claimed = own.iter().flat_map(|txid| &self.live[txid].inputs);
         let claimed = claimed.filter(|outpoint| !self.coins.contains_key(outpoint));
-        own.len() == 1 && claimed.eq(claim.inputs.iter().map(|input| &input.outpoint))
+        let wanted = claim.inputs.iter().map(|input| &input.outpoint);
+        own.len() == 1 && HashSet::<_>::from_iter(claimed) == wanted.collect()
     }
 
     /// The highest bid yet for `claim`. A peer that voids a batch, or swaps commitments, does not send
-    /// it back to the start.
+    /// it back to the start. But no block has left out the child of a commitment that is withheld.
     pub fn last_bid(&self, claim: &Claim, own: &BTreeSet<Txid>) -> Option<Bid> {
         let earlier = claim.inputs.iter().filter_map(|input| self.earlier.get(&input.outpoint));
         let earlier = earlier.copied().max().filter(|_| claim.deadline.is_some());
         let highest =
             |txids: &BTreeSet<Txid>| txids.iter().filter_map(|it| self.live[it].bid).max();
-        highest(own).or_else(|| highest(&self.siblings(claim)).max(earlier))
+        highest(own).or_else(|| {
+            let mut siblings = self.siblings(claim);
+            let parent = |txid: &Txid| self.live[txid].parent?.1;
+            siblings.retain(|it| parent(it).is_none_or(|parent| !self.withheld.contains(&parent)));
+            highest(&siblings).max(earlier)
+        })
     }
 
     pub fn attempt(&self, txid: &Txid) -> &Live {

@@ -1,7 +1,7 @@
 //! Decides which claims come first when coins or block space are short, and keeps coins available.
 
 use std::cmp::Reverse;
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 
 use bitcoin::{Amount, FeeRate, Transaction, Txid, Weight};
 use picket_channel::Height;
@@ -53,7 +53,8 @@ impl Bidder<'_> {
     /// Makes or raises the claims of `review`, and the payments that have waited long enough. The wallet has
     /// so much to `spare` above its reserve.
     pub fn run(mut self, review: &Review, spare: Amount, fundings: &Fundings) -> Round {
-        let mut claims = self.keep_batches_whole(review.claims.clone());
+        self.purse.withheld.clone_from(&review.withheld);
+        let mut claims = self.batches(review.claims.clone());
         let payments = self.payments(spare, fundings);
         claims.extend(payments.iter().cloned().filter_map(|it| {
             match it.key.and_then(|key| review.hurried.get(&key)) {
@@ -106,29 +107,6 @@ impl Bidder<'_> {
         let state = self.journal.state();
         let live = self.raised.iter().filter_map(|txid| state.attempts.get(txid));
         Round { raised: live.map(|attempt| attempt.package.clone()).collect(), ..round }
-    }
-
-    /// Joins the claims that share a standing batch, if one of them could not pay to replace it.
-    fn keep_batches_whole(&self, claims: Vec<Wanted>) -> Vec<Wanted> {
-        let batches_of = |claim: &Claim| {
-            let mut own = self.purse.attempts_for(claim);
-            own.retain(|txid| claim.parent.is_none() && !self.purse.attempt(txid).is_contested);
-            own
-        };
-        let too_dear = claims.iter().flat_map(|Wanted { claim, .. }| {
-            Some(batches_of(claim)).filter(|own| !self.can_pay(claim, FeeRate::ZERO, own))
-        });
-        let too_dear: HashSet<_> = too_dear.flatten().collect();
-        let (mut joined, mut places) = (Vec::<Wanted>::new(), HashMap::new());
-        for wanted in claims {
-            let batch = batches_of(&wanted.claim).into_iter().find(|txid| too_dear.contains(txid));
-            let place = batch.map(|txid| *places.entry(txid).or_insert(joined.len()));
-            let first = place.and_then(|place| joined.get_mut(place));
-            if !first.is_some_and(|first| first.claim.absorb(&wanted.claim)) {
-                joined.push(wanted);
-            }
-        }
-        joined
     }
 
     fn rank(&self, wanted @ Wanted { claim, .. }: &Wanted) -> Rank {

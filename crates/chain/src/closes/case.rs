@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use bitcoin::{Amount, FeeRate, Transaction};
 use picket_channel::{Closure, Height, HtlcId, Outcome, PaymentHash, Preimage, ShortChannelId};
 use picket_onchain::deadlines::{COOPERATIVE, REORG, is_buried};
-use picket_onchain::{Claim, CloseKind, Enforcer, Evidence, Finding, Plan, Trail};
+use picket_onchain::{Claim, CloseKind, Enforcer, Evidence, Finding, Plan, Spender, Trail};
 use tracing::{error, info};
 
 use super::Review;
@@ -113,9 +113,11 @@ impl Case {
         let (trail, before) = (state.trails.get(&key), state.closes.get(&key).cloned());
         let since = before.as_ref().map_or(height, |close| close.since);
         let mut plan = match trail {
-            Some(trail) => self.enforcer.plan(trail, height, |outpoint| {
-                let mut spenders = mempools.spenders(outpoint);
-                spenders.find(|(txid, _)| !state.attempts.contains_key(txid)).map(|(_, tx)| tx)
+            Some(trail) => self.enforcer.plan(trail, height, |input| {
+                if mempools.spenders(&input.outpoint).any(|(_, tx)| input.is_rivalled_by(tx)) {
+                    return Some(Spender::Rival);
+                }
+                review.claimed_by.get(&input.outpoint).copied().map(Spender::Own)
             }),
             None if is_abandoned => self.enforcer.abandon(),
             // A stranger may have named any output, so its spends mean nothing here.

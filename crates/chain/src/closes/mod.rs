@@ -53,6 +53,8 @@ pub(crate) struct Closes {
 pub(crate) struct Review {
     pub broadcasts: Vec<Vec<Transaction>>,
     pub claims: Vec<Wanted>,
+    /// The live attempt that spends each output.
+    pub claimed_by: HashMap<OutPoint, Txid>,
     /// The rates that decide which HTLCs are worth claiming.
     pub rates: Feerates,
     /// The outputs whose unconfirmed spenders matter.
@@ -187,6 +189,9 @@ impl Closes {
             if !self.cases.contains_key(&key) && self.awaited.insert(key) {
                 self.journal.node.report(key, Finding::Spent);
             }
+        }
+        for (txid, attempt) in self.journal.state().live_attempts() {
+            review.claimed_by.extend(attempt.inputs().map(|outpoint| (outpoint, *txid)));
         }
         self.note_pins(mempools, height);
         self.withhold_set_aside(review);

@@ -8,10 +8,10 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use anyhow::Result;
-use bitcoin::{OutPoint, Transaction, Txid};
+use bitcoin::{OutPoint, Transaction, TxIn, Txid};
 use parking_lot::Mutex;
 use picket_channel::Preimage;
-use picket_onchain::preimage_in;
+use picket_onchain::{is_rival, preimage_in};
 
 use super::Rpc;
 use super::rpc::Refused;
@@ -62,6 +62,19 @@ pub(crate) struct Mempools {
 }
 
 impl Mempools {
+    /// One mempool that holds `txs`.
+    #[cfg(test)]
+    pub fn holding(txs: impl IntoIterator<Item = Transaction>) -> Mempools {
+        let mut mempools = Mempools { count: 1, ..Mempools::default() };
+        for tx in txs {
+            let spender = vec![(tx.compute_txid(), Arc::new(tx.clone()))];
+            mempools
+                .spenders
+                .extend(tx.input.iter().map(|it| (it.previous_output, spender.clone())));
+        }
+        mempools
+    }
+
     pub fn spenders(
         &self,
         outpoint: &OutPoint,
@@ -76,17 +89,22 @@ impl Mempools {
 
     /// Whether every mempool that shows a spend of some input of `package` shows another's.
     pub fn keep_out(&self, package: &[Transaction]) -> bool {
-        package.iter().any(|tx| self.contest(tx) && !self.hold(tx))
+        let is_beaten = |tx| self.contest(tx) && !self.hold(tx);
+        self.replace_parent(package) || package.last().is_some_and(is_beaten)
     }
 
     /// Whether `package` is a child whose parent another transaction keeps out.
     pub fn replace_parent(&self, package: &[Transaction]) -> bool {
-        self.keep_out(&package[..package.len() - 1])
+        let [parent, _] = package else { return false };
+        self.is_each_spend(parent).max() == Some(false)
     }
 
-    /// Whether any mempool shows another's spend of an input of `tx`.
+    /// Whether any mempool shows another's spend of an input of the claim `tx`. An earlier version
+    /// of it is not that, although the log has forgotten it.
     pub fn contest(&self, tx: &Transaction) -> bool {
-        self.is_each_spend(tx).any(|is_own| !is_own)
+        tx.input.iter().any(|TxIn { previous_output: spent, witness, .. }| {
+            self.spenders(spent).any(|(_, other)| is_rival(other, *spent, witness))
+        })
     }
 
     /// Whether any mempool shows `tx`.

@@ -56,10 +56,11 @@ fn the_peers_commitment_ends_a_withheld_close() {
     // An overdue claim pays the highest estimate of any source, and a successor has no old one.
     world.hosts[US].take_over();
     world.until("the close", |world| world.hosts[US].service().needs().withheld_closes == 1);
-    // If we saw it in a mempool first, we would raise it with the bid that we had made for ours.
-    world.chain.mine_with(vec![world.commitment_of(PEER)]).unwrap();
+    // We raise it, but not from the bid for ours, which no block has seen.
+    let coin = world.only_coin();
     world.hosts[PEER].force_close();
-    world.mine(0);
+    world.until("our child", |world| world.spender(coin).is_some());
+    world.confirm(world.funding);
     let is_known =
         |world: &World| world.hosts[US].evidence.clone().flatten().is_some_and(|it| it.is_known);
     world.until("the report of the close", is_known);

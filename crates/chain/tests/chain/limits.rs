@@ -123,13 +123,7 @@ fn a_batch_that_its_parts_cannot_replace_is_raised_whole() {
     world.hosts[PEER].crash();
     world.set_fees(1, 50, 20);
     world.mine_to(picket_channel::Height(payments[0].expiry.0 - 1));
-    // All at once, or a review between two would make other batches.
-    world.hosts[US].act(|channel, _, effects| {
-        for payment in &payments {
-            let outcome = picket_channel::Outcome::Fulfilled(payment.preimage);
-            assert!(channel.settle(payment.id, outcome, effects));
-        }
-    });
+    payments.iter().for_each(|payment| world.reveal(payment));
     let htlcs = (0..40).map(|n| World::output(&commitment, 20_000 + n));
     world.confirm_by(htlcs, payments[0].expiry.plus(4));
     assert!(world.check_fee_limits() > 1);

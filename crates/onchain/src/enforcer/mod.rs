@@ -14,6 +14,7 @@ use picket_channel::{
 };
 
 pub use self::evidence::Evidence;
+pub use self::rights::{Kin, Spender};
 pub use self::settlement::Settlement;
 use crate::deadlines::{self, FINAL, FORGET, is_buried};
 use crate::layout::Layout;
@@ -180,13 +181,13 @@ impl Enforcer {
         Claim { keeps_place: at_risk / 10 > rate * CHILD, ..child }
     }
 
-    /// What to do, given all that the chain has confirmed up to `height`, and the unconfirmed
-    /// transaction that is known to spend an output.
-    pub fn plan<'a>(
+    /// What to do, given all that the chain has confirmed up to `height`, and who has an
+    /// unconfirmed spend of each output.
+    pub fn plan(
         &mut self,
         trail: &Trail,
         height: Height,
-        spender: impl Fn(&OutPoint) -> Option<&'a Transaction>,
+        spender: impl Fn(&Input) -> Option<Spender>,
     ) -> Plan {
         self.recognise(trail);
         let layout = self.layout.as_ref().expect("it has just been recognised");
@@ -244,9 +245,7 @@ impl Enforcer {
                 ))
             }));
         }
-        let is_rivalled =
-            |input: &Input| spender(&input.outpoint).is_some_and(|tx| input.is_rivalled_by(tx));
-        let claims = rights::batch(rights, trail, height, is_rivalled);
+        let claims = rights::batch(rights, trail, height, spender);
         Plan { claims, outcomes, progress, is_resolved }
     }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use bitcoin::absolute::LockTime;
-use bitcoin::{Amount, EcdsaSighashType, OutPoint, Sequence, TxOut, ecdsa};
+use bitcoin::{Amount, EcdsaSighashType, OutPoint, Sequence, TxOut, Txid, ecdsa};
 use picket_channel::{Channel, Direction, Height, Keys, Preimage};
 
 use crate::layout::{HtlcOutput, Layout, Path};
@@ -41,9 +41,32 @@ enum Class {
     Timeout(Height),
 }
 
-impl Class {
-    fn batch_size(self) -> usize {
-        match self {
+/// What the outputs of one batch have in common.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Kin {
+    class: Class,
+    /// Only outputs of a like size go together, or small ones would hold down a large one's bid.
+    size_bits: u32,
+}
+
+/// Who has an unconfirmed spend of an output.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Spender {
+    /// The peer, whether or not we do too.
+    Rival,
+    /// Only this transaction of ours.
+    Own(Txid),
+}
+
+impl Kin {
+    fn of(right: &Right, height: Height) -> Kin {
+        let is_late = right.class == Class::Success && right.deadline <= Some(height);
+        let class = if is_late { Class::LateSuccess } else { right.class };
+        Kin { class, size_bits: right.input.value.to_sat().max(1).ilog2().min(LARGE_BITS) }
+    }
+
+    pub(crate) fn batch_size(self) -> usize {
+        match self.class {
             // So few that the peer runs out of outputs to race before the deadline.
             Class::Timeout(_) | Class::LateSuccess => deadlines::CONFIRM as usize / 2,
             _ => 200,
@@ -168,36 +191,37 @@ fn on_htlc(
     Some(Right { input, paired, from, class, deadline: Some(deadline) })
 }
 
-/// The claims that the next block could hold.
+/// The claims that the next block could hold. Outputs that are out together stay together, and
+/// apart from the rest, since each change to a batch costs a higher rate on all of it.
 pub(super) fn batch(
     rights: Vec<Right>,
     trail: &Trail,
     height: Height,
-    is_rivalled: impl Fn(&Input) -> bool,
+    spender: impl Fn(&Input) -> Option<Spender>,
 ) -> Vec<Claim> {
     let mut groups = BTreeMap::<_, Vec<_>>::new();
     for right in rights.iter().filter(|right| right.from <= height) {
-        let is_late = right.class == Class::Success && right.deadline <= Some(height);
-        let class = if is_late { Class::LateSuccess } else { right.class };
-        // Only outputs of a like size go together, or small ones would hold down a large one's bid.
-        let size = right.input.value.to_sat().max(1).ilog2().min(LARGE_BITS);
-        groups.entry((class, size)).or_default().push(right);
+        let spender = is_unspent(right, trail).then(|| spender(&right.input)).flatten();
+        groups.entry((Kin::of(right, height), spender)).or_default().push(right);
     }
-    // Spent outputs keep their places, so that losing one does not reshuffle the other batches.
-    let batches = groups.iter().flat_map(|((class, _), rights)| rights.chunks(class.batch_size()));
     let mut claims = Vec::new();
-    for batch in batches {
-        let unspent =
-            batch.iter().filter(|right| !trail.spends.contains_key(&right.input.outpoint));
-        // The peer's unconfirmed spend of one output would keep the whole batch out of the mempool.
-        let (alone, together): (Vec<&Right>, _) =
-            unspent.partition(|right| is_rivalled(&right.input));
-        claims.extend([&together[..]].into_iter().chain(alone.chunks(1)).filter_map(claim));
+    for ((kin, spender), rights) in groups {
+        // The peer's unconfirmed spend of one output would keep a whole batch out of the mempool.
+        let is_alone = spender == Some(Spender::Rival);
+        // Spent outputs keep their places, so that losing one does not reshuffle the other batches.
+        for batch in rights.chunks(if is_alone { 1 } else { kin.batch_size() }) {
+            let unspent = Vec::from_iter(batch.iter().copied().filter(|it| is_unspent(it, trail)));
+            claims.extend(claim(&unspent, Some(kin).filter(|_| !is_alone)));
+        }
     }
     claims
 }
 
-fn claim(rights: &[&Right]) -> Option<Claim> {
+fn is_unspent(right: &Right, trail: &Trail) -> bool {
+    !trail.spends.contains_key(&right.input.outpoint)
+}
+
+fn claim(rights: &[&Right], kin: Option<Kin>) -> Option<Claim> {
     let lock_time = match rights.first()?.class {
         Class::Timeout(expiry) => LockTime::from_consensus(expiry.0),
         _ => LockTime::ZERO,
@@ -209,5 +233,7 @@ fn claim(rights: &[&Right]) -> Option<Claim> {
         None => Claim::sweep(inputs, value / 2),
     };
     let outputs = rights.iter().filter_map(|right| right.paired.clone()).collect();
-    Some(Claim { outputs, lock_time, ..claim })
+    // No block raises a sweep, so none is a cheap moment to join one.
+    let kin = kin.filter(|_| claim.deadline.is_some());
+    Some(Claim { outputs, lock_time, kin, ..claim })
 }
