@@ -1,7 +1,8 @@
 //! A forward for which the named channel has no room takes another with the same peer.
 //!
-//! It has met the named channel's policy by then. A forward is in one line at a time, all of a peer's
-//! lines are in one shard, and a successor looks for it on every channel, so it is offered once.
+//! It must meet the policies of both, or a payer could buy one channel's balance at another's price.
+//! A forward is in one line at a time, all of a peer's lines are in one shard, and a successor looks
+//! for it on every channel, so it is offered once.
 
 use picket_channel::{ChannelKey, Direction, Msat};
 use picket_history::Reason;
@@ -51,6 +52,7 @@ fn may_move(forward: &Forward, limit: Option<Limit>, fit: Fit) -> bool {
 
 /// What a channel could offer behind those that wait for it, by the tests that an offer must pass.
 struct Room<'a> {
+    context: &'a Context<'a>,
     link: &'a Link,
     fit: Fit,
     /// The places left in its line.
@@ -65,7 +67,7 @@ impl Room<'_> {
         self.places > 0
             && self.channel.could_hold(forward.htlc.amount)
             && forward.htlc.source.channel != self.link.channel.key()
-            && checks::bounds(self.link.bounds, forward).is_ok()
+            && checks::policy(self.context, self.link, forward).is_ok()
     }
 
     fn fits(&mut self, forward: &Forward) -> bool {
@@ -177,7 +179,7 @@ impl Admission {
         self.outward.get(&key).into_iter().flatten()
     }
 
-    fn room<'a>(&self, context: &Context<'a>, fit: Fit) -> Option<Room<'a>> {
+    fn room<'a>(&self, context: &'a Context<'a>, fit: Fit) -> Option<Room<'a>> {
         let link = checks::usable(context).ok().filter(|Link { channel, .. }| match fit {
             Fit::Now | Fit::Later => channel.is_live(),
             Fit::Returning => channel.is_ready() && !channel.is_reestablished(),
@@ -185,6 +187,6 @@ impl Admission {
         let places = MAX_WAITING.checked_sub(self.waiting(context.key)).filter(|it| *it > 0)?;
         let ahead = Vec::from_iter(self.line(context.key).map(|it| it.forward.htlc.amount));
         let channel = link.channel.room(&ahead, Msat::from(link.channel.dust_limit()));
-        Some(Room { link, fit, places, channel, limits: None })
+        Some(Room { context, link, fit, places, channel, limits: None })
     }
 }

@@ -60,17 +60,27 @@ fn a_forward_waits_for_a_sibling_that_is_reestablished_a_moment_later() {
 }
 
 #[test]
-fn the_named_channel_gives_the_fee_and_a_disabled_sibling_carries_nothing() {
-    let (mut node, twin) = with_an_empty_channel(Level::TWO);
-    let dear = Some(Policy { rate_ppm: 9_000, ..POLICY });
-    for (number, is_disabled) in [(2, false), (4, true)] {
+fn a_sibling_carries_only_what_meets_its_own_policy() {
+    let (dear, slow) =
+        (Policy { rate_ppm: 2_500, ..POLICY }, Policy { expiry_delta: 81, ..POLICY });
+    let usual = Payment::new(2);
+    for (policy, is_disabled, payment, is_carried) in [
+        (dear, false, usual, false),
+        (dear, false, Payment { fee: dear.fee(usual.amount), ..usual }, true),
+        (slow, false, usual, false),
+        (slow, false, Payment { delta: 81, ..usual }, true),
+        (Policy { rate_ppm: 1, ..POLICY }, false, usual, true),
+        (POLICY, true, usual, false),
+    ] {
+        let (mut node, twin) = with_an_empty_channel(Level::TWO);
         let bounds = Some(Bounds { is_disabled, ..Bounds::default() });
-        node.turn(RECEIVER, |shard| shard.set_terms(PolicyChange::new(twin, dear, bounds)));
+        node.turn(RECEIVER, |shard| shard.set_terms(PolicyChange::new(twin, Some(policy), bounds)));
         node.wait(601);
-        node.pay(Payment::new(number));
+        node.pay(payment);
         node.settle();
+        let expected = if is_carried { (1, vec![]) } else { (0, vec![Reason::NoBalance]) };
+        assert_eq!(ends(&node), expected, "{policy:?}");
     }
-    assert_eq!(ends(&node), (1, vec![Reason::NoBalance]));
 }
 
 #[test]
