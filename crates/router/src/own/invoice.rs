@@ -20,6 +20,8 @@ const MIN_FINAL_BLOCKS: u16 = 3 * CONFIRM as u16;
 const KEYSEND_FINAL_BLOCKS: u16 = 2 * CONFIRM as u16 + 4;
 /// As in LND. A later settlement would leave the peer no time to answer before that close.
 const CANCEL_AHEAD_BLOCKS: u32 = 2 * CONFIRM + 2;
+/// A payer may add so many blocks to an invoice's own, to hide where its route ends.
+const PADDING_BLOCKS: u32 = 1008;
 const MAX_HINTS: usize = 20;
 const MAX_LIFETIME: Duration = Duration::from_secs(365 * 24 * 60 * 60);
 
@@ -264,6 +266,12 @@ impl Invoice {
             && unix_s < self.expires_unix_s
             && self.amount.is_none_or(|amount| (amount..=amount + amount).contains(&part.total))
             && part.expiry >= tip.plus(self.final_blocks.into())
+    }
+
+    /// The most blocks that an HTLC may have left when it comes. A payer that takes the preimage and
+    /// falls silent keeps the money from us until about then.
+    pub(crate) fn most_blocks(&self, max_expiry: u16) -> u32 {
+        (u32::from(self.final_blocks) + PADDING_BLOCKS).max(max_expiry.into())
     }
 
     /// About its size in the store.

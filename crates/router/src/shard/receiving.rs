@@ -110,7 +110,10 @@ impl Shard {
         // With the preimage, a hop of a loop can take all that we send round it.
         let ours = self.state.own.payments.get(&invoice.hash);
         let least = ours.map_or(Msat::ZERO, |ours| ours.meant_for(self.settings.keys.node_id()));
+        let latest = self.chain.height.plus(invoice.most_blocks(self.settings.max_expiry));
         invoice.accepts(part, self.chain.height, self.now.unix_ms / 1000)
+            // A stale tip makes every expiry look further off than it is, and nothing is taken then.
+            && (part.expiry <= latest || !self.chain.is_fresh)
             && part.total >= least
             // On a closed channel an HTLC may have no output.
             && self.directory.is_open(part.source.channel)

@@ -610,3 +610,21 @@ fn peers_are_expected_back_for_90_s_after_each_outage_of_the_nodes_own() {
         assert_eq!(expected, [true, true, false]);
     }
 }
+
+#[test]
+fn a_payment_to_the_node_that_expires_too_far_ahead_is_refused() {
+    for (final_blocks, most) in [(80, 2_016), (5_000, 6_008)] {
+        let mut node = Fixture::new();
+        let invoice = node.sign(own::NewInvoice { final_blocks, ..Default::default() });
+        let invoice = node.at_home(|shard| shard.add_invoice(invoice)).unwrap();
+        let mut path = to_node(&node, &invoice, AMOUNT);
+        for blocks in [400_000_000, most + 1] {
+            path.hops[0].expiry = TIP.plus(blocks);
+            assert_eq!(refusal(&mut node, &invoice, &path, |_| ()).code, INCORRECT_DETAILS);
+        }
+        path.hops[0].expiry = TIP.plus(most);
+        node.offer(PAYER, invoice.hash, &path, |_| ());
+        node.settle();
+        assert_eq!(node.peers[PAYER].outcomes, [Outcome::Fulfilled(invoice.preimage)]);
+    }
+}
