@@ -16,7 +16,7 @@ const INBOUND_FEE: u64 = 55555;
 
 /// A peer's update is stored whole so that it can be relayed, unknown fields and all.
 const MAX_EXCESS_BYTES: usize = 256;
-/// Bounds how many updates a peer can have logged, as each needs a later timestamp than the last.
+/// An update from further ahead would hold up all later ones.
 const MAX_CLOCK_LEAD_S: u32 = 3600;
 
 /// What a `channel_update` says.

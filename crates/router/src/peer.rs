@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use picket_channel::{NodeId, PeerAddress};
+use picket_gossip::PeerProfile;
 
 use crate::Item;
 
@@ -39,6 +40,13 @@ impl Peer {
     pub fn first_ip_address(&self) -> Option<(SocketAddr, bool)> {
         let worked = self.worked.as_ref().and_then(PeerAddress::ip);
         Some((worked.or(self.ip_addresses.first().copied())?, worked.is_some()))
+    }
+
+    /// Takes in what it has announced.
+    pub(crate) fn adopt(&mut self, profile: &PeerProfile) {
+        self.announced_at = profile.timestamp;
+        self.alias.clone_from(&profile.alias);
+        self.set_announced(&profile.addresses);
     }
 
     /// Replaces the addresses that it announced.

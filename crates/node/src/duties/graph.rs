@@ -101,7 +101,7 @@ fn trace_peers(instance: &Arc<Instance>) {
             let Some(found) = found.filter(|it| it.timestamp > known_at) else { continue };
             let profile = PeerProfile::new(found.alias, found.addresses, found.timestamp);
             let owner = workers.directory.shard_of_peer(&peer);
-            workers.tell(owner, move |shard| shard.handle_relayed_profile(peer, &profile));
+            workers.tell(owner, move |shard| shard.handle_profile(peer, &profile));
         }
         sleep(TRACE_EVERY);
     }

@@ -240,7 +240,7 @@ impl Shard {
     }
 
     /// It `is_news` if our update has just been made.
-    fn relist(&mut self, key: ChannelKey, is_news: bool) {
+    pub(super) fn relist(&mut self, key: ChannelKey, is_news: bool) {
         let link = &self.state.links[&key];
         let listing = self.listing(link).map(|it| if is_news { it.into_news() } else { it });
         let change = link.channel.scid().map(|scid| (scid, key, listing));
@@ -331,14 +331,13 @@ impl Shard {
     /// Keeps a peer's update for its own end of a channel with us, and ignores any other.
     pub(super) fn learn_update(&mut self, peer: NodeId, update: &ChannelUpdate) {
         let Some(link) = self.link_named(peer, update.contents.short_channel_id) else { return };
-        let (key, node, last) =
-            (link.channel.key(), self.settings.announcer(), link.peer_update.as_ref());
+        let (key, node) = (link.channel.key(), self.settings.announcer());
+        let last = self.latest_update(key);
         if let Some(update) =
             PeerUpdate::verify(update, &link.channel, node, last, self.now.unix_s())
         {
             let is_first = last.is_none();
-            self.change(Item::PeerUpdate(key, update));
-            self.relist(key, false);
+            self.take_update(key, update);
             // LND loses an update under an alias that comes before it has made its own.
             if is_first {
                 self.tell_peer(key);

@@ -10,7 +10,7 @@ use picket_channel::{Channel, ChannelKey, DecodeError, NodeId};
 use picket_gossip::{Heard, Message, PeerProfile, Revision, Tap};
 
 use super::Shard;
-use crate::{Item, Peer};
+use crate::Item;
 
 /// Gossip gets a slice of a turn this often, however many peers ask for it.
 const INTERVAL: Duration = Duration::from_millis(20);
@@ -54,12 +54,6 @@ impl Audience {
         self.last_served = later.chain(&self.waiting).next().copied();
         self.last_served
     }
-}
-
-fn adopt(known: &mut Peer, profile: &PeerProfile) {
-    known.announced_at = profile.timestamp;
-    known.alias.clone_from(&profile.alias);
-    known.set_announced(&profile.addresses);
 }
 
 impl Shard {
@@ -156,10 +150,10 @@ impl Shard {
 
     fn learn_profile(&mut self, peer: NodeId, announcement: &NodeAnnouncement) {
         let introduction = &self.session(peer).expect("the peer is connected").introduction;
-        let last = self.state.peers.get(&peer).unwrap_or(introduction).announced_at;
+        let last = self.latest_profile(peer).unwrap_or(introduction.announced_at);
         let Some(profile) = PeerProfile::verify(announcement, peer, last) else { return };
-        self.learn_about(peer, |known| adopt(known, &profile));
-        self.keep_connected(peer);
+        self.session_mut(peer).expect("the peer is connected").introduction.adopt(&profile);
+        self.handle_profile(peer, &profile);
         if !self.is_outdated(profile.timestamp) {
             self.stop_asking(peer);
         }
@@ -169,15 +163,6 @@ impl Shard {
     pub fn missing_peers(&self) -> Vec<(NodeId, u32)> {
         let missing = self.state.peers.iter().filter(|(id, _)| self.session(**id).is_none());
         missing.map(|(id, peer)| (*id, peer.announced_at)).collect()
-    }
-
-    /// Takes a verified announcement that others have passed on. A peer that has moved may be
-    /// unable to tell us itself.
-    pub fn handle_relayed_profile(&mut self, peer: NodeId, profile: &PeerProfile) {
-        if self.state.peers.get(&peer).is_some_and(|it| it.announced_at < profile.timestamp) {
-            self.update_peer(peer, |known| adopt(known, profile));
-            self.keep_connected(peer);
-        }
     }
 
     /// Fills the free places among the relays from the peers of these channels.

@@ -85,6 +85,9 @@ impl Shard {
                 return self.answer_violation(peer, key, violation);
             }
         }
+        if matches!(&message, Message::ChannelReady(ready) if self.is_spare_alias(key, ready)) {
+            return;
+        }
         let is_reestablish = matches!(message, Message::Reestablish(_));
         if let Message::Error(error) = &message {
             self.note_error(peer, key, &error.data);

@@ -18,6 +18,7 @@ mod incoming;
 mod keysend;
 mod lost_attempts;
 mod messages;
+mod news;
 mod observing;
 mod onion_messages;
 mod opening;
@@ -119,6 +120,7 @@ pub struct Shard {
     receiving: Receiving,
     keysends: keysend::Waiting,
     announcing: Announcing,
+    news: news::News,
     audience: Audience,
     relaying: Relaying,
     onion_messages: OnionMessages,
@@ -189,6 +191,7 @@ impl Shard {
             receiving: Receiving::default(),
             keysends: Default::default(),
             announcing: Announcing::default(),
+            news: Default::default(),
             audience: Audience::default(),
             relaying: Relaying::default(),
             onion_messages: OnionMessages::default(),
@@ -298,6 +301,7 @@ impl Shard {
             self.fail_expiring();
             self.measure_state();
             self.ration_failures();
+            self.review_news();
             self.review_announcements();
             self.find_readers();
             self.give_up_on_profiles();

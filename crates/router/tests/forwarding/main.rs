@@ -23,6 +23,7 @@ mod known_bugs;
 mod levels;
 mod lost_rulings;
 mod moving;
+mod news;
 mod old_stores;
 mod onion_messages;
 mod open_attacks;

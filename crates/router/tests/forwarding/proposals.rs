@@ -140,7 +140,7 @@ fn a_missing_peer_is_dialled_at_the_newest_address_that_others_pass_on() {
         answer(shard, |shard| shard.handle_disconnected(peer, false));
         let at = |port| PeerAddress::from(SocketAddr::new(LISTENING.ip(), port));
         let mut dials_after = |port, timestamp| {
-            shard.handle_relayed_profile(peer, &PeerProfile::new("".into(), [at(port)], timestamp));
+            shard.handle_profile(peer, &PeerProfile::new("".into(), [at(port)], timestamp));
             shard.finish_turn(|_, _, _| ()).dials
         };
         assert_eq!(dials_after(9002, 20), [(peer, Some(vec![LISTENING.into(), at(9002)]))]);
