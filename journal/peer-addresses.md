@@ -18,8 +18,8 @@ What is kept is the address as it was dialled, so a name and not what it led to.
 
 ## Names
 
-The system's resolver blocks, so 16 threads look names up, and a dial waits for its own lookup only. There is no cache of ours: a
-name is announced because its address changes. Sixteen peers whose name servers are silent can delay other lookups by the resolver's timeout, but no dial of an IP address.
+The system's resolver blocks, so each lookup has a thread, and a dial waits for its own lookup only. There is no cache of ours: a
+name is announced because its address changes. Sixteen threads once served all, and [silent name servers held them up](bugs/upstream-2.md).
 
 SOCKS5 is two exchanges before the handshake, on the same gated socket. A library would have needed a blocking or an async socket of its own, outside the gate.
 It is tested against a mock that answers a byte at a time, and has not met Tor itself.

@@ -122,7 +122,7 @@ impl Shared {
 
     fn sockets_in_use(&self) -> usize {
         let of = |worker: &Worker| worker.sockets.load(Ordering::Relaxed) + worker.arrivals.len();
-        self.workers.iter().map(of).sum()
+        self.workers.iter().map(of).sum::<usize>() + self.resolver.pending()
     }
 
     pub fn ephemeral_key(&self) -> KeyPair {

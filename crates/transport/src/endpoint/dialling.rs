@@ -51,8 +51,13 @@ impl Endpoint {
     }
 
     fn begin_lookup(&mut self, peer: PublicKey, name: SocketAddress) {
-        let lookup = Lookup { peer, name, found: Vec::new() };
-        if !self.shared.resolver.look_up(lookup, self.lookups.0.clone(), self.waker()) {
+        let (answers, waker) = (self.lookups.0.clone(), self.waker());
+        let answer = move |lookup| {
+            if answers.send(lookup).is_ok() {
+                drop(waker.wake());
+            }
+        };
+        if !self.shared.has_spare_socket() || !self.shared.resolver.look_up(peer, name, answer) {
             self.plan.retry(peer, Outcome::Unanswered, Instant::now());
         }
     }
