@@ -12,7 +12,7 @@ use lightning::ln::onion_utils::create_payment_onion;
 use lightning::routing::router::{self, BlindedTail, RouteHop};
 use lightning::types::features::{ChannelFeatures, NodeFeatures};
 use lightning::types::payment::{self, PaymentPreimage, PaymentSecret};
-use lightning::util::ser::{LengthReadable, Writeable};
+use lightning::util::ser::{BigSize, LengthReadable, Writeable};
 use ring::hmac;
 use serde::{Deserialize, Serialize};
 
@@ -79,7 +79,32 @@ pub struct Fault {
     pub data: Vec<u8>,
 }
 
+impl Hop {
+    /// What it takes of an onion to have the node before offer this HTLC.
+    pub fn onion_bytes(&self) -> usize {
+        let expiry = number_bytes(4, self.expiry.0.into());
+        payload_bytes([number_bytes(2, self.amount.0), expiry, field_bytes(6, 8)])
+    }
+}
+
+fn field_bytes(tag: u64, bytes: usize) -> usize {
+    BigSize(tag).serialized_length() + BigSize(bytes as u64).serialized_length() + bytes
+}
+
+fn number_bytes(tag: u64, number: u64) -> usize {
+    field_bytes(tag, size_of::<u64>() - number.leading_zeros() as usize / 8)
+}
+
+/// With its length and its MAC.
+fn payload_bytes(fields: impl IntoIterator<Item = usize>) -> usize {
+    let bytes = fields.into_iter().sum::<usize>();
+    BigSize(bytes as u64).serialized_length() + bytes + 32
+}
+
 impl Path {
+    /// What an onion holds for all its hops.
+    pub const ONION_BYTES: usize = 1_300;
+
     /// The type of the record that gives the payee its preimage.
     pub const KEYSEND: u64 = 5_482_373_484;
 
@@ -96,6 +121,29 @@ impl Path {
     /// The last node.
     pub fn payee(&self) -> Option<NodeId> {
         self.hops.last().map(|hop| hop.node)
+    }
+
+    /// What it takes of an onion to tell the payee of an HTLC, and the nodes of any `blinded` path.
+    pub fn ending_bytes(
+        &self,
+        blinded: Option<&BlindedPath>,
+        amount: Msat,
+        expiry: Height,
+    ) -> usize {
+        let records = self.records.iter().map(|(tag, value)| field_bytes(*tag, value.len()));
+        let htlc = number_bytes(2, amount.0) + number_bytes(4, expiry.0.into());
+        let last = htlc + records.sum::<usize>();
+        let Some(hops) = blinded.map(BlindedPath::hops) else {
+            let secret = self.secret.map(|it| it.len() + number_bytes(8, self.total.0));
+            let metadata = self.metadata.as_ref().map(|it| field_bytes(16, it.len()));
+            return payload_bytes([Some(last), secret, metadata].into_iter().flatten());
+        };
+        let of_hop = |(index, (_, data)): (usize, &(NodeId, Vec<u8>))| {
+            let key = (index == 0).then(|| field_bytes(12, 33));
+            let last = (index + 1 == hops.len()).then(|| last + number_bytes(18, self.total.0));
+            payload_bytes([Some(field_bytes(10, data.len())), key, last].into_iter().flatten())
+        };
+        hops.iter().enumerate().map(of_hop).sum()
     }
 
     fn check(&self, is_blinded: bool) -> Result<(), &'static str> {
@@ -351,6 +399,34 @@ mod tests {
             assert_eq!(sealed.read(&failure).from, None);
             let Fault { from, code, .. } = sealed.read_attributed(&failure, &received);
             assert_eq!((from, code), ((garbler > 0).then_some(garbler), 0));
+        }
+    }
+
+    #[test]
+    fn the_bytes_that_a_route_takes_are_those_at_which_its_onion_is_full() {
+        let blinded = |nodes: u8| {
+            let hop = |n| [&Keys::from_seed(&[n; 32]).node_id().0[..], &[60], &[0; 60]].concat();
+            let hops = Vec::from_iter((1..=nodes).flat_map(hop));
+            BlindedPath::read(&[&[0; 28][..], &path(1).hops[0].node.0, &[nodes], &hops].concat())
+        };
+        for (blinded, is_bare) in [(0, true), (0, false), (1, true), (3, false)]
+            .map(|(nodes, is_bare)| (blinded(nodes), is_bare))
+        {
+            let (mut path, blinded) = (path(3), blinded.as_ref());
+            path.hops[0].amount = Msat(1 << 40);
+            if !is_bare {
+                (path.secret, path.metadata) = (Some([1; 32]), Some(vec![1; 20]));
+                path.records.push((Path::KEYSEND, vec![1; 32]));
+            }
+            path.records.insert(0, (70_000, Vec::new()));
+            let (Hop { amount, expiry, .. }, relays) = (path.hops[2], 2 - blinded.iter().len());
+            let relaying = path.hops[1..=relays].iter().map(Hop::onion_bytes).sum::<usize>();
+            while relaying + path.ending_bytes(blinded, amount, expiry) < Path::ONION_BYTES {
+                path.records[0].1.push(0);
+            }
+            assert!(path.seal_to(blinded, PaymentHash([0; 32]), [1; 32]).is_ok());
+            path.records[0].1.push(0);
+            assert!(path.seal_to(blinded, PaymentHash([0; 32]), [1; 32]).is_err());
         }
     }
 

@@ -26,5 +26,5 @@ pub use network::Network;
 pub use picket_gossip::{Edition, Order, Tap};
 pub use policy::Policy;
 pub use scores::{Mark, PairHistory};
-pub use search::{Edge, Query, Route};
+pub use search::{Edge, Ending, Query, Route};
 pub use syncer::{Peers, Syncer};

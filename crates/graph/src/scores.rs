@@ -89,6 +89,8 @@ pub(crate) struct Scores {
     /// The channels of each pair that have just been called unusable, and when, unless the pair has
     /// since failed as a whole.
     unusable: HashMap<[NodeId; 2], HashMap<ShortChannelId, Duration>>,
+    /// The nodes that have just said that they forward nothing, and when.
+    down: HashMap<NodeId, Duration>,
     /// What our own channels have just refused. It says nothing of others to the same peer.
     refusals: HashMap<ShortChannelId, Mark>,
     /// Terms that senders have signed in failures.
@@ -125,6 +127,7 @@ impl Scores {
             prior: Vec::new(),
             pairs: HashMap::new(),
             unusable: HashMap::new(),
+            down: HashMap::new(),
             refusals: HashMap::new(),
             amendments: HashMap::new(),
             inbound_fees: HashMap::new(),
@@ -141,6 +144,7 @@ impl Scores {
     pub fn advance(&mut self, now: Duration) {
         self.now = now;
         self.refusals.retain(|_, mark| now.abs_diff(mark.at) < SHUN_OWN_FOR);
+        self.down.retain(|_, at| now.abs_diff(*at) < SHUN_FOR);
         self.unusable.retain(|_, channels| {
             channels.retain(|_, at| now.abs_diff(*at) < SHUN_FOR);
             !channels.is_empty()
@@ -156,7 +160,8 @@ impl Scores {
         self.pairs.iter().map(|(pair, history)| (*pair, *history))
     }
 
-    /// Whether as much has just failed between these nodes, or on this channel of ours.
+    /// Whether as much has just failed between these nodes, at the sender as a whole, or on this
+    /// channel of ours.
     pub fn shuns(
         &self,
         scid: ShortChannelId,
@@ -172,6 +177,7 @@ impl Scores {
         };
         let failure = failure.filter(|it| !is_of_others(it));
         failure.is_some_and(|it| amount >= it.amount && self.now.abs_diff(it.at) < span)
+            || !is_own && self.down.contains_key(&pair[0])
             || !is_own && self.unusable.get(&pair).is_some_and(|it| it.contains_key(&scid))
             || is_own && self.refusals.get(&scid).is_some_and(|it| amount >= it.amount)
     }
@@ -261,6 +267,7 @@ impl Scores {
                 Some((Some(at), code))
                     if at == index + 1 && at < hops.len() && code & NODE != 0 =>
                 {
+                    self.down.insert(hop.node, self.now);
                     // The fault is the node's, and our own channel to it has other uses.
                     if index == 0 { Outcome::Passed } else { Outcome::Failed(Msat::ZERO) }
                 }
@@ -290,6 +297,7 @@ impl Scores {
             // LDK takes this for the most that may pass.
             amount.saturating_sub(Msat(1))
         } else {
+            self.down.remove(&from);
             history.success = Some(Mark { at, amount: hop.amount });
             history.failure.take_if(|failure| failure.amount <= hop.amount);
             hop.amount

@@ -1,18 +1,17 @@
 //! Finding a route: Dijkstra's search from the payee back to the payer, since each node's fee
 //! depends on what it must pass on. The two may be the same node.
 
+use std::cell::Cell;
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, HashMap, HashSet};
 
-use picket_channel::Hop;
 use picket_channel::{Height, Msat, NodeId, ShortChannelId};
+use picket_channel::{Hop, Path};
 
 use crate::policy::with_fees;
 use crate::scores::Scores;
 use crate::{Graph, Policy};
 
-/// As many as always fit in an onion.
-const MAX_HOPS: usize = 20;
 // LDK's default prices, as a fixed part in msat and a share of the amount: of each hop, and of
 // making success ten times less likely.
 const PER_HOP: (f64, f64) = (1_024.0, 0.000_122);
@@ -52,9 +51,8 @@ pub struct Query {
     pub fee_limit: Msat,
     /// Channels beyond the graph's.
     pub edges: Vec<Edge>,
-    /// Whether the edges to the target are blinded paths. Their first nodes take the payee's word
-    /// for their fees, so no inbound discount counts there.
-    pub is_blinded: bool,
+    /// What the onion must hold beside the hops.
+    pub ending: Ending,
     /// If not empty, the channels by which the route may leave.
     pub first_hops: HashSet<ShortChannelId>,
     /// The node before the payee, if it is prescribed.
@@ -65,6 +63,16 @@ pub struct Query {
     pub ignored_pairs: HashSet<[NodeId; 2]>,
     /// Whether to go by what earlier attempts have shown.
     pub uses_history: bool,
+}
+
+/// The end of a route, with its [size](Path::ending_bytes).
+#[derive(Clone, Debug)]
+pub enum Ending {
+    /// The target is the payee.
+    Plain(usize),
+    /// The edges to the target are these blinded paths. Their first nodes take the payee's word for
+    /// their fees, so no inbound discount counts there.
+    Blinded(HashMap<ShortChannelId, usize>),
 }
 
 /// A way to pay.
@@ -87,13 +95,20 @@ impl Query {
             max_expiry: Height(u32::MAX),
             fee_limit: Msat(u64::MAX),
             edges: Vec::new(),
-            is_blinded: false,
+            ending: Ending::Plain(0),
             first_hops: HashSet::new(),
             last_hop: None,
             ignored_nodes: HashSet::new(),
             ignored_pairs: HashSet::new(),
             uses_history: true,
         }
+        .ending_in(&Path::default())
+    }
+
+    /// Leaves room in the onion for what `path` tells the payee.
+    pub fn ending_in(self, path: &Path) -> Self {
+        let ending = Ending::Plain(path.ending_bytes(None, self.amount, self.final_expiry));
+        Self { ending, ..self }
     }
 }
 
@@ -102,6 +117,8 @@ pub(crate) struct Search<'a> {
     scores: &'a Scores,
     query: &'a Query,
     edges_to: HashMap<NodeId, Vec<&'a Edge>>,
+    /// Whether a way has been given up for the onion's size alone.
+    has_overflowed: Cell<bool>,
 }
 
 /// A way into a node.
@@ -123,6 +140,8 @@ struct Tail {
     /// Of the HTLC that `node` must be sent.
     expiry: Height,
     hops: usize,
+    /// What it takes of the onion.
+    bytes: usize,
     /// The channel by which a loop comes back, unless the query names those that it may leave by.
     home: Option<ShortChannelId>,
     chance: f64,
@@ -136,21 +155,24 @@ impl<'a> Search<'a> {
     pub fn new(graph: &'a Graph, scores: &'a Scores, query: &'a Query) -> Self {
         let mut edges_to = HashMap::<_, Vec<_>>::new();
         query.edges.iter().for_each(|edge| edges_to.entry(edge.pair[1]).or_default().push(edge));
-        Self { graph, scores, query, edges_to }
+        Self { graph, scores, query, edges_to, has_overflowed: Cell::new(false) }
     }
 
     /// The likeliest way from a node may cost too much where a cheaper one would do. So if the
-    /// search fails, it is repeated by fees alone.
+    /// search fails, it is repeated by fees alone. The cheapest may in turn be too long for the onion.
     pub fn best(&self) -> Option<Route> {
-        self.cheapest(1.0).or_else(|| self.cheapest(0.0))
+        let by_length = || self.has_overflowed.get().then(|| self.cheapest(0.0, true))?;
+        self.cheapest(1.0, false).or_else(|| self.cheapest(0.0, false)).or_else(by_length)
     }
 
-    fn cheapest(&self, penalty_weight: f64) -> Option<Route> {
+    /// If it `keeps_shorter` ways, it also goes on from a node by each that is dearer and shorter.
+    fn cheapest(&self, penalty_weight: f64, keeps_shorter: bool) -> Option<Route> {
+        let length = |tail: &Tail| if keeps_shorter { tail.bytes } else { 0 };
         let Query { source, target, .. } = *self.query;
         let mut tails = vec![self.arrival()];
         let mut queue = BinaryHeap::from([Reverse((0, 0))]);
-        // The least cost so far from each node, or zero once it is final.
-        let mut costs = HashMap::new();
+        // The least cost so far from each node at each length, and the length of its last final way.
+        let (mut costs, mut finals) = (HashMap::new(), HashMap::new());
         // A loop keeps two ways from each node, since it may not leave by the best one's home.
         let mut homes = HashMap::<_, usize>::new();
         let mut discounts = HashMap::new();
@@ -159,14 +181,20 @@ impl<'a> Search<'a> {
             if index > 0 && tail.node == source {
                 return Some(route(&tails, index));
             }
-            if index > 0 && costs.insert((tail.node, tail.home, tail.is_hopeful), 0) == Some(0) {
-                continue;
+            if index > 0 {
+                let last = finals.entry((tail.node, tail.home, tail.is_hopeful));
+                let last = last.or_insert(usize::MAX);
+                if *last <= length(&tail) {
+                    continue;
+                }
+                *last = length(&tail);
             }
-            if tail.home.is_some()
-                && *homes.entry((tail.node, tail.is_hopeful)).and_modify(|n| *n += 1).or_insert(1)
-                    > 2
-            {
-                continue;
+            if tail.home.is_some() {
+                let kept = homes.entry((tail.node, tail.is_hopeful, length(&tail))).or_default();
+                *kept += 1;
+                if *kept > 2 {
+                    continue;
+                }
             }
             for way in self.ways_into(tail.node) {
                 let from = way.edge.pair[0];
@@ -175,9 +203,8 @@ impl<'a> Search<'a> {
                 for is_hopeful in
                     [false, true].into_iter().take(1 + usize::from(discount != (0, 0)))
                 {
-                    let known =
-                        costs.get(&(from, tail.home, is_hopeful)).copied().unwrap_or(u64::MAX);
-                    if known == 0
+                    let place = (from, tail.home, is_hopeful);
+                    if finals.get(&place).is_some_and(|last| *last <= length(&tail))
                         || from == target && from != source
                         || discount != (0, 0) && steps(&tails, index).any(|hop| hop.node == from)
                     {
@@ -187,8 +214,10 @@ impl<'a> Search<'a> {
                     let inbound = if is_hopeful { discount } else { (0, 0) };
                     let total = with_fees(longer.amount, longer.fee, inbound).0;
                     let cost = total.saturating_add((penalty_weight * longer.penalty) as u64);
-                    if cost < known {
-                        costs.insert((from, longer.home, is_hopeful), cost);
+                    let known = costs.entry((from, longer.home, is_hopeful, length(&longer)));
+                    let known = known.or_insert(u64::MAX);
+                    if cost < *known {
+                        *known = cost;
                         queue.push(Reverse((cost, tails.len())));
                         tails.push(Tail { is_hopeful, ..longer });
                     }
@@ -226,6 +255,7 @@ impl<'a> Search<'a> {
             fee: Msat::ZERO,
             expiry,
             hops: 0,
+            bytes: 0,
             home: None,
             chance: 1.0,
             penalty: 0.0,
@@ -252,7 +282,8 @@ impl<'a> Search<'a> {
         let (query, Edge { pair: pair @ [from, to], scid, policy, inbound }) =
             (self.query, way.edge);
         let (is_first, is_last) = (from == query.source, tail.next.is_none());
-        let inbound = if query.is_blinded && tail.hops == 1 { (0, 0) } else { inbound };
+        let begins_blinded = matches!(query.ending, Ending::Blinded(_)) && tail.hops == 1;
+        let inbound = if begins_blinded { (0, 0) } else { inbound };
         let amount = if is_last { tail.amount } else { with_fees(tail.amount, tail.fee, inbound) };
         let (fee, delta) = match is_first {
             true => (Msat::ZERO, 0),
@@ -265,7 +296,6 @@ impl<'a> Search<'a> {
             // Not yet with `fee`, which the sender's inbound discount may cancel.
             && amount - query.amount <= query.fee_limit
             && expiry <= query.max_expiry
-            && tail.hops < MAX_HOPS
             && tail.next.is_none_or(|(next, _)| next.scid != scid)
             && (!is_last || query.last_hop.is_none_or(|last| last == from))
             // A loop may not come back by a channel that it is to leave by.
@@ -275,6 +305,17 @@ impl<'a> Search<'a> {
             && !query.ignored_pairs.contains(&pair)
             && !(query.uses_history && self.scores.shuns(scid, pair, amount, is_first));
         if !is_allowed {
+            return None;
+        }
+        let hop = Hop { node: to, scid, amount, expiry: tail.expiry };
+        let told = if is_first { 0 } else { hop.onion_bytes() };
+        let bytes = match &query.ending {
+            _ if !is_last => tail.bytes + told,
+            Ending::Plain(payees) => payees + told,
+            Ending::Blinded(paths) => *paths.get(&scid)?,
+        };
+        if bytes > Path::ONION_BYTES {
+            self.has_overflowed.set(true);
             return None;
         }
         let chance = way.capacity.map_or(1.0, |capacity| match query.uses_history {
@@ -287,11 +328,12 @@ impl<'a> Search<'a> {
             + PER_BLOCK * f64::from(delta) * amount.0 as f64;
         (chance > 0.0).then_some(Tail {
             node: from,
-            next: Some((Hop { node: to, scid, amount, expiry: tail.expiry }, index)),
+            next: Some((hop, index)),
             amount,
             fee,
             expiry,
             hops: tail.hops + 1,
+            bytes,
             home: tail.home.or(is_open_loop.then_some(scid)),
             chance: tail.chance * chance,
             penalty: tail.penalty + penalty,

@@ -4,7 +4,7 @@
 //! id is its place in the invoice, so an attempt is stored like any other.
 
 use picket_channel::{BlindedPath, Msat, NodeId, Path, Point, ShortChannelId};
-use picket_graph::{Edge, Policy};
+use picket_graph::{Edge, Ending, Policy, Query};
 use tonic::Status;
 
 use crate::Payments;
@@ -55,6 +55,17 @@ impl BlindedPaths {
             };
             Edge { pair: [path.introduction(), Self::END], scid: *scid, policy, inbound: (0, 0) }
         })
+    }
+
+    /// Has `query` leave room in the onion for these paths, if there are any, and for what the payee
+    /// is `told`.
+    pub fn end(&self, query: Query, told: &Path) -> Query {
+        if self.is_empty() {
+            return query.ending_in(told);
+        }
+        let bytes = |path| told.ending_bytes(Some(path), query.amount, query.final_expiry);
+        let paths = self.0.iter().map(|(scid, path)| (*scid, bytes(path))).collect();
+        Query { ending: Ending::Blinded(paths), ..query }
     }
 
     /// The one that a route ends in.

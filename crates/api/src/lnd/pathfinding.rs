@@ -332,9 +332,12 @@ fn find_route(
         ends.sort_by(|a, b| if edge.direction_reverse { b.cmp(a) } else { a.cmp(b) });
         query.ignored_pairs.insert(ends);
     }
-    let found = network.find_route(&query, now()).ok_or(Status::unknown(NO_ROUTE))?;
     let records = records(request.dest_custom_records.clone());
-    let path = Path { hops: onion_hops(view, &found), total: amount, records, ..Path::default() };
+    let ending = Path { total: amount, records, ..Path::default() };
+    // Its caller may add an invoice's secret.
+    let query = query.ending_in(&Path { secret: Some([0; 32]), ..ending.clone() });
+    let found = network.find_route(&query, now()).ok_or(Status::unknown(NO_ROUTE))?;
+    let path = Path { hops: onion_hops(view, &found), ..ending };
     let routes = vec![described(&path, view, network)];
     Ok(QueryRoutesResponse { routes, success_prob: found.chance })
 }

@@ -241,6 +241,9 @@ impl Plan {
             metadata,
             records: pathfinding::records(request.dest_custom_records),
         };
+        if blinded.is_empty() && ending.ending_bytes(None, Msat(1), Height(1)) > Path::ONION_BYTES {
+            return Err(invalid("the records and the metadata do not fit in an onion"));
+        }
         let max_parts = if request.max_parts == 0 { PARTS } else { request.max_parts };
         let max_parts = if may_split { max_parts as usize } else { 1 };
         let largest_part = Some(Msat(request.max_shard_size_msat)).filter(|it| it.0 > 0);
@@ -482,9 +485,9 @@ impl Plan {
         amount: Msat,
         is_usable: fn(Stage) -> bool,
     ) -> Query {
-        let mut query = self.wish.query_over(view, amount, others, is_usable);
+        let query = self.wish.query_over(view, amount, others, is_usable);
+        let mut query = self.blinded.end(query, &self.ending);
         query.fee_limit = self.fee_limit.saturating_sub(others.iter().map(Path::fee).sum());
-        query.is_blinded = !self.blinded.is_empty();
         // Parts on one channel may have to wait for each other's room.
         query
             .edges

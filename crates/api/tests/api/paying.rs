@@ -569,3 +569,34 @@ fn the_balance_with_which_a_channel_moved_in_is_not_shown_as_pushed() {
     let listed = cluster.wait(cluster.lnd(0).list_channels(request)).unwrap().channels;
     assert_eq!(Vec::from_iter(listed.iter().map(|it| it.push_amount_sat)), [7, 0]);
 }
+
+/// The first peer's way is free and has six hops. The second's costs 20 sat, and has two.
+#[test]
+fn a_payment_with_a_long_message_takes_a_route_that_leaves_room_for_it() {
+    use picket_api::proto::lnrpc::{HopHint, RouteHint};
+    let hint = |nodes: &[u8], fee_base_msat| {
+        let hop = |node: &u8| HopHint {
+            node_id: node_id(*node).to_string(),
+            chan_id: (*node).into(),
+            fee_base_msat,
+            ..Default::default()
+        };
+        RouteHint { hop_hints: nodes.iter().map(hop).collect() }
+    };
+    let request = |bytes| SendPaymentRequest {
+        dest: node_id(20).0.to_vec(),
+        route_hints: vec![hint(&[1, 11, 12, 13, 14], 0), hint(&[2], 20_000)],
+        dest_custom_records: [(70_000, vec![0; bytes])].into(),
+        fee_limit_sat: 100,
+        ..request(1_000)
+    };
+    let cluster = Cluster::start(&[Stage::Active; 2]);
+    cluster.world.lock().till.network = Some(|_, _| PAID);
+    for (sent, bytes, hops) in [(0, 10, 6), (1, 1_000, 2)] {
+        start(&cluster, request(bytes));
+        assert_eq!(attempts(&cluster, sent + 1)[sent].1.hops.len(), hops);
+    }
+    let mut router = RouterClient::new(cluster.connect(0, cluster.admin_token()));
+    let refusal = cluster.wait(router.send_payment_v2(request(1_300))).unwrap_err();
+    assert!(refusal.message().contains("do not fit in an onion"), "{refusal}");
+}

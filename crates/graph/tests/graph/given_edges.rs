@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use lightning::util::ser::Writeable;
-use picket_channel::{Fault, Height, Msat};
-use picket_graph::{Edge, Policy, Query};
+use picket_channel::{Fault, Height, Msat, Path, PaymentHash};
+use picket_graph::{Edge, Ending, Policy, Query};
 
 use crate::fixture::*;
 
@@ -42,7 +42,8 @@ fn an_inbound_discount_brings_a_route_within_the_fee_limit() {
 #[test]
 fn no_inbound_discount_is_taken_where_a_blinded_path_begins() {
     let discounted = Edge { inbound: (-950, 0), ..edge(0, [US, 1], 0) };
-    let query = Query { is_blinded: true, ..query(2, [discounted, edge(1, [1, 2], 1_000)]) };
+    let ending = Ending::Blinded([(scid(1), 200)].into());
+    let query = Query { ending, ..query(2, [discounted, edge(1, [1, 2], 1_000)]) };
     let route = Instance::new().network.find_route(&query, now()).unwrap();
     assert_eq!(route.hops[0].amount - AMOUNT, Msat(1_000));
 }
@@ -160,4 +161,54 @@ fn a_closed_channel_of_other_nodes_hides_no_other_of_theirs_until_several_have_f
         instance.network.learn(&route.hops, &Err(unknown_next_peer), now);
     }
     assert_eq!(tried, [1, 2, 3, 4].map(scid));
+}
+
+#[test]
+fn a_node_that_says_that_it_is_down_is_not_routed_through_for_a_minute_but_can_be_paid() {
+    for (down, place) in [(1, 1), (4, 2)] {
+        let (instance, now) = (Instance::new(), now());
+        let mut query = query(2, [edge(0, [US, 3], 0), edge(1, [3, 2], 200_000)]);
+        query.edges.extend([edge(2, [US, 1], 0), edge(3, [1, 4], 0), edge(4, [3, 4], 0)]);
+        query.edges.extend((10..20).flat_map(|n| [edge(n, [down, n], 0), edge(10 + n, [n, 2], 0)]));
+        let find = |query: &Query, now| instance.network.find_route(query, now).unwrap().hops;
+        let first = find(&query, now);
+        assert_eq!(first[place - 1].node, id(down));
+        let temporary_node_failure = Fault { from: Some(place), code: 0x2002, data: Vec::new() };
+        instance.network.learn(&first, &Err(temporary_node_failure), now);
+        assert_eq!(Vec::from_iter(find(&query, now).iter().map(|it| it.node)), [3, 2].map(id));
+        assert_eq!(find(&Query { target: id(down), ..query.clone() }, now).len(), place);
+        assert_eq!(find(&query, now + Duration::from_secs(60)).len(), first.len());
+    }
+}
+
+/// From node 3 the payee is five hops away for nothing, two for 50 sat, and one for 90.
+#[test]
+fn a_large_record_takes_the_cheapest_route_that_fits_its_onion() {
+    let mut query = query(2, [edge(0, [US, 1], 0), edge(1, [1, 3], 0)]);
+    let free = [3, 4, 5, 6, 7, 2];
+    query.edges.extend(free.windows(2).map(|it| edge(10 + it[0], [it[0], it[1]], 0)));
+    query.edges.extend([edge(2, [3, 8], 50_000), edge(3, [8, 2], 0), edge(4, [3, 2], 90_000)]);
+    for (bytes, fee_limit, hops) in [
+        (900, u64::MAX, Some(7)),
+        (950, u64::MAX, Some(4)),
+        (950, 50_000, Some(4)),
+        (1_100, u64::MAX, Some(3)),
+        (1_100, 50_000, None),
+        (1_200, u64::MAX, None),
+    ] {
+        let mut path = Path { records: vec![(70_000, vec![0; bytes])], ..Path::default() };
+        let query = Query { fee_limit: Msat(fee_limit), ..query.clone() }.ending_in(&path);
+        let found = Instance::new().network.find_route(&query, now()).map(|it| it.hops);
+        assert_eq!(found.as_ref().map(Vec::len), hops, "{bytes} bytes for {fee_limit} msat");
+        (path.hops, path.total) = (found.unwrap_or_default(), AMOUNT);
+        assert_eq!(path.seal(PaymentHash([0; 32]), [1; 32]).is_ok(), hops.is_some());
+    }
+}
+
+#[test]
+fn a_blinded_path_that_does_not_fit_the_onion_gives_way_to_a_dearer_one() {
+    let mut query = query(2, [edge(0, [US, 1], 0), edge(1, [1, 2], 0)]);
+    query.edges.push(edge(2, [1, 2], 5_000));
+    query.ending = Ending::Blinded([(scid(1), 1_301), (scid(2), 1_300)].into());
+    assert_eq!(Instance::new().network.find_route(&query, now()).unwrap().hops[1].scid, scid(2));
 }
