@@ -16,6 +16,7 @@ mod crashes;
 mod dispatch;
 mod entry;
 pub mod funding;
+mod funds;
 mod input;
 mod instance;
 mod lane;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::{Address, Amount, BlockHash, FeeRate, OutPoint, TxOut, Txid};
-use picket_chain::{Balance, Close, Estimate, OwnAddress, Sweep};
+use picket_chain::{Close, Estimate, Funds, OwnAddress, Sweep};
 use picket_channel::{ChannelKey, Height, HtlcId, NodeId, PeerAddress, ShortChannelId};
 use picket_config::HostId;
 use picket_format::Level;
@@ -124,7 +124,7 @@ pub trait Node: Send + Sync {
     /// The fees that forwards have earned since `unix_ms`.
     fn earned_msat(&self, unix_ms: u64) -> Result<u64, Failure>;
     /// The on-chain balance, and the reserve that it must cover.
-    fn wallet(&self) -> Result<(Balance, Amount), Failure>;
+    fn wallet(&self) -> Result<(Funds, Amount), Failure>;
     /// The node's own invoices and payments. It never blocks.
     fn payments(&self) -> Arc<dyn crate::Payments>;
     /// The books, the record of actions and the failed forwards.

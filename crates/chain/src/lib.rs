@@ -35,7 +35,7 @@ pub use node::{Breaches, Handle, Needs, Node, PartlyRetired, Retired};
 pub use outside::{Handed, Offer, Outside, Ticket};
 pub use pulse::Pulse;
 pub use retired::retired_htlcs;
-pub use service::{Found, Lease, Options, Service, check_rate};
+pub use service::{Found, Funds, Lease, Options, Service, check_rate};
 pub use source::{ChainInfo, Landmark, Rpc, Scout, addresses, probe};
 pub use state::{Balance, Close, State};
 pub use wallet::{Addresses, descriptors, first_keys};

@@ -65,7 +65,7 @@ pub struct State {
 /// The wallet's money.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Balance {
-    /// In confirmed coins that are free to spend.
+    /// In confirmed coins that no transaction of ours spends. A PSBT may hold some.
     pub confirmed: Amount,
     /// In confirmed coins that an unconfirmed transaction of ours spends.
     pub reserved: Amount,

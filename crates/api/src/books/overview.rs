@@ -11,7 +11,8 @@ use tokio::sync::Mutex;
 use super::{Accounts, failures};
 use crate::Failure;
 use crate::active::Active;
-use crate::lnd::{channel_balance, earned_sat};
+use crate::funds::InChannels;
+use crate::lnd::{channel_balance, earned_sat, pending_channels, wallet_balance};
 use crate::model::{Stage, View};
 use crate::proto::lnrpc::Amount;
 use crate::proto::picket::overview::{Earnings, OnChain};
@@ -37,12 +38,17 @@ impl KeptOverview {
         }
         let view = active.view().await?;
         let keep_for = KEEP_AT_LEAST.max(KEEP_PER_CHANNEL * view.snapshot.channels.len() as u32);
-        let (earnings, on_chain, rest) = tokio::join!(
+        let (earnings, on_chain, liquidity, rest) = tokio::join!(
             earnings(active),
             on_chain(active),
-            active.read(move |node| Ok(from_memory(node.accounts(), &view)))
+            liquidity(active, &view),
+            active.read({
+                let view = view.clone();
+                move |node| Ok(from_memory(node.accounts(), &view))
+            })
         );
-        let overview = Overview { earnings: Some(earnings), on_chain: Some(on_chain?), ..rest? };
+        let (earnings, on_chain) = (Some(earnings), Some(on_chain?));
+        let overview = Overview { earnings, on_chain, liquidity: Some(liquidity?), ..rest? };
         *kept = Some((overview.clone(), Instant::now() + keep_for));
         Ok(overview)
     }
@@ -59,10 +65,12 @@ async fn earnings(active: &Active) -> Earnings {
 }
 
 async fn on_chain(active: &Active) -> Result<OnChain, Failure> {
-    match active.read(|node| node.wallet()).await {
-        Ok((balance, reserve)) => Ok(OnChain::Wallet(WalletCover {
-            confirmed_sat: balance.confirmed.to_sat(),
-            reserve_sat: reserve.to_sat(),
+    match wallet_balance(active).await {
+        Ok(wallet) => Ok(OnChain::Wallet(WalletCover {
+            confirmed_sat: wallet.confirmed_balance.unsigned_abs(),
+            unconfirmed_sat: wallet.unconfirmed_balance.unsigned_abs(),
+            leased_sat: wallet.locked_balance.unsigned_abs(),
+            reserve_sat: wallet.reserved_balance_anchor_chan.unsigned_abs(),
         })),
         Err(Failure::Refused(reason)) => Ok(OnChain::WalletError(reason)),
         Err(failure) => Err(failure),
@@ -84,7 +92,6 @@ fn from_memory(accounts: &dyn Accounts, view: &View) -> Overview {
     all.rows.sort_by_key(|row| Reverse(row.count));
     Overview {
         at_unix_ms,
-        liquidity: Some(liquidity(view)),
         failures_since_unix_ms: all.kept_since_unix_ms.unwrap_or(since),
         failures: all.rows,
         costliest,
@@ -92,10 +99,17 @@ fn from_memory(accounts: &dyn Accounts, view: &View) -> Overview {
     }
 }
 
-fn liquidity(view: &View) -> Liquidity {
+async fn liquidity(active: &Active, view: &View) -> Result<Liquidity, Failure> {
     let (balance, sat) = (channel_balance(view), |it: Option<Amount>| it.unwrap_or_default().sat);
+    let pending = pending_channels(active, view).await?;
+    // The coins cannot be listed until a chain source has been reached.
+    let sweeping = active.read(|node| Ok(node.accounts().purse()?.sweeping())).await;
+    let ours = InChannels::of(&balance, &pending, sweeping.unwrap_or_default().to_sat());
     let mut sums = Liquidity {
-        local_sat: sat(balance.local_balance),
+        local_sat: ours.open,
+        opening_sat: ours.opening,
+        closing_sat: ours.closing,
+        closing_channels: ours.closes,
         remote_sat: sat(balance.remote_balance),
         in_flight_sat: sat(balance.unsettled_local_balance) + sat(balance.unsettled_remote_balance),
         ..Default::default()
@@ -113,5 +127,5 @@ fn liquidity(view: &View) -> Liquidity {
             sums.balanced_channels += 1;
         }
     }
-    sums
+    Ok(sums)
 }

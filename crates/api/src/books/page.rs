@@ -3,12 +3,15 @@
 use std::collections::HashSet;
 use std::ops::RangeInclusive;
 
+use bitcoin::Txid;
+use bitcoin::hashes::Hash;
 use picket_history::{Block, Transaction};
 
 /// The transactions within some heights, after so many, and up to a limit.
 #[derive(Clone)]
 pub struct TransactionPage {
     heights: RangeInclusive<u32>,
+    only: Option<Txid>,
     skip: usize,
     room: usize,
     /// The unconfirmed transactions that no block has had.
@@ -24,7 +27,13 @@ impl TransactionPage {
         unconfirmed: &[Transaction],
     ) -> Self {
         let unseen = unconfirmed.iter().map(|tx| tx.raw.clone()).collect();
-        Self { heights, skip: skip as usize, room: limit as usize, unseen, blocks: Vec::new() }
+        let (skip, room) = (skip as usize, limit as usize);
+        Self { heights, only: None, skip, room, unseen, blocks: Vec::new() }
+    }
+
+    /// Leaves out all but this transaction, if one is given.
+    pub(crate) fn with_only(self, only: Option<Txid>) -> Self {
+        Self { only, ..self }
     }
 
     /// Takes in the next block.
@@ -44,10 +53,12 @@ impl TransactionPage {
         (self.blocks, unconfirmed)
     }
 
-    fn part_of(&mut self, all: Vec<Transaction>, height: u32) -> Vec<Transaction> {
+    fn part_of(&mut self, mut all: Vec<Transaction>, height: u32) -> Vec<Transaction> {
         if !self.heights.contains(&height) {
             return Vec::new();
         }
+        // They are kept without their witnesses.
+        all.retain(|tx| self.only.is_none_or(|only| Txid::hash(&tx.raw) == only));
         let skipped = self.skip.min(all.len());
         let part = Vec::from_iter(all.into_iter().skip(skipped).take(self.room));
         (self.skip, self.room) = (self.skip - skipped, self.room - part.len());

@@ -9,6 +9,7 @@ use picket_onchain::{Feerates, reserve};
 use super::output::{Printer, row};
 use super::session::Session;
 use crate::access::Access;
+use crate::funds::InChannels;
 use crate::proto::lnrpc::*;
 use crate::proto::picket::{BumpRequest, CoinQuery, Empty, FeesRequest, WithdrawRequest};
 use crate::proto::walletrpc::EstimateFeeRequest;
@@ -180,20 +181,20 @@ impl Wallet {
                 let wallet =
                     session.lnd.wallet_balance(WalletBalanceRequest::default()).await?.into_inner();
                 let channels = session.lnd.channel_balance(ChannelBalanceRequest {}).await?;
-                let channels = channels.into_inner();
                 let pending =
                     session.lnd.pending_channels(PendingChannelsRequest::default()).await?;
-                // As in LND, an unconfirmed sweep is both in the wallet's balance and in limbo. The
-                // coins cannot be listed until a chain source has been reached.
+                // The coins cannot be listed until a chain source has been reached.
                 let coins = session.books.list_coins(CoinQuery {}).await;
-                let sweeping_sat = coins.map_or(0, |coins| coins.into_inner().sweeping_sat as i64);
+                let sweeping_sat = coins.map_or(0, |coins| coins.into_inner().sweeping_sat);
+                let channels = InChannels::of(channels.get_ref(), pending.get_ref(), sweeping_sat);
                 let row = row![
                     wallet.confirmed_balance,
                     wallet.unconfirmed_balance,
-                    channels.balance,
-                    channels.pending_open_balance,
-                    (pending.into_inner().total_limbo_balance - sweeping_sat).max(0),
-                    wallet.reserved_balance_anchor_chan
+                    channels.open,
+                    channels.opening,
+                    channels.closing,
+                    wallet.reserved_balance_anchor_chan,
+                    wallet.locked_balance
                 ];
                 let columns = [
                     "confirmed_sat",
@@ -202,6 +203,7 @@ impl Wallet {
                     "opening_sat",
                     "closing_sat",
                     "reserve_sat",
+                    "leased_sat",
                 ];
                 printer.print(columns, [row])
             }

@@ -10,15 +10,33 @@ use picket_onchain::deadlines::FORGET;
 
 use super::channels::{IN_DOUBT, commit_fee, commit_weight};
 use super::{sat, whole_sat};
+use crate::Failure;
+use crate::active::Active;
 use crate::model::{self, Stage, View};
 use crate::proto::lnrpc::*;
+
+/// Those of the view's channels that are opening or have closed.
+pub async fn pending_channels(
+    active: &Active,
+    view: &View,
+) -> Result<PendingChannelsResponse, Failure> {
+    let closes = match closed_keys(view) {
+        none if none.is_empty() => Default::default(),
+        keys => active.read(|node| node.closes_of(keys)).await?,
+    };
+    let htlcs = match with_htlcs(view) {
+        none if none.is_empty() => Default::default(),
+        keys => active.read(|node| node.htlc_outputs(keys)).await?,
+    };
+    Ok(pending(view, &closes, &htlcs))
+}
 
 pub fn closed_keys(view: &View) -> Vec<ChannelKey> {
     view.pending_channels().filter(|it| it.stage == Stage::Closed).map(|it| it.key).collect()
 }
 
 /// The closed channels that may have HTLCs on the chain.
-pub fn with_htlcs(view: &View) -> Vec<ChannelKey> {
+fn with_htlcs(view: &View) -> Vec<ChannelKey> {
     view.pending_channels().filter(|it| !it.htlcs.is_empty()).map(|it| it.key).collect()
 }
 

@@ -19,9 +19,11 @@ use crate::active::Active;
 use crate::input::parse_node_id;
 use crate::model::{Channel, Stage, View};
 use crate::proto::invoicesrpc::invoices_server::Invoices;
+use crate::proto::invoicesrpc::lookup_invoice_msg::InvoiceRef;
 use crate::proto::invoicesrpc::{
     AddHoldInvoiceRequest, AddHoldInvoiceResp, CancelInvoiceMsg, CancelInvoiceResp,
-    SettleInvoiceMsg, SettleInvoiceResp, SubscribeSingleInvoiceRequest,
+    LookupInvoiceMsg, LookupModifier, SettleInvoiceMsg, SettleInvoiceResp,
+    SubscribeSingleInvoiceRequest,
 };
 use crate::proto::lnrpc::*;
 use crate::{Consent, Only, Payments};
@@ -41,7 +43,9 @@ async fn open(
 ) -> Result<AddInvoiceResponse, Status> {
     let invalid = Status::invalid_argument;
     if request.is_amp || request.is_keysend || request.is_blinded {
-        return Err(Status::unimplemented("Picket has no AMP, keysend or blinded invoices"));
+        return Err(Status::unimplemented(
+            "Picket makes no AMP or blinded invoices, and a keysend needs none",
+        ));
     }
     if !request.fallback_addr.is_empty() {
         return Err(Status::unimplemented("Picket's invoices have no fallback address"));
@@ -140,6 +144,23 @@ pub async fn look_up(payments: &dyn Payments, request: &PaymentHash) -> Result<I
     Ok(invoice(&payments.invoice(hash).await?.ok_or_else(unknown)?))
 }
 
+/// No index has invoices' secrets, so this reads back from the newest.
+async fn with_secret(active: &Active, secret: [u8; 32]) -> Result<Option<own::Invoice>, Status> {
+    let (payments, mut before) = (active.node.payments(), 0);
+    loop {
+        let newest = payments.invoices(page(before, 0, true, (0, 0), Only::Any));
+        // That of a keysend has none.
+        let has_it = move |it: &own::Invoice| it.secret == secret && !it.request.is_empty();
+        let look = move |all: Vec<own::Invoice>| {
+            (all.first().map(|it| it.index), all.into_iter().find(has_it))
+        };
+        match active.list(newest, look).await? {
+            (Some(oldest), None) => before = oldest,
+            (_, found) => return Ok(found),
+        }
+    }
+}
+
 pub async fn list(
     active: &Active,
     request: &Request<ListInvoiceRequest>,
@@ -168,6 +189,24 @@ impl Invoices for Lnd {
         let hash = parse_hash(&request.get_ref().r_hash)?;
         let states = subscriptions::invoices::single(self.payments()?, hash);
         Ok(states.map_ok(shown_to(&request)).boxed().into())
+    }
+
+    async fn lookup_invoice_v2(&self, request: Request<LookupInvoiceMsg>) -> Answer<Invoice> {
+        let asked = request.get_ref();
+        let (found, is_blank) = match &asked.invoice_ref {
+            Some(InvoiceRef::PaymentHash(hash)) => {
+                (self.payments()?.invoice(parse_hash(hash)?).await?, false)
+            }
+            Some(InvoiceRef::PaymentAddr(bytes)) => (
+                with_secret(self.0.active()?, super::pathfinding::secret(bytes)?).await?,
+                asked.lookup_modifier() == LookupModifier::HtlcSetBlank,
+            ),
+            Some(InvoiceRef::SetId(_)) => (None, false),
+            None => return Err(Status::invalid_argument("give payment_hash or payment_addr")),
+        };
+        let mut found = invoice(&found.ok_or_else(unknown)?);
+        found.htlcs.retain(|_| !is_blank);
+        Ok(shown_to(&request)(found).into())
     }
 
     async fn cancel_invoice(

@@ -38,12 +38,13 @@ use tonic::{Request, Response, Status, Streaming};
 pub use self::absent::absent;
 pub use self::acceptor::Open;
 pub use self::channels::{CLOSING, IN_DOUBT, balance as channel_balance};
+pub use self::closing::pending_channels;
 pub use self::ledger::earned_sat;
 pub use self::payments::parse_hash;
 pub use self::seat::Seat;
 use self::subscriptions::Events;
 pub use self::subscriptions::Feeds;
-pub use self::transactions::{address, confirmations};
+pub use self::transactions::{address, confirmations, wallet_balance};
 use crate::input::{parse_node_id, parse_peer_address};
 use crate::instance::Instance;
 use crate::macaroon::service as macaroons;
@@ -230,16 +231,7 @@ impl Lightning for Lnd {
         &self,
         _: Request<PendingChannelsRequest>,
     ) -> Answer<PendingChannelsResponse> {
-        let view = self.view().await?;
-        let closes = match closing::closed_keys(&view) {
-            none if none.is_empty() => Default::default(),
-            keys => self.0.active()?.read(|node| node.closes_of(keys)).await?,
-        };
-        let htlcs = match closing::with_htlcs(&view) {
-            none if none.is_empty() => Default::default(),
-            keys => self.0.active()?.read(|node| node.htlc_outputs(keys)).await?,
-        };
-        Ok(closing::pending(&view, &closes, &htlcs).into())
+        Ok(pending_channels(self.0.active()?, &*self.view().await?).await?.into())
     }
 
     async fn connect_peer(

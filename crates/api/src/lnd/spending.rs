@@ -236,6 +236,14 @@ impl WalletKit for Lnd {
         Ok(walletrpc::ListUnspentResponse { utxos }.into())
     }
 
+    async fn get_transaction(
+        &self,
+        request: Request<walletrpc::GetTransactionRequest>,
+    ) -> Answer<crate::proto::lnrpc::Transaction> {
+        let txid = crate::input::parse_txid(&request.get_ref().txid, &[])?;
+        Ok(super::transactions::find(&self.0, txid).await?.into())
+    }
+
     async fn list_sweeps(
         &self,
         request: Request<walletrpc::ListSweepsRequest>,

@@ -1,13 +1,15 @@
 //! The wallet's transactions and coins.
 
 use bitcoin::hashes::Hash;
-use bitcoin::{Address, Network, Script, TxOut};
+use bitcoin::{Address, Network, Script, TxOut, Txid};
 use picket_chain::Purse;
 use picket_config::Config;
 use picket_history::{Block, Kind, clock};
 use tonic::Status;
 
 use super::sat;
+use crate::Failure;
+use crate::active::Active;
 use crate::books::TransactionPage;
 use crate::books::names::name;
 use crate::instance::Instance;
@@ -47,6 +49,20 @@ pub async fn list(
     instance: &Instance,
     request: GetTransactionsRequest,
 ) -> Result<TransactionDetails, Status> {
+    select(instance, request, None).await
+}
+
+/// One of those.
+pub async fn find(instance: &Instance, txid: Txid) -> Result<Transaction, Status> {
+    let mut found = select(instance, GetTransactionsRequest::default(), Some(txid)).await?;
+    found.transactions.pop().ok_or_else(|| Status::not_found("the wallet has no such transaction"))
+}
+
+async fn select(
+    instance: &Instance,
+    request: GetTransactionsRequest,
+    only: Option<Txid>,
+) -> Result<TransactionDetails, Status> {
     check_account(&request.account)?;
     let config = instance.config.clone();
     let list = move |node: &dyn crate::Node| {
@@ -59,7 +75,8 @@ pub async fn list(
 
         // One that confirms between these two reads is in both, rather than in neither.
         let purse = node.accounts().purse()?;
-        let page = TransactionPage::new(heights, index_offset, limit, &purse.unconfirmed);
+        let page =
+            TransactionPage::new(heights, index_offset, limit, &purse.unconfirmed).with_only(only);
         let (blocks, unconfirmed) = node.accounts().fill(page)?.finish(&purse.unconfirmed);
         let confirmed = blocks
             .iter()
@@ -149,23 +166,30 @@ pub async fn balance(
     WalletBalanceRequest { account, min_confs }: WalletBalanceRequest,
 ) -> Result<WalletBalanceResponse, Status> {
     check_account(&account)?;
-    let (wallet, reserve) = instance.active()?.read(|node| node.wallet()).await?;
-    let (total_balance, mut confirmed_balance) =
-        (sat(wallet.confirmed + wallet.unconfirmed), sat(wallet.confirmed));
+    let mut wallet = wallet_balance(instance.active()?).await?;
     if !matches!(min_confs, 0 | 1) {
         let deep =
             unspent(instance, ListUnspentRequest { min_confs, max_confs: i32::MAX, account });
-        confirmed_balance = confirmed_balance.min(deep.await?.iter().map(|it| it.amount_sat).sum());
+        let deep = deep.await?.iter().map(|it| it.amount_sat).sum();
+        wallet.confirmed_balance = wallet.confirmed_balance.min(deep);
+        wallet.unconfirmed_balance = wallet.total_balance - wallet.confirmed_balance;
     }
+    Ok(wallet)
+}
+
+/// As in LND, leased coins are in no figure but their own.
+pub async fn wallet_balance(active: &Active) -> Result<WalletBalanceResponse, Failure> {
+    let (wallet, reserve) = active.read(|node| node.wallet()).await?;
     Ok(WalletBalanceResponse {
-        total_balance,
-        confirmed_balance,
-        unconfirmed_balance: total_balance - confirmed_balance,
+        total_balance: sat(wallet.free + wallet.unconfirmed),
+        confirmed_balance: sat(wallet.free),
+        unconfirmed_balance: sat(wallet.unconfirmed),
+        locked_balance: sat(wallet.leased),
         reserved_balance_anchor_chan: sat(reserve),
     })
 }
 
-/// The coins that no transaction of ours spends.
+/// The coins that no transaction of ours spends, and no PSBT holds.
 pub async fn unspent(
     instance: &Instance,
     request: ListUnspentRequest,

@@ -16,7 +16,9 @@ let request = { nextAt: 0 };
 const count = (value) => number(Number(value));
 /** @type {(value: string | number) => string} */
 const sat = (value) => `${count(value)} sat`;
-/** @type {(value: string) => string} */
+/** @type {(...values: string[]) => number} */
+const total = (...values) => values.reduce((sum, value) => sum + Number(value), 0);
+/** @type {(value: string | number) => string} */
 const money = (value) => (Number(value) < SAT_PER_BTC ? sat(value) : `${(Number(value) / SAT_PER_BTC).toFixed(3)} BTC`);
 /** @type {(ms: number) => string} */
 const span = (ms) => (ms < 90_000 ? `${Math.max(0, Math.round(ms / 1000))} s` : `${Math.round(ms / 60_000)} min`);
@@ -42,6 +44,13 @@ function table(headings, rows) {
 /** @type {(title: string, ...children: any[]) => Element} */
 const figure = (title, ...children) => html("figure", {}, html("figcaption", {}, title), ...children);
 
+/** @param {any} wallet */
+function walletNote({ unconfirmed_sat, leased_sat, reserve_sat }) {
+  const parts = [[unconfirmed_sat, "has yet to confirm"], [leased_sat, "is held for a PSBT"]];
+  const waiting = parts.filter(([sat]) => Number(sat)).map(([sat, why]) => `${money(sat)} in the wallet ${why}. `);
+  return `${waiting.join("")}The wallet should hold ${money(reserve_sat)} for the fees of closes.`;
+}
+
 /** @param {any} overview */
 function cards({ at_unix_ms: at, earned, earned_error, liquidity, wallet, wallet_error }) {
   const periods = [["Last 24 hours", "day_sat"], ["Last 7 days", "week_sat"], ["Last 30 days", "month_sat"]];
@@ -53,14 +62,16 @@ function cards({ at_unix_ms: at, earned, earned_error, liquidity, wallet, wallet
       ["Ours, to send", money(liquidity.local_sat)],
       ["Peers', to receive", money(liquidity.remote_sat)],
       ["Under way, in plus out", money(liquidity.in_flight_sat)],
-      ["In the on-chain wallet", wallet ? money(wallet.confirmed_sat) : "unknown"],
-    ], wallet ? `The wallet should hold ${money(wallet.reserve_sat)} for the fees of closes.` : wallet_error),
+      ["Ours, in channels that are opening", money(liquidity.opening_sat)],
+      ["Ours, coming back from closes", money(liquidity.closing_sat)],
+      ["In the on-chain wallet", wallet ? money(total(wallet.confirmed_sat, wallet.unconfirmed_sat, wallet.leased_sat)) : "unknown"],
+    ], wallet ? walletNote(wallet) : wallet_error),
     card("Channels", [
       ["Can send and receive", count(liquidity.balanced_channels)],
       ["Little to send: under 10% ours", count(liquidity.drained_channels)],
       ["Little to receive: over 90% ours", count(liquidity.full_channels)],
-      ["Offline, closing or in doubt", count(liquidity.unusable_channels)],
-    ], `${money(liquidity.unusable_sat)} of ours is in channels that cannot forward now.`));
+      ["Offline, closing or in doubt", count(total(liquidity.unusable_channels, liquidity.closing_channels))],
+    ], `${money(total(liquidity.unusable_sat, liquidity.closing_sat))} of ours is in channels that cannot forward now.`));
 }
 
 /** @param {any} overview */

@@ -1,5 +1,7 @@
 //! Signed messages, payments to several addresses, and the small calls of an operator's week.
 
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE;
 use bitcoin::secp256k1::SecretKey;
 use bitcoin::secp256k1::ecdh::SharedSecret;
 use bitcoin::{Address, Network, Script};
@@ -11,9 +13,11 @@ use picket_api::proto::routerrpc::RouteFeeRequest;
 use picket_api::proto::routerrpc::router_client::RouterClient;
 use picket_api::proto::signrpc::signer_client::SignerClient;
 use picket_api::proto::signrpc::{KeyDescriptor, KeyLocator, SharedKeyRequest};
+use picket_router::own;
 
 use crate::dispatch::across_a_takeover;
 use crate::fixture::*;
+use crate::rest::call;
 
 fn paying(addresses: u8) -> SendManyRequest {
     let to = |number| Address::p2wsh(Script::from_bytes(&[number]), Network::Regtest).to_string();
@@ -102,4 +106,52 @@ fn a_standby_gives_the_state_the_aliases_and_the_cost_of_a_route() {
         RouteFeeRequest { dest: node_id(1).0.into(), amt_sat: 1_000, ..Default::default() };
     let cost = cluster.wait(router.estimate_route_fee(request)).unwrap();
     assert_eq!((cost.routing_fee_msat, cost.time_lock_delay), (0, 580));
+}
+
+#[test]
+fn a_shop_finds_its_invoice_by_hash_or_by_secret_however_old_it_is() {
+    let cluster = Cluster::start(&[]);
+    let other = crate::subscriptions::any_invoice();
+    let (hash, secret) = (picket_channel::PaymentHash([1; 32]), [2; 32]);
+    let mut all = Vec::from_iter((1..=10_002).map(|index| own::Invoice { index, ..other.clone() }));
+    (all[1].hash, all[1].secret) = (hash, secret);
+    cluster.world.lock().till.invoices = all;
+    let shop = crate::macaroons::named(&cluster, "shop invoice").unwrap();
+    let look_up = |field: &str, bytes: &[u8]| {
+        let query = format!("{field}={}", URL_SAFE.encode(bytes));
+        let (status, found) = call(&cluster, &shop, &format!("GET /v2/invoices/lookup?{query}"));
+        (status, found["add_index"].as_str().map(str::to_owned))
+    };
+    for (field, bytes) in [("payment_hash", hash.0), ("payment_addr", secret)] {
+        assert_eq!(look_up(field, &bytes), (200, Some("2".into())));
+        assert_eq!(look_up(field, &[9; 32]), (404, None));
+        assert_eq!(look_up(field, &[9; 31]), (400, None));
+    }
+    assert_eq!(look_up("set_id", &secret), (404, None));
+    assert_eq!(call(&cluster, &shop, "GET /v2/invoices/lookup").0, 400);
+}
+
+#[test]
+fn a_withdrawal_is_found_by_its_id() {
+    let cluster = Cluster::start(&[]);
+    let [sent, other, unknown] = [1, 2, 3].map(|version| bitcoin::Transaction {
+        version: bitcoin::transaction::Version(version),
+        input: vec![bitcoin::TxIn::default()],
+        ..bitcoin::constants::genesis_block(Network::Regtest).txdata.remove(0)
+    });
+    let record = |tx| picket_history::Transaction {
+        raw: bitcoin::consensus::serialize(tx),
+        kind: picket_history::Kind::Withdrawal,
+        amount_sat: -7,
+        fee_sat: None,
+        own_inputs: Vec::new(),
+        own_outputs: Vec::new(),
+    };
+    cluster.world.lock().accounts.unconfirmed = [&other, &sent, &other].map(record).into();
+    let find = |txid: String| {
+        call(&cluster, &cluster.admin_token(), &format!("GET /v2/wallet/tx?txid={txid}"))
+    };
+    let txid = sent.compute_txid().to_string();
+    assert_eq!(find(txid.clone()).1["tx_hash"], txid);
+    assert_eq!([unknown.compute_txid().to_string(), "zz".into()].map(|it| find(it).0), [404, 400]);
 }

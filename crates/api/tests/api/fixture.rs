@@ -18,7 +18,7 @@ use picket_api::proto::lnrpc::lightning_client::LightningClient;
 use picket_api::proto::picket::Activity;
 use picket_api::shared::{Choices, Outage};
 use picket_api::{Api, Change, Consent, Failure, Health, Member, Node};
-use picket_chain::{Balance, Close, Estimate, OwnAddress, Sweep};
+use picket_chain::{Close, Estimate, Funds, OwnAddress, Sweep};
 use picket_channel::*;
 use picket_config::{Config, HostId, Service, init};
 use picket_graph::Network;
@@ -71,6 +71,7 @@ pub struct World {
     pub is_peer_slow: bool,
     pub applicants: Vec<Applicant>,
     pub is_screening: bool,
+    pub wallet: Funds,
     pub closes: BTreeMap<ChannelKey, Close>,
     pub blocks: Vec<(Height, BlockHash)>,
     /// How many of the last channels the host has yet to write to its list.
@@ -580,8 +581,8 @@ impl Node for Scripted {
             .sum())
     }
 
-    fn wallet(&self) -> Result<(Balance, Amount), Failure> {
-        self.call("wallet", |_| (Balance::default(), Amount::from_sat(156_100)))
+    fn wallet(&self) -> Result<(Funds, Amount), Failure> {
+        self.call("wallet", |world| (world.wallet, Amount::from_sat(156_100)))
     }
 
     fn choices(&self) -> Result<Arc<Choices>, Failure> {

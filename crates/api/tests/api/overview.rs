@@ -2,15 +2,18 @@
 
 use base64::Engine;
 use picket_api::model::{Snapshot, Stage};
-use picket_channel::{Msat, ShortChannelId};
+use picket_chain::Funds;
+use picket_channel::{ChannelKey, Msat, ShortChannelId};
 use picket_config::HostId;
 use picket_history::{FAILURES_KEPT, Failed, Forward, Limit, Reason, clock};
 use picket_log::Cause;
+use picket_onchain::CloseKind;
 use picket_testbed::isolated;
 use serde_json::{Value, json};
 
 use crate::browser::Tab;
 use crate::fixture::{Cluster, HOSTILE, scid};
+use crate::lnd::confirmed_close;
 use crate::macaroons::named;
 use crate::rest::call;
 
@@ -111,6 +114,37 @@ fn a_slow_history_hides_only_the_earnings() {
     assert_eq!(answer["earned"], Value::Null);
     assert_eq!(answer["earned_error"], "the history is slow to answer");
     assert_eq!(answer["liquidity"]["local_sat"], "1827001");
+}
+
+/// One close is unconfirmed, one waits out its delay, and one by agreement has paid the wallet.
+#[test]
+fn the_page_and_picket_wallet_agree_on_money_in_closes_change_and_leases() {
+    isolated(|| {
+        use Stage::*;
+        let cluster = Cluster::start(&[Active, Opening, Closed, Closed, Closed]);
+        let [free, unconfirmed, leased] = [1, 20, 300].map(bitcoin::Amount::from_sat);
+        let mut world = cluster.world.lock();
+        world.wallet = Funds { free, unconfirmed, leased };
+        for (key, kind) in [(3, CloseKind::LocalForce), (4, CloseKind::Cooperative)] {
+            world.closes.insert(ChannelKey(key), confirmed_close(key, kind, false));
+        }
+        world.closes.get_mut(&ChannelKey(4)).unwrap().progress.limbo = bitcoin::Amount::ZERO;
+        drop(world);
+
+        let expected = json!([{
+            "confirmed_sat": 1, "unconfirmed_sat": 20, "leased_sat": 300, "reserve_sat": 156_100,
+            "in_channels_sat": 599_000, "opening_sat": 599_000, "closing_sat": 599_070,
+        }]);
+        assert_eq!(cluster.json("wallet"), expected);
+        let mut tab = Tab::open(&cluster.url(1, "/"));
+        tab.await_text("the private page");
+        tab.run("document.querySelector('a').click()");
+        tab.await_text("Not signed in");
+        tab.submit(&hex::encode(named(&cluster, "on-call readonly").unwrap()));
+        tab.await_text("opening 599,000 sat Ours, coming back from closes 599,070 sat");
+        tab.await_text("wallet 321 sat 20 sat in the wallet has yet to confirm. 300 sat in the");
+        tab.await_text("Offline, closing or in doubt 2 599,070 sat of ours");
+    });
 }
 
 #[test]

@@ -153,7 +153,7 @@ fn a_backup_waits_until_it_has_every_channel_and_has_few_subscribers() {
     assert_eq!(subscribe().unwrap_err().code(), Code::ResourceExhausted);
 }
 
-fn any_invoice() -> own::Invoice {
+pub fn any_invoice() -> own::Invoice {
     let keys = Keys::from_seed(&[7; 32]);
     NewInvoice::default().sign(&keys, bitcoin::Network::Regtest, 9, [1; 32]).unwrap()
 }
@@ -268,7 +268,10 @@ fn the_event_of_a_close_counts_a_balance_that_is_not_swept_yet() {
 
 #[test]
 fn a_reader_does_not_learn_the_secret_of_an_unpaid_invoice_without_an_amount() {
-    use picket_api::proto::invoicesrpc::{SubscribeSingleInvoiceRequest, invoices_client};
+    use picket_api::proto::invoicesrpc::lookup_invoice_msg::InvoiceRef;
+    use picket_api::proto::invoicesrpc::{
+        LookupInvoiceMsg, SubscribeSingleInvoiceRequest, invoices_client,
+    };
     let cluster = Cluster::start(&[]);
     let [reader, shop] =
         ["a readonly", "b invoice"].map(|it| crate::macaroons::named(&cluster, it).unwrap());
@@ -287,6 +290,9 @@ fn a_reader_does_not_learn_the_secret_of_an_unpaid_invoice_without_an_amount() {
         all.push(cluster.wait(lnd.lookup_invoice(named)).unwrap());
         let from = InvoiceSubscription { add_index: 1, settle_index: 0 };
         let mut invoices = invoices_client::InvoicesClient::new(connection);
+        let invoice_ref = Some(InvoiceRef::PaymentHash(r_hash.clone()));
+        let named = LookupInvoiceMsg { invoice_ref, ..Default::default() };
+        all.push(cluster.wait(invoices.lookup_invoice_v2(named)).unwrap());
         let single = invoices.subscribe_single_invoice(SubscribeSingleInvoiceRequest { r_hash });
         let streams = [cluster.wait(lnd.subscribe_invoices(from)), cluster.wait(single)];
         all.extend(streams.map(|it| next(&cluster, &mut it.unwrap()).unwrap()));

@@ -243,7 +243,7 @@ impl Running {
     }
 
     pub(super) fn purse(&self) -> Option<Purse> {
-        let reserved = self.reserved();
+        let reserved = self.taken();
         let (mempools, state) = (self.follower.mempools(), self.journal.state());
         let live = state.live_attempts().map(|(_, attempt)| attempt);
         let live = live.filter(|attempt| !mempools.replace_parent(&attempt.package));

@@ -13,10 +13,10 @@ use picket_history::clock::unix_ms;
 use tracing::warn;
 
 use super::Running;
-use crate::Handle;
 use crate::bidder::{Allowance, Lineage};
 use crate::books::total;
 use crate::state::{Attempt, spent_by};
+use crate::{Balance, Handle};
 
 const LEASE: Duration = Duration::from_secs(600);
 const MAX_DRAFTS: usize = 100;
@@ -38,6 +38,17 @@ pub struct Lease {
     pub until_unix_s: u64,
 }
 
+/// The wallet's money as operators see it. No coin is in two parts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Funds {
+    /// In confirmed coins that a new payment may spend.
+    pub free: Amount,
+    /// In confirmed coins that PSBTs hold.
+    pub leased: Amount,
+    /// What our unconfirmed transactions pay the wallet.
+    pub unconfirmed: Amount,
+}
+
 pub(super) struct Draft {
     pub tx: Transaction,
     pub channels: usize,
@@ -46,6 +57,13 @@ pub(super) struct Draft {
 }
 
 impl Handle {
+    /// It never waits for the service.
+    pub fn funds(&self) -> Funds {
+        let Balance { confirmed, unconfirmed, .. } = self.with_state(|state| state.balance());
+        let leased = self.needs().leased.min(confirmed);
+        Funds { free: confirmed - leased, leased, unconfirmed }
+    }
+
     /// An unsigned PSBT in which the wallet pays these channels' `outputs`.
     pub fn draft(&self, outputs: Vec<TxOut>, rate: Option<FeeRate>) -> Result<(Psbt, Vec<Lease>)> {
         self.await_first_reading();
@@ -92,6 +110,7 @@ impl Handle {
             let lease = service.drafts().flat_map(|it| &it.leases).find(|it| it.outpoint == coin);
             ensure!(lease.is_none_or(|it| it.id == id), "that coin is leased under another id");
             service.drafts.retain(|draft| draft.leases.iter().all(|it| it.outpoint != coin));
+            service.refresh_balance();
             Ok(())
         })
     }
@@ -124,6 +143,7 @@ impl Running {
         }
         let (channels, made) = (outputs.len(), Instant::now());
         self.drafts.push(Draft { tx, channels, leases: leases.clone(), made });
+        self.refresh_balance();
         Ok((psbt, leases))
     }
 
@@ -133,6 +153,17 @@ impl Running {
         let signing =
             state.outside.live().filter(|(_, it)| it.is_new(&state)).map(|(_, it)| &it.tx);
         self.drafts().map(|draft| &draft.tx).chain(signing).flat_map(spent_by).collect()
+    }
+
+    /// What those hold of the [confirmed](Balance::confirmed) balance.
+    pub(super) fn leased_value(&self) -> Amount {
+        let leased = self.leased();
+        if leased.is_empty() {
+            return Amount::ZERO;
+        }
+        let held = &leased - &self.reserved();
+        let coins = self.wallet.coins().iter().filter(|coin| held.contains(&coin.outpoint));
+        coins.map(|coin| coin.value).sum()
     }
 
     pub(super) fn spends_wallet(&self, tx: &Transaction) -> bool {

@@ -14,7 +14,7 @@ mod treasury;
 mod trusting;
 mod versions;
 
-pub use self::drafts::Lease;
+pub use self::drafts::{Funds, Lease};
 pub use self::treasury::check_rate;
 
 use std::collections::{HashMap, HashSet};

@@ -13,7 +13,7 @@ use tracing::error;
 use super::Running;
 use crate::bidder::{Allowance, Bidder, Lineage, Payment};
 use crate::books::{outputs, total};
-use crate::state::{Attempt, Record, spent_by};
+use crate::state::{Attempt, Record};
 use crate::{Balance, Estimate};
 
 /// How often the shards are asked about their HTLCs.
@@ -83,7 +83,7 @@ impl Running {
         ensure!(
             value <= balance.confirmed,
             "{sat} sat is more than the wallet's {} sat in free, confirmed coins",
-            balance.confirmed.to_sat()
+            (balance.confirmed - self.leased_value()).to_sat()
         );
 
         let (attempt, fee) = self.payment(key, outputs, rate)?.sign(self.free_coins())?;
@@ -147,9 +147,13 @@ impl Running {
     }
 
     fn free_coins(&self) -> Vec<&Input> {
-        let mut reserved = self.reserved();
-        reserved.extend(self.drafts().flat_map(|draft| spent_by(&draft.tx)));
-        self.wallet.coins().iter().filter(|coin| !reserved.contains(&coin.outpoint)).collect()
+        let taken = self.taken();
+        self.wallet.coins().iter().filter(|coin| !taken.contains(&coin.outpoint)).collect()
+    }
+
+    /// The coins that no new payment may spend.
+    pub(super) fn taken(&self) -> HashSet<OutPoint> {
+        &self.reserved() | &self.leased()
     }
 
     /// Signs and logs a child that raises the funding or withdrawal `txid` to `rate`.
@@ -198,6 +202,8 @@ impl Running {
     pub(super) fn size_reserve(&mut self) {
         if self.sized_at.is_none_or(|at| at.elapsed() >= SIZING_PERIOD) {
             self.sized_at = Some(Instant::now());
+            // A lease may have lapsed.
+            self.needs.lock().leased = self.leased_value();
             let (reserve, refused) = (self.reserve(0), self.count_refused());
             let needs = &mut *self.needs.lock();
             (needs.reserve, needs.funds, needs.refused) = (Some(reserve), self.funds, refused);
@@ -208,6 +214,7 @@ impl Running {
         let ((balance, funds), before) =
             (self.balance(starved_claims), self.journal.state().balance);
         (self.funds, self.needs.lock().funds) = (funds, funds);
+        self.needs.lock().leased = self.leased_value();
         if balance.starved_claims > before.starved_claims {
             error!(
                 claims = starved_claims,

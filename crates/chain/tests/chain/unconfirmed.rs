@@ -104,14 +104,25 @@ fn a_split_leaves_a_leased_coin_alone() {
 }
 
 #[test]
-#[should_panic(expected = "known bug sweep-2")]
 fn the_balance_does_not_count_a_leased_coin_as_free() {
     let mut world = World::new(false);
-    let free = |world: &World| world.hosts[US].service().with_state(|it| it.balance().confirmed);
-    world.until("the deposit", |world| free(world).to_sat() == DEPOSIT);
-    world.signed_draft(US, outside(30_000));
-    world.hosts[US].service().wait_for_review();
-    assert!(free(&world).to_sat() < DEPOSIT, "known bug sweep-2");
+    let parts = |world: &World| {
+        let funds = world.hosts[US].service().funds();
+        [funds.free, funds.leased].map(Amount::to_sat)
+    };
+    world.until("the deposit", |world| parts(world) == [DEPOSIT, 0]);
+    for is_released in [true, false] {
+        world.signed_draft(US, outside(30_000));
+        let service = world.hosts[US].service().clone();
+        assert_eq!(parts(&world), [0, DEPOSIT]);
+        assert!(service.purse().unwrap().coins.iter().all(|coin| coin.is_reserved));
+        let lease = service.leases().unwrap().remove(0);
+        match is_released {
+            true => service.release(lease.id, lease.outpoint).unwrap(),
+            false => world.hosts[US].take_over(),
+        }
+        world.until("the lease's end", |world| parts(world) == [DEPOSIT, 0]);
+    }
 }
 
 #[test]

@@ -19,7 +19,7 @@ use picket_api::model::{Closing, PolicyChange, PolicyInForce, Progress, Snapshot
 use picket_api::proto::picket::{Activity, ImportStatus};
 use picket_api::shared::Choices;
 use picket_api::{Change, Consent, Failure, Node, moving};
-use picket_chain::{Balance, Close, Estimate, OwnAddress, Sweep};
+use picket_chain::{Close, Estimate, Funds, OwnAddress, Sweep};
 use picket_channel::{
     ChannelKey, CloseOrder, Height, HtlcId, NodeId, PeerAddress, ShortChannelId, Source,
 };
@@ -193,10 +193,10 @@ impl Node for Ties {
         self.ledger(|archive, history| archive.earned_msat(history, unix_ms))
     }
 
-    fn wallet(&self) -> Result<(Balance, Amount), Failure> {
+    fn wallet(&self) -> Result<(Funds, Amount), Failure> {
         let chain = &self.active().chain;
         let reserve = chain.reserve().map_err(refused)?;
-        self.committed(async { (chain.with_state(|chain| chain.balance()), reserve) })
+        self.committed(async { (chain.funds(), reserve) })
     }
 
     fn accounts(&self) -> &dyn picket_api::books::Accounts {
