@@ -150,6 +150,7 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [independent-check](independent-check.md) †, [check-results-0.6.0](check-results-0.6.0.md) | Checking the promises from outside, and what that found |
 | [lab-peers](lab-peers.md), [lab-cost](lab-cost.md) †, [lab-faults](lab-faults.md) †, [lab-judging](lab-judging.md) † | How the lab plays peers, strikes hosts and judges |
 | [lab-streams](lab-streams.md) | Finding two contents at one place in a stream, and ACKs of uncommitted input |
+| [wait-over-payments](wait-over-payments.md) | A control run says what each payment would have taken without the fault |
 | [lab-round-trips](lab-round-trips.md) | Delays on packets, a stateful firewall, and 43,000 offline peers |
 
 ### Replaced designs

@@ -108,6 +108,8 @@ pub struct PeerSpec {
     pub silence_timeout: Duration,
     /// What it does with another connection from the node.
     pub second_connection: SecondConnection,
+    /// The HTLCs that it accepts on each channel.
+    pub max_htlcs: u16,
     /// Whether it keeps its revoked commitments, without which it cannot cheat.
     pub keeps_revoked_states: bool,
     /// Whether it asks the node for gossip and builds a graph from it.
@@ -130,6 +132,7 @@ impl Default for PeerSpec {
             redial: Arc::new(|_| Duration::from_millis(100)),
             silence_timeout: Duration::from_secs(60),
             second_connection: SecondConnection::Replace,
+            max_htlcs: crate::MAX_HTLCS,
             keeps_revoked_states: false,
             follows_gossip: false,
             routing: None,

@@ -16,8 +16,8 @@ use picket_peers::{
 };
 use picket_simchain::Client;
 use picket_testbed::{
-    Attach, CHAIN_ADDRESS, CommittedChannel, CorePlan, Entry, Fault, Host, Layout, SentMessage,
-    Testbed,
+    Attach, CHAIN_ADDRESS, CommittedChannel, CorePlan, Entry, Fault, Host, Layout, PeerPath,
+    SentMessage, Testbed,
 };
 use tempfile::TempDir;
 
@@ -83,6 +83,8 @@ pub struct Setup {
     pub layout: Layout,
     /// Whether the peers' round trips apply to packets, so that TCP's own timers are real.
     pub delays_packets: bool,
+    /// By peer, the share of its packets that its path then loses, and whether that drops ICMP.
+    pub flaws: Vec<(f64, bool)>,
     /// Whether the hosts keep their default limits on channels.
     pub default_limits: bool,
     /// The history that they start with.
@@ -200,7 +202,7 @@ impl Cluster {
     }
 
     /// A page of a host's health port, unless it is an error.
-    fn watch(&self, host: Host, path: &str) -> Option<String> {
+    pub(crate) fn watch(&self, host: Host, path: &str) -> Option<String> {
         let address =
             Config::load(&self.testbed.config_path(host)).ok()?.address(host, Service::Health);
         let config =
@@ -236,6 +238,10 @@ fn start_hosts(
             "with --attach, the hosts are as you set them up: remove [hosts]"
         );
         ensure!(setup.age.is_none(), "with --attach, the hosts have their own past: remove [age]");
+        ensure!(
+            setup.flaws.iter().all(|flaws| *flaws == (0.0, false)),
+            "with --attach, the network is as it is: remove loss_share and ignores_icmp_share"
+        );
         let wire_delay = Duration::from_millis(node.wire_delay_ms.unwrap_or(20));
         return Testbed::attach(Attach { cluster, wire_delay, fault_log: node.fault_log });
     }
@@ -243,7 +249,10 @@ fn start_hosts(
     let picket = node.picket.map_or_else(|| executable("picket"), Ok)?;
     let sabotage = node.sabotage.map(|names| ("PICKET_SABOTAGE".into(), names));
     let entry = setup.layout.entry.or(setup.floating_address.then_some(Entry::Segment));
-    let delayed = setup.peers.iter().filter(|_| setup.delays_packets);
+    let path = |(index, peer): (usize, &PeerSpec)| {
+        let (loss_share, drops_icmp) = setup.flaws.get(index).copied().unwrap_or_default();
+        PeerPath { round_trip: peer.round_trip, loss_share, drops_icmp }
+    };
     let past = setup.age.map(|age| age.build(&folder.with_extension("past"))).transpose()?;
     Testbed::start(picket_testbed::Options {
         heritage: past.map(|past| past.heritage).or(setup.heritage.clone()),
@@ -254,7 +263,7 @@ fn start_hosts(
         cores,
         niceness: sharing.hosts_niceness,
         layout: Layout { entry, ..setup.layout },
-        round_trips: delayed.map(|peer| peer.round_trip).collect(),
+        paths: setup.peers.iter().enumerate().filter(|_| setup.delays_packets).map(path).collect(),
         relays_store: node.relays_store,
         default_limits: setup.default_limits,
         faults: setup.faults.clone(),

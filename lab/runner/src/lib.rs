@@ -8,6 +8,7 @@ mod age;
 pub mod api;
 pub mod bench;
 mod cluster;
+mod counters;
 mod demo;
 pub mod gossip;
 mod judge;

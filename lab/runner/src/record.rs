@@ -4,8 +4,9 @@
 use std::collections::BTreeMap;
 
 use picket_peers::{Answer, Disconnect, Outcome};
-use picket_testbed::{Host, Lack, Tally};
+use picket_testbed::{Host, Lack, Routing, Tally};
 
+use crate::counters::Counters;
 use crate::load::ledger::Route;
 use crate::load::population::Population;
 use crate::units::Span;
@@ -21,6 +22,8 @@ pub struct Record {
     /// Every payment that was not skipped, samples included, in the order of their start.
     pub payments: Vec<Payment>,
     pub skipped: usize,
+    /// How many of them were timed again in a control run, if there was one.
+    pub twins: Option<usize>,
     pub faults: Vec<Fault>,
     pub samples: Vec<Sample>,
     /// By peer, in order.
@@ -32,6 +35,11 @@ pub struct Record {
     pub unavailable: Vec<(Span, Lack)>,
     /// The epochs that began after set-up, and the host of each.
     pub takeovers: Vec<(Seconds, Host)>,
+    /// What the router did with the cluster's address.
+    pub routing: Vec<(Seconds, Routing)>,
+    /// The node's own account of its takeovers, and of its work. No check reads either.
+    pub logged_phases: Vec<LoggedPhase>,
+    pub counters: Counters,
     /// What the stale-state checks found.
     pub breaches: BTreeMap<Measure, Tally>,
     /// Force closes by either side, by channel.
@@ -56,12 +64,16 @@ impl Record {
             population,
             payments: Vec::new(),
             skipped: 0,
+            twins: None,
             faults: Vec::new(),
             samples: Vec::new(),
             entries: Vec::new(),
             cheats: Vec::new(),
             unavailable: Vec::new(),
             takeovers: Vec::new(),
+            routing: Vec::new(),
+            logged_phases: Vec::new(),
+            counters: Counters::default(),
             breaches: BTreeMap::new(),
             closes: Vec::new(),
             balances: None,
@@ -155,6 +167,10 @@ pub struct Payment {
     pub intent: Answer,
     /// The index in `samples`, for a payment that is not part of the load.
     pub sample: Option<usize>,
+    /// Its place among the load's arrivals, skipped ones included.
+    pub attempt: Option<usize>,
+    /// What its [legs](Payment::legs) would have taken without the faults.
+    pub usual: [Seconds; 2],
     pub scheduled: Seconds,
     /// When the harness got round to it.
     pub started: Option<Seconds>,
@@ -182,6 +198,8 @@ impl Payment {
             named: route.to,
             intent,
             sample: None,
+            attempt: None,
+            usual: [0.0; 2],
             scheduled,
             started: None,
             offered: None,
@@ -221,6 +239,12 @@ impl Payment {
         }
     }
 
+    /// Its way to the receiver and its answer's way back, if it ended as the receiver intended.
+    pub fn legs(&self) -> Option<[Span; 2]> {
+        let (answered, ended) = (self.answered?.0, self.ended_at().filter(|_| self.completed())?);
+        Some([Span::new(self.scheduled, self.held.unwrap_or(answered)), Span::new(answered, ended)])
+    }
+
     /// The payer's whole wait, less the time that the receiver held it.
     pub fn wait_less_hold(&self) -> Option<Seconds> {
         let held = self.answered.zip(self.held).map_or(0.0, |((until, _), from)| until - from);
@@ -258,6 +282,17 @@ impl Fault {
             self.asked.repeat.map(|it| format!(", {} times every {} s", it.times, it.every_s));
         format!("{action} of {target} ({}){length}{}", hosts.join(", "), times.unwrap_or_default())
     }
+}
+
+/// A phase of a takeover, as the successor logged it.
+#[derive(Debug)]
+pub struct LoggedPhase {
+    pub name: String,
+    pub connections: usize,
+    /// When the takeover began.
+    pub began: Seconds,
+    /// When half of the connections had passed the phase, when 90% had, and the last.
+    pub ends: [Seconds; 3],
 }
 
 /// A channel that is asked to forward after the faults that share one `at_s`. If that is below

@@ -51,6 +51,13 @@ impl Span {
         (self.until.min(other.until) - self.from.max(other.from)).max(0.0)
     }
 
+    /// What is left before `other` and after it.
+    pub fn without(self, other: Self) -> impl Iterator<Item = Self> {
+        let before = Self::new(self.from, self.until.min(other.from));
+        let after = Self::new(self.from.max(other.until), self.until);
+        [before, after].into_iter().filter(|part| part.length() > 0.0)
+    }
+
     pub fn contains(self, moment: Seconds) -> bool {
         self.from <= moment && moment <= self.until
     }

@@ -51,12 +51,16 @@ fn a_takeover_is_measured_and_plotted() {
         run(&format!("{SMALL}takeovers = 0\nprotected_after_s = 60\n{fault}"));
     assert_eq!((status == 0, report["measured"]["takeovers"].as_f64()), (false, Some(1.0)));
     let measured = report["measured"].as_object().unwrap();
-    assert_eq!(measured.len(), 27);
+    assert_eq!(measured.len(), 30);
     // Without relays, every connection enters at the active's host.
     let unmeasured = measured.iter().filter(|(_, value)| !value.is_number());
     assert_eq!(Vec::from_iter(unmeasured.map(|(name, _)| name)), ["outage_elsewhere_p50_s"]);
     assert!(report["faults"][0]["updates_in_flight"].is_u64());
     assert_eq!(report["faults"][0]["resume_s_by_class"]["leaf"]["sampled"], 40);
+    let phases = report["faults"][0]["phases"].to_string();
+    assert!(phases.contains("epoch committed") && phases.contains("ended connection replaced"));
+    assert!(report["run"]["time_spent"]["commits_waiting"].as_f64() > Some(0.0));
+    assert!(page.contains("sampled payment settled") && page.contains("lock-in with the payer: "));
     assert!(page.contains("<svg") && page.contains("fault 1"));
 }
 
@@ -72,6 +76,24 @@ fn round_trips_on_packets_show_in_waits_and_not_in_the_time_through_the_node() {
         1,
         "without a fault there is no outage"
     );
+}
+
+#[test]
+fn a_wait_over_payments_is_taken_against_a_control_run() {
+    // No payment ends before the fault, and each takes over a second.
+    let far = SMALL.replace("rtt_ms = 40", "rtt_ms = 400").replace("rtt_ms = 2", "rtt_ms = 400");
+    let far = far.replace(
+        "count = 40",
+        "count = 40\nloss_share = 0.002\nignores_icmp_share = 0.5\nmax_htlcs = 50",
+    );
+    let fault = "[[faults]]\nat_s = 0\ntarget = 'standby_host'\naction = 'lose_packets'\nfrom = 'peers'\nshare = 0.1";
+    let (_, report, _) = run(&format!("{far}payments_over_10_s = 0\n{fault}"));
+    let added = &report["faults"][0]["payments_added_wait_s"];
+    assert_eq!(added["sampled"], report["run"]["attempts"], "{:#}", report["reasons"]);
+    let [added, wait] =
+        [&added["p50"], &report["run"]["wait_ms"]["p50"]].map(|it| it.as_f64().unwrap());
+    assert!(wait > 1_000.0 && added * 1e3 < wait / 2.0, "{added} s of {wait} ms");
+    assert_eq!(report["run"]["control_twins"], report["run"]["attempts"]);
 }
 
 fn survives_the_loss_of_a_zone(entry: &str) {

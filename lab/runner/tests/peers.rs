@@ -94,6 +94,17 @@ fn the_payer_learns_who_ended_a_payment() {
 }
 
 #[test]
+fn a_peer_with_one_slot_is_offered_one_htlc_at_a_time() {
+    let peers = vec![PeerSpec::default(), PeerSpec { max_htlcs: 1, ..PeerSpec::default() }];
+    isolated(|| {
+        let lab = &Scenario::start(Setup { peers, ..Setup::with_peers(2) });
+        lab.hold(0, 1, AMOUNT_SAT);
+        let second = send(lab, 0, 1, |_| {});
+        assert_eq!(lab.outcome(second), Outcome::FailedByNode { code: Some(0x1007) });
+    });
+}
+
+#[test]
 fn a_payment_takes_its_links_delays_and_its_hold() {
     let round_trip = Duration::from_millis(100);
     let peers = vec![PeerSpec { round_trip, ..PeerSpec::default() }; 2];

@@ -119,6 +119,12 @@ mod tests {
     }
 
     #[test]
+    fn lost_packets_excuse_nothing() {
+        let loss = Action::LosePackets { from: Side::All, direction: Direction::Both, share: 0.9 };
+        assert_eq!(spans(&[A, B, C].map(|host| (Target::Host(host), loss, 1, 9))), []);
+    }
+
+    #[test]
     fn with_arbiters_it_takes_three_failures_to_excuse_anything() {
         let off = |number: u8, from, until| {
             (Target::whole_machine(number.try_into().unwrap()), Action::PowerLoss, from, until)

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Host, MemberId};
+use crate::{Host, MemberId, within};
 
 /// Whom a fault hits. Roles are resolved when it strikes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -171,6 +171,15 @@ pub enum Action {
         /// Which way they travel.
         direction: Direction,
     },
+    /// Some of its packets are dropped silently, at random.
+    LosePackets {
+        /// The other end of those packets.
+        from: Side,
+        /// Which way they travel.
+        direction: Direction,
+        /// How many of them are lost.
+        share: f64,
+    },
     /// It is killed and restarts with an empty data directory.
     WipeDisk,
     /// It is killed and restarts with an earlier data directory.
@@ -196,6 +205,15 @@ impl Action {
     /// Whether the target's process dies at once.
     pub fn kills(self) -> bool {
         matches!(self, Self::Kill | Self::PowerLoss | Self::WipeDisk | Self::OldDisk { .. })
+    }
+
+    /// Whether some of the target's packets still get through, so that it may serve on.
+    pub fn is_partial(self) -> bool {
+        match self {
+            Self::LosePackets { .. } => true,
+            Self::Partition { direction, .. } => direction != Direction::Both,
+            _ => false,
+        }
     }
 
     /// Whether the target cannot run while it lasts.
@@ -272,7 +290,15 @@ impl Fault {
             || (self.action.kills() && self.hits_whole_host())
     }
 
-    /// Which of the target's packets are dropped.
+    /// Which of the target's packets are at risk, and the share of those that is dropped.
+    pub(crate) fn loss(&self) -> Option<(Side, Direction, f64)> {
+        match self.action {
+            Action::LosePackets { from, direction, share } => Some((from, direction, share)),
+            _ => self.cut().map(|(side, direction)| (side, direction, 1.0)),
+        }
+    }
+
+    /// Which of the target's packets are all dropped, so that no service is due by that way.
     pub(crate) fn cut(&self) -> Option<(Side, Direction)> {
         match self.action {
             Action::Partition { from, direction } => Some((from, direction)),
@@ -295,6 +321,7 @@ struct Table {
     safety_only: bool,
     from: Option<Side>,
     direction: Option<Direction>,
+    share: Option<f64>,
     age_s: Option<f64>,
     sync_ms: Option<f64>,
     step_s: Option<f64>,
@@ -331,6 +358,15 @@ impl TryFrom<Table> for Fault {
                 from: table.from.take().ok_or_else(|| needs("from"))?,
                 direction: table.direction.take().unwrap_or(Direction::Both),
             },
+            "lose_packets" => Action::LosePackets {
+                from: table.from.take().ok_or_else(|| needs("from"))?,
+                direction: table.direction.take().unwrap_or(Direction::Both),
+                share: within(
+                    "share",
+                    table.share.take().ok_or_else(|| needs("share"))?,
+                    0.0..=1.0,
+                )?,
+            },
             "wipe_disk" => Action::WipeDisk,
             "old_disk" => {
                 Action::OldDisk { age_s: table.age_s.take().ok_or_else(|| needs("age_s"))? }
@@ -347,6 +383,7 @@ impl TryFrom<Table> for Fault {
         let left_over = [
             ("from", table.from.is_some()),
             ("direction", table.direction.is_some()),
+            ("share", table.share.is_some()),
             ("age_s", table.age_s.is_some()),
             ("sync_ms", table.sync_ms.is_some()),
             ("step_s", table.step_s.is_some()),

@@ -58,6 +58,8 @@ impl fmt::Display for Lack {
 pub struct Usage {
     /// CPU time of each instance while it was the active one, summed. `None` on attached hosts.
     pub active_cpu: Option<Duration>,
+    /// The kernel's part of that.
+    pub active_kernel_cpu: Option<Duration>,
     /// Peak resident memory of any instance. `None` on attached hosts.
     pub peak_rss_bytes: Option<u64>,
     /// Peak database size of any store member.

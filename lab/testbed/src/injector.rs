@@ -89,7 +89,7 @@ impl Injector {
         let onset = at.elapsed();
         for (struck, hit) in batch.iter_mut().zip(hits) {
             (struck.at, struck.onset) = (at, onset);
-            let cut_error = cut.as_ref().err().filter(|_| struck.fault.cut().is_some());
+            let cut_error = cut.as_ref().err().filter(|_| struck.fault.loss().is_some());
             struck.no_effect = cut_error.or(hit.as_ref().err()).map(|error| format!("{error:#}"));
             let hit = hit.unwrap_or_default();
             if hit.is_empty() {

@@ -16,6 +16,8 @@ pub enum Entry {
     Segment,
     /// [`crate::ROUTED_ADDRESS`], which a router sends to one host.
     Routed,
+    /// [`crate::ROUTED_ADDRESS`], whose flows a router spreads over all hosts that ask for it.
+    Anycast,
     /// A TCP proxy at [`crate::BALANCER_ADDRESS`].
     Proxy,
     /// The hosts' own addresses.
@@ -28,7 +30,7 @@ pub enum Entry {
 pub struct Layout {
     /// How the peers' packets arrive.
     pub entry: Option<Entry>,
-    /// How long a routed address takes to move, or the proxy to give a host up.
+    /// How long a routed address takes to move, or the proxy or an anycast router to give a host up.
     pub move_time: Duration,
     /// Whether the network rewrites a routed address to its holder's own.
     pub translated: bool,
@@ -118,8 +120,9 @@ impl TryFrom<Table> for Layout {
         if arbiter_rtt_ms.is_some() && !has_arbiters {
             return Err("arbiter_rtt_ms needs `arbiters = 2`".into());
         }
-        if move_s.is_some() && !matches!(entry, Some(Entry::Routed | Entry::Proxy)) {
-            return Err("move_s needs an entry that is `routed` or `proxy`".into());
+        if move_s.is_some() && !matches!(entry, Some(Entry::Routed | Entry::Anycast | Entry::Proxy))
+        {
+            return Err("move_s needs an entry that is `routed`, `anycast` or `proxy`".into());
         }
         if translated && entry != Some(Entry::Routed) {
             return Err("translated needs an entry that is `routed`".into());

@@ -39,9 +39,10 @@ pub use findings::{
 pub use hosts::heritage::{Heritage, hold_epoch};
 pub use hosts::newcomer::Newcomer;
 pub use layout::{Entry, Layout, within};
+pub use net::{PeerPath, Routing};
 pub use options::{Attach, Options};
 pub use picket_config::{HostId as Host, MemberId};
 pub use relay::{LateWrite, Relay};
-pub use sandbox::{enter, isolated};
+pub use sandbox::{enter, in_fresh_network, isolated};
 pub use testbed::Testbed;
 pub use tool::key_service;

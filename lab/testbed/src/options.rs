@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use crate::{CorePlan, Fault, Layout};
+use crate::{CorePlan, Fault, Layout, PeerPath};
 
 /// Hosts that the testbed starts itself.
 #[derive(Clone, Debug)]
@@ -27,8 +27,8 @@ pub struct Options {
     pub niceness: i32,
     /// The hosts' network and disks.
     pub layout: Layout,
-    /// The round trip to apply to the packets of each [`crate::peer_address`], or empty for none.
-    pub round_trips: Vec<Duration>,
+    /// What becomes of the packets of each [`crate::peer_address`]. If it is empty, they just arrive.
+    pub paths: Vec<PeerPath>,
     /// Whether the instances reach the store through a [`crate::Relay`].
     pub relays_store: bool,
     /// Whether the hosts keep their default limits on channels, in place of the lab's fixed terms.
@@ -54,7 +54,7 @@ impl Options {
             cores: CorePlan::default(),
             niceness: 0,
             layout: Layout::default(),
-            round_trips: Vec::new(),
+            paths: Vec::new(),
             relays_store: false,
             default_limits: false,
             faults: Vec::new(),

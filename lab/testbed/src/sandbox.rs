@@ -17,6 +17,7 @@ use nix::unistd::{geteuid, setsid};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use crate::address::{BRIDGE, LAB_ADDRESS, LAB_MAC, PEER_RANGE, SUBNET_PREFIX};
+use crate::hosts::on_own_thread;
 use crate::patience::wait_until;
 use crate::tool;
 
@@ -73,6 +74,15 @@ pub fn isolated(test: impl FnOnce()) {
     let printed = String::from_utf8_lossy(&output.stdout);
     print!("{printed}{}", String::from_utf8_lossy(&output.stderr));
     assert!(output.status.success() && printed.contains(" 1 passed"), "{name} failed");
+}
+
+/// Does `work` in another network like the lab's, which has room for another cluster.
+pub fn in_fresh_network<T: Send>(work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
+    on_own_thread(|| {
+        nix::sched::unshare(nix::sched::CloneFlags::CLONE_NEWNET)?;
+        set_up_network()?;
+        work()
+    })
 }
 
 pub(crate) fn is_inside() -> bool {

@@ -45,7 +45,7 @@ impl Testbed {
     /// Sets up three hosts and returns once an instance is active. The chain must be listening.
     pub fn start(options: Options) -> Result<Self> {
         ensure!(sandbox::is_inside(), "a testbed needs `enter` or `isolated` first");
-        let net = Net::start(&options.layout, &options.round_trips)?;
+        let net = Net::start(&options.layout, &options.paths, options.seed)?;
         let hosts = Hosts::install(&options)?;
         let config = Config::load(&hosts::config_path(&options.folder, Host::ALL[0]))?;
         options.heritage.iter().try_for_each(|heritage| hosts.inherit(heritage, &config))?;
@@ -170,6 +170,16 @@ impl Testbed {
             Site::Here { injector, .. } => injector.hosts.begin_load(start),
             Site::Elsewhere(outside) => outside.lock().begin_load(start),
         }
+    }
+
+    /// What the router has done with the cluster's address, in order.
+    pub fn routing(&self) -> Vec<(Instant, crate::Routing)> {
+        self.net().map(Net::routing).unwrap_or_default()
+    }
+
+    /// Starts or stops the losses on [`Options::paths`].
+    pub fn set_paths_lossy(&self, are_lossy: bool) {
+        self.net().inspect(|net| net.set_lossy(are_lossy));
     }
 
     /// Resolves the faults' targets together and strikes now. Each is undone after its `for_s`.

@@ -1,6 +1,6 @@
 //! Each action against the real `picket`, which `make build` must have built. No peers take part.
 
-use std::net::TcpStream;
+use std::net::{TcpStream, UdpSocket};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::process::Command;
 use std::thread::sleep;
@@ -115,6 +115,20 @@ fn a_host_cut_off_from_the_cluster_still_answers_peers() {
         assert_taken_over(testbed, struck, epoch);
         eventually(|| !is_silent(struck.hosts[0]));
         assert!(dropped_packets(testbed) > 0);
+    });
+}
+
+#[test]
+fn a_grey_host_loses_its_share_of_packets() {
+    let action =
+        Action::LosePackets { from: Side::Peers, direction: Direction::Inbound, share: 0.25 };
+    under_fault(Target::StandbyHost, action, |testbed, struck, _| {
+        let socket = UdpSocket::bind("0.0.0.0:0").unwrap();
+        for _ in 0..40_000 {
+            socket.send_to(&[0], (host_address(struck.hosts[0]), 9)).unwrap();
+        }
+        let dropped = dropped_packets(testbed);
+        assert!((9_000..15_000).contains(&dropped), "{dropped}");
     });
 }
 

@@ -75,6 +75,8 @@ impl Ldk {
             keys.clone(),
             keys.get_peer_storage_key(),
         ));
+        let mut config = ldk_config();
+        config.channel_handshake_config.our_max_accepted_htlcs = spec.max_htlcs;
         let manager = ChannelManager::new(
             hooks.clone(),
             monitors.clone(),
@@ -85,7 +87,7 @@ impl Ldk {
             keys.clone(),
             keys.clone(),
             signers.clone(),
-            ldk_config(),
+            config,
             ChainParameters { network, best_block: tip },
             unix_time(),
         );

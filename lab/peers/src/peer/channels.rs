@@ -12,7 +12,6 @@ use picket_simchain::faucet;
 use super::cheating::Cheating;
 use super::paying::Order;
 use super::{Peer, Timer};
-use crate::ldk::ldk_config;
 use crate::offers::Offers;
 use crate::witness::Witness;
 use crate::{
@@ -107,7 +106,7 @@ impl Peer {
     }
 
     fn negotiate(&mut self, index: ChannelIndex, spec: ChannelSpec) {
-        let mut config = ldk_config();
+        let mut config = self.ldk.manager.get_current_config();
         config.channel_handshake_config.announce_for_forwarding = spec.announced;
         let (node_id, user_id) = (self.node_id(), index.0 as u128);
         let manager = &self.stir().manager;

@@ -38,26 +38,43 @@ const ZONES: [&str; 12] = [
     "zones-own-two-losses",
     "two-at-once",
 ];
+/// Faults that are not clean, judged over payments, and traffic that is hard on the limits.
+const HARD: [&str; 12] = [
+    "exchanges",
+    "anycast",
+    "crashes",
+    "pauses",
+    "many-wallets",
+    "lossy",
+    "grey",
+    "stuck-address",
+    "busy",
+    "hot-peers",
+    "long-holds",
+    "probe-storm",
+];
 const OTHERS: [&str; 8] =
     ["regions", "nearby", "crash", "handover", "refusing-peers", "fleet", "soak", "aged"];
 
 /// The workloads that have a target for speed or size.
 pub fn speed_workloads() -> Vec<&'static str> {
-    [&TARGETS[..], &ZONES, &BACKLOGS, &OTHERS].concat()
+    [&TARGETS[..], &ZONES, &HARD, &BACKLOGS, &OTHERS].concat()
 }
 
 #[derive(Clone, Copy, ValueEnum, strum::Display)]
 #[strum(serialize_all = "kebab-case")]
 enum Part {
-    /// The workloads of the main targets: 12 minutes
+    /// The workloads of the main targets: 15 minutes
     Targets,
     /// Three routed zones, in each layout and with arbiters: 13 minutes
     Zones,
+    /// The hard cases: 45 minutes
+    Hard,
     /// Twenty takeovers of each kind, with and without a floating address: 11 minutes
     Takeovers,
-    /// The backlogs on four cores, and the other workloads with a target: 11 minutes
+    /// The backlogs on four cores, and the other workloads with a target: 13 minutes
     Others,
-    /// The highest rate on four and on eight cores: 4 minutes
+    /// The highest rate on four and on eight cores: 13 minutes
     Rate,
 }
 
@@ -72,6 +89,7 @@ impl Part {
         match self {
             Self::Targets => workloads(trials, &TARGETS),
             Self::Zones => workloads(trials, &ZONES),
+            Self::Hard => workloads(trials, &HARD),
             Self::Takeovers => parsed::<Series>("").run(trials),
             Self::Others => {
                 let backlogs = workloads(&trials.with("--node-cores", BACKLOG_CORES), &BACKLOGS)?;

@@ -43,7 +43,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Benchmark {
-    /// Every figure of docs/performance.md, or some parts of them. Takes about 45 minutes on 32 cores
+    /// Every figure of docs/performance.md, or some parts of them. Takes about two hours on 32 cores
     All(all::All),
     /// Run workloads as they are [default: those with a target for speed or size]
     Workloads {
@@ -90,9 +90,12 @@ pub fn bench(args: Args) -> Result<()> {
 }
 
 fn workloads(trials: &Trials, files: &[impl AsRef<str>]) -> Result<String> {
-    const COLUMNS: [Measure; 14] = [
+    const COLUMNS: [Measure; 17] = [
         Measure::FirstForwardS,
         Measure::ResumeP99S,
+        Measure::PaymentsP50S,
+        Measure::PaymentsP99S,
+        Measure::PaymentsOver10S,
         Measure::OutageP50S,
         Measure::OutageP99S,
         Measure::OutageElsewhereP50S,

@@ -75,7 +75,10 @@ impl Trial {
     }
 
     pub fn figures(&self, measures: &[Measure]) -> Vec<String> {
-        measures.iter().map(|measure| figure(self.measured[measure])).collect()
+        measures
+            .iter()
+            .map(|measure| figure(self.measured.get(measure).copied().flatten()))
+            .collect()
     }
 }
 

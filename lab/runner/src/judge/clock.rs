@@ -47,8 +47,10 @@ pub fn allowance(record: &Record, fault: &Fault, peer: usize) -> Seconds {
             connection.end == Some(Disconnect::Silence)
                 || record.faults.iter().filter(in_force).any(cut)
         });
-        let address_moves =
-            matches!(record.workload.hosts.entry, Some(Entry::Segment | Entry::Routed));
+        let address_moves = matches!(
+            record.workload.hosts.entry,
+            Some(Entry::Segment | Entry::Routed | Entry::Anycast)
+        );
         if went_silent && !address_moves {
             allowance += class.silence_timeout_s;
         }

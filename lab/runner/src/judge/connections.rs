@@ -3,31 +3,40 @@
 use picket_peers::Disconnect;
 
 use super::Finding;
-use crate::record::{Fault, Record};
+use crate::record::{Connection, Fault, Record};
 
 pub fn ended_share(record: &Record) -> Finding {
     let covered = record.faults.iter().filter(|fault| record.before_cutoff(fault.at));
-    let shares = covered.filter_map(|fault| Some((ended_by(record, fault)?, fault.at)));
+    let shares = covered.filter_map(|fault| Some((share_ended_by(record, fault)?, fault.at)));
     let worst = shares.max_by(|a, b| a.0.total_cmp(&b.0));
     let examples = worst.iter().map(|(_, at)| format!("after the fault at {at:.1} s")).collect();
     Finding { value: worst.map(|(share, _)| share), examples }
 }
 
-/// A peer may take minutes to notice a dead connection, so each counts until the next fault.
-fn ended_by(record: &Record, fault: &Fault) -> Option<f64> {
+fn share_ended_by(record: &Record, fault: &Fault) -> Option<f64> {
+    let (open, ended) = (open_at(record, fault).count(), ended_by(record, fault).count());
+    (open > 0).then(|| ended as f64 / open as f64)
+}
+
+/// The connections that `fault` cost, each with its peer. A peer may take minutes to notice a dead
+/// connection, so each counts until the next fault.
+pub fn ended_by(record: &Record, fault: &Fault) -> impl Iterator<Item = (usize, Connection)> {
     let later = record.faults.iter().find(|other| other.asked.at_s > fault.asked.at_s);
     let until = later.map_or(record.end, |later| later.at);
-    let open = record.connections.iter().flatten().filter(|it| it.used.contains(fault.at));
-    let ended = open.clone().filter(|it| it.used.until < until);
-    let ended = ended.filter(|it| it.end != Some(Disconnect::Departure)).count();
-    Some(open.count()).filter(|open| *open > 0).map(|open| ended as f64 / open as f64)
+    let ended = open_at(record, fault).filter(move |(_, it)| it.used.until < until);
+    ended.filter(|(_, it)| it.end != Some(Disconnect::Departure))
+}
+
+fn open_at(record: &Record, fault: &Fault) -> impl Iterator<Item = (usize, Connection)> {
+    let by_peer = record.connections.iter().enumerate();
+    let all = by_peer.flat_map(|(peer, all)| all.iter().map(move |it| (peer, *it)));
+    all.filter(|(_, it)| it.used.contains(fault.at))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::judge::made_up::{self, fault};
-    use crate::record::Connection;
     use crate::units::Span;
 
     #[test]

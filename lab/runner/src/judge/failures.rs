@@ -8,7 +8,6 @@ use std::collections::HashMap;
 use picket_peers::Outcome;
 
 use super::Finding;
-use crate::load::ledger::SLOTS;
 use crate::record::{Payment, Record};
 use crate::units::Span;
 
@@ -21,8 +20,10 @@ pub fn failed_by_node(record: &Record) -> Finding {
         let Outcome::FailedByNode { code } = payment.outcome()? else { return None };
         let others = forwarded.get(&payment.route.to).map_or(&[][..], Vec::as_slice);
         let code = code.map_or("an unreadable failure".into(), |code| format!("code {code:#x}"));
-        let is_excused =
-            || !record.workload.default_limits && was_full(others, in_the_node(record, payment));
+        let slots = record.population.channels[payment.route.to].slots;
+        let is_excused = || {
+            !record.workload.default_limits && was_full(others, slots, in_the_node(record, payment))
+        };
         (record.between_healthy_peers(payment) && !is_excused())
             .then(|| format!("{} got {code}", payment.describe(id)))
     }))
@@ -33,8 +34,8 @@ fn in_the_node(record: &Record, payment: &Payment) -> Span {
     Span::new(payment.accepted.unwrap_or(payment.scheduled), record.life(payment).until)
 }
 
-/// Whether `others` took every slot at some moment in `during`.
-fn was_full(others: &[Span], during: Span) -> bool {
+/// Whether `others` took all `slots` at some moment in `during`.
+fn was_full(others: &[Span], slots: usize, during: Span) -> bool {
     let overlapping = others.iter().filter(|other| other.overlaps(during));
     let mut changes: Vec<(f64, isize)> =
         overlapping.flat_map(|other| [(other.from, 1), (other.until, -1)]).collect();
@@ -42,7 +43,7 @@ fn was_full(others: &[Span], during: Span) -> bool {
     let mut taken = 0;
     changes.iter().any(|(_, change)| {
         taken += change;
-        taken >= SLOTS as isize
+        taken >= slots as isize
     })
 }
 
@@ -64,7 +65,8 @@ mod tests {
     #[test]
     fn only_slots_taken_at_once_are_an_excuse() {
         let mut record = made_up::record("");
-        record.payments = vec![settled(1.0, 20.0); SLOTS - 1];
+        record.population.channels[made_up::ROUTE.to].slots = 50;
+        record.payments = vec![settled(1.0, 20.0); 49];
         record.payments.extend([refused(10.0, 11.0), settled(11.5, 12.0)]);
         assert_eq!(failed_by_node(&record).value, Some(1.0));
         record.payments.push(settled(10.5, 12.0));

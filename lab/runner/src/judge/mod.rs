@@ -7,7 +7,7 @@ pub mod balances;
 mod clock;
 mod closes;
 mod completion;
-mod connections;
+pub mod connections;
 mod cost;
 mod failures;
 pub mod first_forward;
@@ -16,10 +16,12 @@ pub mod in_flight;
 #[cfg(test)]
 pub(crate) mod made_up;
 pub mod outage;
+pub mod payments;
 mod protection;
 pub mod resume;
 pub mod service;
 mod stale_state;
+pub mod usual;
 mod validity;
 
 use std::collections::BTreeMap;
@@ -132,6 +134,9 @@ fn check(record: &Record, measure: Measure) -> Finding {
         Measure::OutageP50S => clock::worst(record, outage::p50),
         Measure::OutageP99S => clock::worst(record, outage::p99),
         Measure::OutageElsewhereP50S => clock::worst(record, outage::elsewhere_p50),
+        Measure::PaymentsP50S => clock::worst(record, payments::p50),
+        Measure::PaymentsP99S => clock::worst(record, payments::p99),
+        Measure::PaymentsOver10S => payments::over_10_s(record),
         Measure::ConnectionsEndedShare => connections::ended_share(record),
         Measure::ProtectedAfterS => clock::worst(record, protection::after),
         Measure::UnvouchedS => service::unvouched(record),

@@ -6,7 +6,7 @@ use crate::Msat;
 
 /// The fee rate of every commitment, in satoshis per 1,000 weight units.
 pub const FEERATE_PER_KW: u32 = 253;
-/// Pending payments that a channel takes in each direction.
+/// The most pending payments that a channel takes in each direction.
 pub const SLOTS: usize = 483;
 
 const ANCHORS: Msat = Msat::from_sat(660);
@@ -44,6 +44,7 @@ struct Account {
     peer: Msat,
     node: Msat,
     pending: u64,
+    slots: usize,
 }
 
 /// Spendable balances, by channel.
@@ -56,6 +57,7 @@ impl Ledger {
             peer: channel.capacity - channel.pushed,
             node: channel.pushed,
             pending: 0,
+            slots: channel.slots,
         });
         Self(accounts.collect())
     }
@@ -74,7 +76,7 @@ impl Ledger {
 
     /// Whether `channel` certainly has a free slot in both directions.
     pub fn has_slot(&self, channel: usize) -> bool {
-        self.0[channel].pending < SLOTS as u64
+        self.0[channel].pending < self.0[channel].slots as u64
     }
 
     /// Sets aside a payment that fits.
@@ -117,7 +119,8 @@ mod tests {
     #[test]
     fn pending_money_is_nobodys_until_it_ends() {
         let sat = Msat::from_sat;
-        let channel = Channel { peer: 0, capacity: sat(1_000_000), pushed: sat(110_000) };
+        let channel =
+            Channel { peer: 0, capacity: sat(1_000_000), pushed: sat(110_000), slots: SLOTS };
         let channels = vec![channel.clone(), channel];
         let mut ledger = Ledger::new(&Population { channels, ..Population::default() });
         assert!(ledger.fits(End::Out, 1, sat(100_000)) && !ledger.fits(End::Out, 1, sat(100_001)));

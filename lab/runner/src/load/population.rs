@@ -30,6 +30,7 @@ pub struct Peer {
     pub dialable: bool,
     /// Reads slowly during the load.
     pub slow: bool,
+    pub ignores_icmp: bool,
     pub redials: Vec<Seconds>,
     pub absences: Vec<Absence>,
 }
@@ -52,6 +53,8 @@ pub struct Channel {
     pub capacity: Msat,
     /// The node's opening balance, which the peer pushes to it.
     pub pushed: Msat,
+    /// The pending payments that the peer accepts on it.
+    pub slots: usize,
 }
 
 impl Population {
@@ -98,13 +101,15 @@ impl Population {
             class,
             dialable: true,
             slow: false,
+            ignores_icmp: false,
             redials: (0..REDIAL_DRAWS).map(|_| description.redial_s.draw(rng)).collect(),
             absences: Vec::new(),
         }));
-        let mut share_of_peers = |share: f64| {
-            let chosen = index::sample(rng, count, (share * count as f64).round() as usize);
-            chosen.into_iter().map(|offset| first + offset)
-        };
+        let mut own_draws = workload.seed.rng(Purpose::Icmp, class);
+        for peer in share_of(first..first + count, description.ignores_icmp_share, &mut own_draws) {
+            self.peers[peer].ignores_icmp = true;
+        }
+        let mut share_of_peers = |share| share_of(first..first + count, share, rng);
         for peer in share_of_peers(description.non_dialable_share) {
             self.peers[peer].dialable = false;
         }
@@ -121,6 +126,12 @@ impl Population {
     }
 }
 
+/// That share of `peers`, at random.
+fn share_of(peers: Range<usize>, share: f64, rng: &mut impl Rng) -> Vec<usize> {
+    let chosen = index::sample(rng, peers.len(), (share * peers.len() as f64).round() as usize);
+    chosen.into_iter().map(|offset| peers.start + offset).collect()
+}
+
 impl Channel {
     /// The least that LDK will open with room for its reserve, anchors and fee.
     const SMALLEST: Msat = Msat::from_sat(10_000);
@@ -132,7 +143,7 @@ impl Channel {
             Msat::from_sat((capacity.sat() as f64 * class.node_share.draw(rng).min(1.0)) as u64);
         // The funder cannot give away what it must keep.
         let most = capacity.saturating_sub(super::ledger::funder_keeps(capacity, 2));
-        Self { peer, capacity, pushed: share.min(most) }
+        Self { peer, capacity, pushed: share.min(most), slots: class.max_htlcs.into() }
     }
 }
 

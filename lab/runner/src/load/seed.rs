@@ -19,6 +19,7 @@ pub(crate) enum Purpose {
     Sample,
     Cheats,
     Routing,
+    Icmp,
 }
 
 impl Seed {

@@ -1,17 +1,22 @@
 //! What each fault cost.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use picket_peers::{Disconnect, Outcome};
 use picket_testbed::MemberId;
 use serde::Serialize;
 
+use super::phases::{self, Phase};
 use super::totals::Spread;
+use super::waits::Spending;
 use crate::Seconds;
+use crate::judge::connections::ended_by;
 use crate::judge::outage::Wait;
 use crate::judge::resume::{self, Resumed};
-use crate::judge::{DISTURBED_FOR, Timing, clock_start, first_forward, gap, in_flight, outage};
-use crate::record::{Fault, Record, Sample};
+use crate::judge::{
+    DISTURBED_FOR, Timing, clock_start, first_forward, gap, in_flight, outage, payments, percentile,
+};
+use crate::record::{Fault, Payment, Record, Sample};
 use crate::units::Span;
 
 const SLOWEST_NAMED: usize = 10;
@@ -30,6 +35,8 @@ pub struct FaultReport {
     pub resume_p99_s: Option<Seconds>,
     /// The longest time without any settlement in the fault's wake, whatever the clock says.
     pub outage_s: Option<Seconds>,
+    /// What it added to the load's own payments. `payments_p50_s` and `payments_p99_s` are of these.
+    pub payments_added_wait_s: Part,
     /// What it added to the sampled payments. `outage_p50_s` and `outage_p99_s` are of these.
     pub added_wait_s: Spread,
     /// The same where an end's connection entered at one of `hosts`, and where neither did.
@@ -39,6 +46,11 @@ pub struct FaultReport {
     pub longest_added_waits: Vec<LongWait>,
     /// Connections that peers saw end in its wake, other than by leaving themselves.
     pub connections_ended: usize,
+    /// The share of the payments that it caught which had an end on a connection that it cost.
+    pub payments_on_ended_connections_share: Option<f64>,
+    pub phases: Vec<Phase>,
+    /// Of the payments that it caught. The active's work is until 90% of the sample had settled.
+    pub time_spent: Spending,
     /// From the fault to each epoch that began in its wake.
     pub takeovers_after_s: Vec<Seconds>,
     pub resume_s: Resume,
@@ -75,12 +87,17 @@ pub struct Resume {
     pub whole: Spread,
 }
 
+/// From a fault until the next, or until it has been over for a while.
+pub(super) fn wake(record: &Record, fault: &Fault) -> Span {
+    let later = record.faults.iter().find(|other| other.asked.at_s > fault.asked.at_s);
+    let calm = clock_start(record, fault).max(fault.undone.unwrap_or(fault.at)) + DISTURBED_FOR;
+    Span::new(fault.at, calm.min(later.map_or(record.end, |later| later.at)))
+}
+
 impl FaultReport {
     pub(crate) fn of(record: &Record, fault: &Fault) -> Self {
         let clock_start_s = clock_start(record, fault);
-        let later = record.faults.iter().find(|other| other.asked.at_s > fault.asked.at_s);
-        let calm = clock_start_s.max(fault.undone.unwrap_or(fault.at)) + DISTURBED_FOR;
-        let wake = Span::new(fault.at, calm.min(later.map_or(record.end, |later| later.at)));
+        let wake = wake(record, fault);
         let under_load = Span::new(wake.from, wake.until.min(record.workload.duration_s));
         let affected = || record.load().filter(|payment| record.life(payment).overlaps(wake));
         let outcomes = || affected().filter_map(|payment| payment.outcome());
@@ -105,6 +122,16 @@ impl FaultReport {
             let spread = Spread::by(|share| outage::among(record, fault, share, counts).seconds());
             Part { sampled: waits.iter().filter(|wait| counts(wait)).count(), spread }
         });
+        let caught = payments::caught(record, fault);
+        let cut_off: HashSet<_> = ended_by(record, fault).map(|(peer, _)| peer).collect();
+        let is_cut_off =
+            |it: &Payment| record.peers_of(it.route).iter().any(|it| cut_off.contains(it));
+        let on_ended = caught.iter().filter(|(it, _)| is_cut_off(it)).count() as f64;
+        let mut settled = Vec::from_iter(waits.iter().map(|wait| wait.until));
+        let busy = Span::new(
+            fault.at,
+            percentile(&mut settled, 0.9).unwrap_or(wake.until).min(under_load.until),
+        );
         let longest =
             waits.iter().take(SLOWEST_NAMED).map(|wait| LongWait::of(record, fault, wait));
         Self {
@@ -119,10 +146,15 @@ impl FaultReport {
             resume_p99_s: resume::p99(record, fault).seconds(),
             outage_s: gap::longest_within(record, under_load).map(Span::length),
             added_wait_s: Spread::by(|share| outage::at_share(record, fault, share).seconds()),
+            payments_added_wait_s: Part::of(caught.iter().map(|(_, added)| *added).collect()),
             added_wait_there_s,
             added_wait_elsewhere_s,
             longest_added_waits: longest.collect(),
             connections_ended: connections.filter(|it| wake.contains(it.used.until)).count(),
+            payments_on_ended_connections_share: (!caught.is_empty())
+                .then(|| on_ended / caught.len() as f64),
+            phases: phases::of(record, fault, wake),
+            time_spent: Spending::of(record, caught, busy, wake),
             takeovers_after_s: takeovers.map(|(at, _)| at - fault.at).collect(),
             resume_s: Resume::of(record, fault, sample.iter().collect()),
             resume_s_by_class: classes.collect(),
@@ -136,6 +168,12 @@ impl FaultReport {
                 .reduce(f64::max),
             notes: fault.notes.clone(),
         }
+    }
+}
+
+impl Part {
+    fn of(waits: Vec<Seconds>) -> Self {
+        Self { sampled: waits.len(), spread: Spread::of(waits) }
     }
 }
 

@@ -1,10 +1,13 @@
 //! A run's report: as JSON, as text and as a page.
 
+mod bars;
 mod faults;
 mod page;
+mod phases;
 pub mod plot;
 mod text;
 mod totals;
+mod waits;
 
 use std::collections::BTreeMap;
 use std::path::Path;

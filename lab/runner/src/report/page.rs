@@ -4,7 +4,7 @@ use maud::{DOCTYPE, PreEscaped, html};
 
 use super::plot::Plot;
 use super::totals::Second;
-use super::{Report, figure};
+use super::{Report, bars, figure};
 
 const STYLE: &str = "body{font:16px/1.5 system-ui,sans-serif;max-width:62rem;margin:2rem auto;\
     padding:0 1rem;color:#222}svg{width:100%;height:auto}table{border-collapse:collapse}\
@@ -19,7 +19,7 @@ pub fn render(report: &Report) -> anyhow::Result<String> {
             meta charset="utf-8";
             meta name="viewport" content="width=device-width";
             title { (report.name) " " (report.verdict) }
-            style { (PreEscaped(STYLE)) }
+            style { (PreEscaped(STYLE)) (PreEscaped(bars::STYLE)) }
             h1 { (report.name) " " span class=(report.verdict) { (report.verdict) } }
             p { (report.about) }
             ul { @for reason in &report.reasons { li { (reason) } } }
@@ -42,6 +42,26 @@ pub fn render(report: &Report) -> anyhow::Result<String> {
                         }
                     }
                 }
+            }
+            @if !report.timeline.is_empty() {
+                h2 { "Where the time went" }
+                h3 { "The whole run" }
+                (bars::spending(&report.run.time_spent))
+            }
+            @for (index, fault) in report.faults.iter().enumerate() {
+                @let added = &fault.payments_added_wait_s;
+                h3 { "Fault " (index + 1) ": " (fault.description) }
+                p {
+                    "It caught " (added.sampled) " payments, and added " (figure(added.spread.p50))
+                    " s at p50 and " (figure(added.spread.p99)) " s at p99. It ended "
+                    (fault.connections_ended) " connections"
+                    @if let Some(share) = fault.payments_on_ended_connections_share {
+                        ", which carried " (format!("{:.0}", 100.0 * share)) "% of those payments"
+                    }
+                    "."
+                }
+                (bars::phases(&fault.phases))
+                (bars::spending(&fault.time_spent))
             }
             h2 { "Measured" }
             table {

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use super::faults::Part;
 use super::{Report, figure};
 use crate::judge::a_few;
 
@@ -31,6 +32,9 @@ impl fmt::Display for Report {
             )?;
             let [p50, p99] = [run.own_through_ms.p50, run.own_through_ms.p99].map(figure);
             writeln!(f, "through the node, less waits for revocations: {p50} ms, {p99} ms at p99")?;
+            for line in run.time_spent.main_wait().into_iter().chain(run.time_spent.limits()) {
+                writeln!(f, "{}", plain(&line))?;
+            }
             let seconds = run.seconds.iter().map(|(service, count)| format!("{count} s {service}"));
             writeln!(f, "{}", seconds.collect::<Vec<_>>().join(", "))?;
         }
@@ -48,6 +52,18 @@ impl fmt::Display for Report {
                 fault.failed_by_node,
                 fault.connections_ended,
             )?;
+            let Part { sampled: caught, spread } = &fault.payments_added_wait_s;
+            if *caught > 0 {
+                let [p50, p99] = [spread.p50, spread.p99].map(figure);
+                writeln!(
+                    f,
+                    "    it added {p50} s to the median of {caught} payments, and {p99} s at p99"
+                )?;
+            }
+            if let Some(main) = fault.time_spent.main_wait() {
+                let share = 100.0 * fault.payments_on_ended_connections_share.unwrap_or_default();
+                writeln!(f, "    {share:.0}% of those were on ended connections; {main}")?;
+            }
             if fault.added_wait_s.p50.is_some() {
                 let [p50, p99] = [fault.added_wait_s.p50, fault.added_wait_s.p99].map(figure);
                 writeln!(f, "    it added {p50} s to the median channel, and {p99} s at p99")?;

@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
+use super::waits::Spending;
 use crate::judge::service::{self, Service};
 use crate::judge::{late_share, own_through_ms, percentile};
 use crate::record::{Payment, Record};
+use crate::units::Span;
 
 /// The median, the 99th percentile and the worst of some times.
 #[derive(Clone, Copy, Debug, Default, Serialize, serde::Deserialize)]
@@ -21,8 +23,9 @@ impl Spread {
         Self { p50: at_share(0.5), p99: at_share(0.99), worst: at_share(1.0) }
     }
 
-    fn of(mut values: Vec<f64>) -> Self {
-        Self::by(|share| percentile(&mut values, share))
+    /// An endless time is none.
+    pub fn of(mut values: Vec<f64>) -> Self {
+        Self::by(|share| percentile(&mut values, share).filter(|it| it.is_finite()))
     }
 }
 
@@ -32,6 +35,8 @@ pub struct Totals {
     pub peers: usize,
     pub attempts: usize,
     pub skipped: usize,
+    /// The attempts that were timed again in a control run, if there was one.
+    pub control_twins: Option<usize>,
     pub late_share: f64,
     pub attempts_per_s: f64,
     pub settlements_per_s: f64,
@@ -41,6 +46,8 @@ pub struct Totals {
     pub wait_ms: Spread,
     /// The time through the node, less its waits for the next peer's revocation.
     pub own_through_ms: Spread,
+    /// Of all payments between healthy peers, and over the load.
+    pub time_spent: Spending,
     pub signatures_checked: u64,
     pub messages_checked: u64,
     pub superseded_messages_on_the_wire: u64,
@@ -66,12 +73,17 @@ impl Totals {
         let waits = record.load().filter_map(|p| Some((p.ended_at()? - p.scheduled) * 1e3));
         let mut seconds = BTreeMap::new();
         service::by_second(record).into_iter().for_each(|it| *seconds.entry(it).or_default() += 1);
+        let healthy = record.load().filter(|it| record.between_healthy_peers(it));
+        let timed = healthy.map(|it| (it, it.wait_less_hold().unwrap_or(f64::INFINITY)));
+        let load = Span::new(0.0, duration);
         Self {
             seconds,
+            time_spent: Spending::of(record, timed.collect(), load, load),
             channels: record.population.channels.len(),
             peers: record.population.peers.len(),
             attempts,
             skipped: record.skipped,
+            control_twins: record.twins,
             late_share: late_share(record),
             attempts_per_s: attempts as f64 / duration,
             settlements_per_s: settled.count() as f64 / duration,

@@ -94,6 +94,10 @@ fn add_timeline(record: &mut Record, cluster: &Cluster, clock: Clock) {
     let epochs = epochs.iter().map(|epoch| (clock.seconds(epoch.committed_by), epoch.host));
     record.takeovers = epochs.filter(|(at, _)| *at >= 0.0).collect();
 
+    record.routing =
+        testbed.routing().into_iter().map(|(at, it)| (clock.seconds(at), it)).collect();
+    record.logged_phases = super::watching::logged_phases(cluster, clock);
+
     for Outage { from, until, lack } in testbed.outages() {
         let (from, until) = (clock.seconds(from), clock.seconds(until));
         record.notes.push(format!("from {from:.2} s to {until:.2} s, {lack}"));

@@ -7,6 +7,7 @@ use std::time::Instant;
 use picket_peers::{Answer, ChannelIndex, Outcome, PaymentId, PeerIndex, Presence};
 use rand::Rng;
 
+use super::control::Ends;
 use super::progress::Progress;
 use super::{Clock, Input, audit, duration, faults, recorder, sampling, setup};
 use crate::load::arrivals::Arrival;
@@ -46,6 +47,8 @@ pub struct Driver<'a> {
     clock: Clock,
     record: &'a mut Record,
     popularity: Popularity<'a>,
+    /// In a control run, the ends of each attempt that the first run did not skip.
+    replayed: Option<&'a Ends>,
     ledger: Ledger,
     /// The payments that have not ended, as the ledger set them aside.
     open: HashMap<usize, Route>,
@@ -63,6 +66,7 @@ impl<'a> Driver<'a> {
         population: &'a Population,
         clock: Clock,
         record: &'a mut Record,
+        replayed: Option<&'a Ends>,
     ) -> Self {
         let mut driver = Self {
             cluster,
@@ -70,6 +74,7 @@ impl<'a> Driver<'a> {
             clock,
             record,
             popularity: Popularity::new(workload, population),
+            replayed,
             ledger: Ledger::new(population),
             open: HashMap::new(),
             agenda: BTreeMap::new(),
@@ -209,7 +214,7 @@ impl<'a> Driver<'a> {
 
         let fee = self.fee(amount);
         self.popularity.move_to(arrival.at);
-        let ends = self.popularity.draw_ends(&mut rng, |end, channel| {
+        let fits = |end, channel: usize| {
             let peer = self.record.population.channels[channel].peer;
             self.record.present(peer, Span::new(arrival.at, arrival.at))
                 && self.ledger.fits(
@@ -217,10 +222,18 @@ impl<'a> Driver<'a> {
                     channel,
                     if end == End::In { amount + fee } else { amount },
                 )
-        });
+        };
+        let ends = match self.replayed {
+            Some(ends) => ends
+                .get(&index)
+                .copied()
+                .filter(|&[from, to]| fits(End::In, from) && fits(End::Out, to)),
+            None => self.popularity.draw_ends(&mut rng, fits),
+        };
         match ends {
             Some([from, to]) => {
-                self.pay(Payment::new(Route { from, to, amount, fee }, answer, arrival.at), hold)
+                let payment = Payment::new(Route { from, to, amount, fee }, answer, arrival.at);
+                self.pay(Payment { attempt: Some(index), ..payment }, hold)
             }
             None => self.record.skipped += 1,
         }

@@ -33,6 +33,7 @@ pub fn strike(
     let testbed = &cluster.testbed;
     testbed.begin_load(clock.0);
     clock.sleep_until(0.0);
+    testbed.set_paths_lossy(true);
     let usage_at_start = testbed.usage();
     let (mut before_data_loss, mut usage_at_end) = (None, None);
     let (mut first_strikes, mut entries) = (HashMap::new(), Vec::new());
@@ -72,6 +73,7 @@ pub fn strike(
     }
     clock.sleep_until(workload.duration_s);
     let usage_at_end = usage_at_end.unwrap_or_else(|| testbed.usage());
+    testbed.set_paths_lossy(false);
     testbed.end_faults();
     Readings { usage_at_start, usage_at_end, before_data_loss, entries }
 }

@@ -2,6 +2,7 @@
 
 mod audit;
 mod cheats;
+mod control;
 mod driver;
 mod faults;
 mod floor;
@@ -12,6 +13,7 @@ mod sampling;
 mod setup;
 mod transcript;
 mod wallet;
+mod watching;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
@@ -60,7 +62,11 @@ pub fn run_beside(
     options: &Options,
     beside: impl FnOnce(&Cluster, Instant) + Send,
 ) -> Report {
-    let recorded = catch_unwind(AssertUnwindSafe(|| record(workload, options, beside)));
+    let recorded = catch_unwind(AssertUnwindSafe(|| {
+        let mut record = record(workload, options, None, beside)?;
+        control::find_usual_times(&mut record, options);
+        Ok(record)
+    }));
     match recorded.unwrap_or_else(|_| Err(anyhow!("the lab panicked; see its standard error"))) {
         Ok(record) => Report::of(&record),
         Err(error) => Report::not_run(&error),
@@ -110,6 +116,7 @@ fn duration(seconds: Seconds) -> Duration {
 fn record(
     workload: &Workload,
     options: &Options,
+    replayed: Option<&control::Ends>,
     beside: impl FnOnce(&Cluster, Instant) + Send,
 ) -> Result<Record> {
     ensure!(
@@ -139,8 +146,10 @@ fn record(
     }
 
     let rehearsing = record.samples.last().map_or(0.0, |first| -first.at_s);
+    let warming = duration(workload.warm_up_s - rehearsing);
+    thread::sleep(warming);
     let clock = Clock(Instant::now() + duration(rehearsing + 0.1));
-    record.costs.set_up = -clock.seconds(began);
+    record.costs.set_up = -clock.seconds(began + warming);
     let lab_cpu = ProcessTime::now();
     let (cluster, population) = (&cluster, &population);
     let requests = transcript.as_ref().map(Transcript::listen).transpose()?;
@@ -157,9 +166,11 @@ fn record(
         let cheats =
             scope.spawn(|| cheats::broadcast(cluster, workload, population, clock, &inputs));
         let floor = scope.spawn(|| floor::measure(cluster, workload, clock));
-        let driver = Driver::new(cluster, workload, population, clock, &mut record);
+        let counters = scope.spawn(|| watching::counters(cluster, workload, clock));
+        let driver = Driver::new(cluster, workload, population, clock, &mut record, replayed);
         driver.play(&arrivals, &heard, options.progress);
         record.costs.crypto_floor = floor.join().expect("the floor is timed");
+        record.counters = counters.join().expect("the active is watched");
         (faults.join().expect("faults strike"), cheats.join().expect("peers cheat"))
     });
     record.ineffective.extend(refused_cheats);

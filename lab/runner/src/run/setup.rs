@@ -75,12 +75,14 @@ pub fn describe(record: &Record, node: Node) -> Setup {
         leaves_after_opening: leaves,
         ..spec(workload, index, peer)
     });
+    let flaws = |peer: &Peer| (workload.peers[peer.class].loss_share, peer.ignores_icmp);
     // Attached hosts have a floating address if their own files say so.
     let entry = workload.hosts.entry.filter(|it| *it != Entry::Segment || node.attach.is_none());
     let layout = Layout { entry, ..workload.hosts };
     Setup {
         // The way to other machines is not the lab's to change.
-        delays_packets: workload.measures_outage() && node.attach.is_none(),
+        delays_packets: workload.delays_packets() && node.attach.is_none(),
+        flaws: population.peers.iter().map(flaws).collect(),
         node,
         peers: peers.collect(),
         channels: channels.collect(),
@@ -120,6 +122,7 @@ fn spec(workload: &Workload, index: usize, peer: &Peer) -> PeerSpec {
             SecondConnection::Refuse => picket_peers::SecondConnection::Refuse,
             SecondConnection::RefuseIfItDialed => picket_peers::SecondConnection::RefuseIfItDialed,
         },
+        max_htlcs: class.max_htlcs,
         keeps_revoked_states: workload.cheats.iter().any(|cheats| cheats.class == class.class),
         ..PeerSpec::default()
     }

@@ -42,6 +42,16 @@ pub enum Measure {
     /// The median over the payments of which neither end entered at a host that the fault struck.
     #[strum(serialize = "outage_elsewhere_p50_s")]
     OutageElsewhereP50S,
+    /// Seconds that a fault added to the median payment that it caught.
+    #[strum(serialize = "payments_p50_s")]
+    PaymentsP50S,
+    /// The same at the 99th percentile.
+    #[strum(serialize = "payments_p99_s")]
+    PaymentsP99S,
+    /// Payments of the whole run that took over 10 s longer than usual.
+    #[serde(rename = "payments_over_10_s")]
+    #[strum(serialize = "payments_over_10_s")]
+    PaymentsOver10S,
     /// Fraction of the peers' connections that a fault ended.
     ConnectionsEndedShare,
     /// Seconds from a fault's end until its hosts vote and can take over.

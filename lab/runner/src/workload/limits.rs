@@ -21,6 +21,7 @@ const ROUNDING: f64 = 0.005;
 pub fn check(workload: &Workload) -> Checked {
     within("duration_s", workload.duration_s, 0.001..=*SECONDS.end())?;
     within("drain_s", workload.drain_s, SECONDS)?;
+    within("warm_up_s", workload.warm_up_s, SECONDS)?;
     if workload.floating_address.is_some() && workload.hosts.entry.is_some() {
         return Err("floating_address cannot stand beside the hosts' entry".into());
     }
@@ -76,6 +77,9 @@ fn check_class(class: &PeerClass) -> Checked {
     within("rtt_ms", class.rtt_ms, MILLISECONDS)?;
     within("jitter_ms", class.jitter_ms, MILLISECONDS)?;
     within("non_dialable_share", class.non_dialable_share, SHARE)?;
+    within("loss_share", class.loss_share, SHARE)?;
+    within("ignores_icmp_share", class.ignores_icmp_share, SHARE)?;
+    within("max_htlcs", class.max_htlcs.into(), 1.0..=picket_peers::MAX_HTLCS.into())?;
     within("silence_timeout_s", class.silence_timeout_s, PERIOD)?;
     if let Some(churn) = &class.churn {
         within("churn.share", churn.share, SHARE)?;
@@ -154,6 +158,10 @@ mod tests {
             ("count = 4\n", "count = 4\ncolour = 1\n", "unknown field `colour`"),
             ("{ exp = 50 }", "{ exp = 50 }\n[expect]\nfun = 1", "`fun`"),
             ("{ exp = 50 }", "{ pareto = 50 }", "`pareto`"),
+            ("count = 4\n", "count = 4\nloss_share = 1.5\n", "loss_share is 1.5"),
+            ("count = 4\n", "count = 4\nignores_icmp_share = -1\n", "ignores_icmp_share is -1"),
+            ("count = 4\n", "count = 4\nmax_htlcs = 0\n", "max_htlcs is 0"),
+            ("count = 4\n", "count = 4\nmax_htlcs = 484\n", "max_htlcs is 484"),
             ("channels = 12", "channels = 3", "channels is 3"),
             ("until_s = 100", "until_s = 90", "must end at duration_s"),
             ("rate_per_s = 20", "rate_per_s = nan", "rate_per_s is NaN"),
@@ -186,6 +194,15 @@ mod tests {
             ("hosts.arbiters = 1", "must be 0 or 2"),
             ("hosts.arbiter_rtt_ms = 80", "needs `arbiters = 2`"),
             ("age.attempts = 200_000_000_000", "age.attempts is 2"),
+            ("warm_up_s = -1", "warm_up_s is -1"),
+            (
+                "faults = [{ at_s = 1, target = 'active', action = 'lose_packets', from = 'all' }]",
+                "needs `share`",
+            ),
+            (
+                "faults = [{ at_s = 1, target = 'active', action = 'kill', share = 1 }]",
+                "takes no `share`",
+            ),
             ("age.years = 1", "unknown field `years`"),
         ] {
             let error = format!("{wrong}\n{EXAMPLE}").parse::<Workload>().unwrap_err().to_string();

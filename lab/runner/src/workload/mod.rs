@@ -9,7 +9,7 @@ use std::path::Path;
 use std::str::FromStr;
 
 use anyhow::Context;
-use picket_testbed::{Entry, Fault, Layout};
+use picket_testbed::{Action, Entry, Fault, Layout};
 use serde::Deserialize;
 
 pub(crate) use self::dist::Dist;
@@ -29,6 +29,9 @@ pub struct Workload {
     pub(crate) seed: Seed,
     pub(crate) duration_s: Seconds,
     pub(crate) drain_s: Seconds,
+    /// How long the cluster idles between the set-up and the load.
+    #[serde(default)]
+    pub(crate) warm_up_s: Seconds,
     /// Another way to write the entry `segment`.
     floating_address: Option<bool>,
     #[serde(default)]
@@ -90,6 +93,16 @@ pub(crate) struct PeerClass {
     pub second_connection: SecondConnection,
     pub churn: Option<Churn>,
     pub slow_read: Option<SlowRead>,
+    #[serde(default)]
+    pub loss_share: f64,
+    #[serde(default)]
+    pub ignores_icmp_share: f64,
+    #[serde(default = "all_slots")]
+    pub max_htlcs: u16,
+}
+
+fn all_slots() -> u16 {
+    picket_peers::MAX_HTLCS
 }
 
 #[derive(Clone, Copy, Debug, Default, Deserialize)]
@@ -242,11 +255,27 @@ impl Workload {
         self.peers.iter().map(|class| class.channels).sum()
     }
 
-    /// Whether it expects `outage_p50_s` or `outage_p99_s`. Its packets are then delayed.
+    /// Whether it expects `outage_p50_s` or `outage_p99_s`.
     pub(crate) fn measures_outage(&self) -> bool {
         [Measure::OutageP50S, Measure::OutageP99S, Measure::OutageElsewhereP50S]
             .iter()
             .any(|it| self.expect.contains_key(it))
+    }
+
+    /// Whether it expects a figure of the wait that faults add to its payments.
+    pub(crate) fn measures_payments(&self) -> bool {
+        [Measure::PaymentsP50S, Measure::PaymentsP99S, Measure::PaymentsOver10S]
+            .iter()
+            .any(|it| self.expect.contains_key(it))
+    }
+
+    /// Whether the peers' round trips apply to packets: what it expects or loses needs TCP's own timers.
+    pub(crate) fn delays_packets(&self) -> bool {
+        let loses = |fault: &Fault| matches!(fault.action, Action::LosePackets { .. });
+        self.measures_outage()
+            || self.measures_payments()
+            || self.peers.iter().any(|it| it.loss_share + it.ignores_icmp_share > 0.0)
+            || self.faults.iter().any(loses)
     }
 
     pub(crate) fn class_index(&self, name: &str) -> usize {

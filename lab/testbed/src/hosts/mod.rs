@@ -22,7 +22,7 @@ use parking_lot::{MappedMutexGuard, Mutex, MutexGuard, RwLock};
 use picket_config::{Config, MemberConfig, Members};
 
 use self::meter::Meter;
-pub(crate) use self::network::Stack;
+pub(crate) use self::network::{Stack, on_own_thread};
 use self::unit::{Launch, Unit};
 use crate::address::{
     BALANCER_ADDRESS, FLOATING_ADDRESS, ROUTED_ADDRESS, SUBNET_PREFIX, host_address,
@@ -252,6 +252,7 @@ fn entry_flags(layout: &Layout) -> String {
         Some(Entry::Routed) => {
             format!("--entry=routed --entry-address={ROUTED_ADDRESS}{translated}")
         }
+        Some(Entry::Anycast) => format!("--entry=anycast --entry-address={ROUTED_ADDRESS}"),
         Some(Entry::Proxy) => format!("--entry=proxy --entry-address={BALANCER_ADDRESS}"),
         Some(Entry::Own) => "--entry=own".into(),
     }

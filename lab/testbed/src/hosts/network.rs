@@ -2,10 +2,11 @@
 
 use std::fmt::Write;
 use std::fs::File;
-use std::{process, thread};
+use std::thread;
 
 use anyhow::{Context, Result};
 use nix::sched::{CloneFlags, setns, unshare};
+use nix::unistd::gettid;
 use picket_config::{MemberConfig, Service as Listener};
 
 use crate::address::{
@@ -14,6 +15,9 @@ use crate::address::{
 use crate::tool::nft;
 use crate::{Direction, Layout, MemberId, Service, Side, Struck, tool};
 
+/// A packet that is at risk draws one of so many lots.
+const LOTS: u32 = 1_000_000_000;
+
 /// A host's network stack, plugged into the switch at the port that bears the host's name.
 pub(crate) struct Stack(File);
 
@@ -21,7 +25,7 @@ impl Stack {
     /// Neighbours are fixed, so that a silent host never turns into a "no route" error.
     pub(crate) fn plug_in(host: impl Into<MemberId>, layout: &Layout) -> Result<Self> {
         let host = host.into();
-        let (address, mac, lab) = (host_address(host), mac(host), process::id());
+        let (address, mac, lab) = (host_address(host), mac(host), gettid());
         let prefix = if layout.has_zones() { 32 } else { SUBNET_PREFIX };
         let mut commands = format!(
             "link set lo up
@@ -69,7 +73,7 @@ fn mac(host: MemberId) -> String {
     host_mac(host).map(|byte| format!("{byte:02x}")).join(":")
 }
 
-fn on_own_thread<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+pub(crate) fn on_own_thread<T: Send>(work: impl FnOnce() -> T + Send) -> T {
     thread::scope(|scope| scope.spawn(work).join().unwrap_or_else(|p| std::panic::resume_unwind(p)))
 }
 
@@ -124,10 +128,10 @@ const WAYS: [Way; 2] = [
 ];
 
 fn table(struck: &Struck, config: &MemberConfig) -> Option<String> {
-    let (side, direction) = struck.fault.cut()?;
+    let (side, direction, share) = struck.fault.loss()?;
     let chains = WAYS.iter().filter(|way| direction.includes(way.direction)).map(|way| {
-        let rules: String =
-            struck.machines.iter().map(|&host| rules(way, host, struck, side, config)).collect();
+        let rules = |&host| rules(way, host, struck, (side, share), config);
+        let rules: String = struck.machines.iter().map(rules).collect();
         format!("chain {0} {{ type filter hook {0} priority 0\n{rules}}}\n", way.hook)
     });
     let chains: String = chains.collect();
@@ -135,7 +139,13 @@ fn table(struck: &Struck, config: &MemberConfig) -> Option<String> {
 }
 
 /// The two services on a host are told apart by port.
-fn rules(way: &Way, host: MemberId, struck: &Struck, side: Side, config: &MemberConfig) -> String {
+fn rules(
+    way: &Way,
+    host: MemberId,
+    struck: &Struck,
+    (side, share): (Side, f64),
+    config: &MemberConfig,
+) -> String {
     let Way { switch_port, remote, local_port, remote_port, .. } = way;
     let set = |listeners: &[Listener]| {
         let ports: Vec<_> =
@@ -165,12 +175,14 @@ fn rules(way: &Way, host: MemberId, struck: &Struck, side: Side, config: &Member
     };
     let at_host = format!("{switch_port} \"{host}\"");
     let mut rules = format!("{at_host} {remote} {LAB_ADDRESS} {local_port} {watched} accept\n");
+    let losing = Some((share * f64::from(LOTS)) as u32).filter(|losing| *losing < LOTS);
+    let by_chance = losing.map(|it| format!("numgen random mod {LOTS} < {it}")).unwrap_or_default();
     for owner in owners {
-        rules += &format!("{at_host} {far_end} {owner} counter name dropped drop\n");
+        rules += &format!("{at_host} {far_end} {owner} {by_chance} counter name dropped drop\n");
     }
     // Only the floating address is found by ARP.
     if side.includes(Side::Peers) && services.contains(&Service::Node) {
-        rules += &format!("{at_host} ether type arp drop\n");
+        rules += &format!("{at_host} ether type arp {by_chance} drop\n");
     }
     rules
 }

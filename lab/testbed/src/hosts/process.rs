@@ -54,10 +54,10 @@ fn all_threads_are(pid: Pid, states: &str) -> bool {
     stats.all(|stat| states.contains(stat.state))
 }
 
-/// The CPU time of a process, and its peak resident bytes.
-pub(super) fn usage(pid: Pid) -> Option<(Duration, u64)> {
+/// The CPU time of a process, the kernel's part of it, and its peak resident bytes.
+pub(super) fn usage(pid: Pid) -> Option<([Duration; 2], u64)> {
     let process = Process::new(pid.as_raw()).ok()?;
     let stat = process.stat().ok()?;
-    let cpu_ms = (stat.utime + stat.stime) * 1000 / procfs::ticks_per_second();
-    Some((Duration::from_millis(cpu_ms), process.status().ok()?.vmhwm? * 1024))
+    let time = |ticks| Duration::from_millis(ticks * 1000 / procfs::ticks_per_second());
+    Some(([stat.utime + stat.stime, stat.stime].map(time), process.status().ok()?.vmhwm? * 1024))
 }

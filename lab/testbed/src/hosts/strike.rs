@@ -145,7 +145,7 @@ impl Hosts {
 
     /// Ends a fault's packet loss. Returns a note for the report.
     pub(crate) fn heal(&self, struck: &Struck) -> Result<Option<String>> {
-        let dropped = struck.fault.cut().map(|_| network::heal(struck)).transpose()?;
+        let dropped = struck.fault.loss().map(|_| network::heal(struck)).transpose()?;
         Ok(dropped.map(|count| format!("{count} packets were dropped")))
     }
 

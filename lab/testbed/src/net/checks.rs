@@ -31,9 +31,21 @@ pub(super) struct Results {
 pub(super) struct Checks(Arc<Mutex<[Results; 3]>>);
 
 impl Checks {
-    pub(super) fn start() -> Self {
+    /// Each check of a host waits for the one before.
+    pub(super) fn in_turn() -> Self {
+        Self::start(false)
+    }
+
+    /// No check waits for another, so that one lost packet is not a long silence.
+    pub(super) fn overlapping() -> Self {
+        Self::start(true)
+    }
+
+    fn start(overlap: bool) -> Self {
         let checks = Self::default();
-        Host::ALL.into_iter().for_each(|host| drop(tokio::spawn(checks.clone().repeat(host))));
+        for host in Host::ALL {
+            tokio::spawn(checks.clone().repeat(host, overlap));
+        }
         checks
     }
 
@@ -41,16 +53,21 @@ impl Checks {
         self.0.lock()[host.index()]
     }
 
-    async fn repeat(self, host: Host) {
+    async fn repeat(self, host: Host, overlap: bool) {
         loop {
-            let passed = matches!(timeout(PATIENCE, check(host)).await, Ok(Ok(true)));
-            let (pass, before) = (passed.then(Instant::now), self.of(host));
-            self.0.lock()[host.index()] = Results {
-                passing_since: pass.and(before.passing_since.or(pass)),
-                last_pass: pass.or(before.last_pass),
-            };
+            let once = tokio::spawn(self.clone().once(host));
+            if !overlap {
+                once.await.ok();
+            }
             sleep(CHECK_EVERY).await;
         }
+    }
+
+    async fn once(self, host: Host) {
+        let passed = matches!(timeout(PATIENCE, check(host)).await, Ok(Ok(true)));
+        let (results, pass) = (&mut self.0.lock()[host.index()], passed.then(Instant::now));
+        results.passing_since = pass.and(results.passing_since.or(pass));
+        results.last_pass = pass.or(results.last_pass);
     }
 }
 

@@ -1,13 +1,18 @@
-//! What lies between the hosts and the peers: a stateful firewall, and round trips on packets.
+//! What lies between the hosts and the peers: a stateful firewall, and each peer's path.
 //!
-//! Each packet between a peer and a host, or the proxy, waits for half the peer's round trip. The
-//! capture and the partitions are at the switch, on the hosts' side of the delay.
+//! Each packet between a peer and a host, or the proxy, waits for half the peer's round trip, or is
+//! lost. The capture and the partitions are at the switch, on the hosts' side of that.
 
 use std::collections::HashMap;
 use std::net::IpAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use etherparse::{IpNumber, Ipv4HeaderSlice};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use super::delay::Device;
 use super::translation::Translation;
@@ -16,6 +21,17 @@ use crate::patience::Ticker;
 use crate::tool;
 
 const DEVICE: &str = "internet";
+
+/// What lies between one peer and the hosts.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PeerPath {
+    /// A packet takes half of it.
+    pub round_trip: Duration,
+    /// The share of packets that is lost each way, once [`crate::Testbed::set_paths_lossy`] says so.
+    pub loss_share: f64,
+    /// Whether it drops all ICMP, as some firewalls do.
+    pub drops_icmp: bool,
+}
 
 /// Drops what reaches a peer and fits no connection that it has, as home routers and clouds do.
 pub(crate) fn raise_firewall() -> Result<()> {
@@ -28,9 +44,11 @@ pub(crate) fn raise_firewall() -> Result<()> {
     .map(drop)
 }
 
-/// Delays packets until the ticker is dropped. `round_trips` is by peer.
+/// Delays packets until the ticker is dropped. `paths` is by peer.
 pub(super) fn delay_packets(
-    round_trips: &[Duration],
+    paths: &[PeerPath],
+    seed: u64,
+    is_lossy: Arc<AtomicBool>,
     translation: Option<Translation>,
 ) -> Result<Ticker> {
     let device = divert_packets(translation.is_some())?;
@@ -41,18 +59,25 @@ pub(super) fn delay_packets(
     };
     // With one delay and one direction in each lane, packets are due in the order that they came.
     let mut lanes = HashMap::new();
-    let mut paths = HashMap::new();
-    for (peer, round_trip) in round_trips.iter().enumerate() {
-        let both = lanes.entry(round_trip).or_insert_with(|| [lane(), lane()]);
-        paths.insert(peer_address(peer).ip(), (*round_trip / 2, both.clone()));
+    let mut by_address = HashMap::new();
+    for (peer, path) in paths.iter().enumerate() {
+        let both = lanes.entry(path.round_trip).or_insert_with(|| [lane(), lane()]);
+        by_address.insert(peer_address(peer).ip(), (*path, both.clone()));
     }
-    let undelayed = lane();
+    let (undelayed, mut random) = (lane(), ChaCha8Rng::seed_from_u64(seed));
     device.read(move |ends, packet| {
-        let path = |way: usize| paths.get(&IpAddr::V4(ends[way])).map(|it| (it.0, &it.1[way]));
-        let (delay, lane) = path(0).or_else(|| path(1)).unwrap_or((Duration::ZERO, &undelayed));
+        let path = |way: usize| by_address.get(&IpAddr::V4(ends[way])).map(|it| (it.0, &it.1[way]));
+        let (path, lane) = path(0).or_else(|| path(1)).unwrap_or((PeerPath::default(), &undelayed));
+        let is_icmp =
+            || Ipv4HeaderSlice::from_slice(packet).is_ok_and(|it| it.protocol() == IpNumber::ICMP);
+        if path.drops_icmp && is_icmp()
+            || is_lossy.load(Ordering::Relaxed) && random.random_bool(path.loss_share)
+        {
+            return;
+        }
         let mut packet = packet.to_vec();
         translation.leaving(&mut packet);
-        lane.send((Instant::now() + delay, packet)).ok();
+        lane.send((Instant::now() + path.round_trip / 2, packet)).ok();
     })
 }
 

@@ -1,5 +1,6 @@
 //! The network beyond the hosts' switch ports: to each other, and to the peers.
 
+mod anycast;
 mod checks;
 mod delay;
 mod internet;
@@ -12,12 +13,17 @@ mod translation;
 
 use std::fs;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
-use std::time::Duration;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
 
 use anyhow::{Context, Result};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 
+use self::checks::Checks;
+pub use self::internet::PeerPath;
+pub use self::router::Routing;
 use crate::address::{BALANCER_ADDRESS, BRIDGE, ROUTED_ADDRESS};
 use crate::patience::Ticker;
 use crate::{Entry, Host, Layout, tool};
@@ -25,6 +31,7 @@ use crate::{Entry, Host, Layout, tool};
 /// It carries packets until it is dropped.
 pub(crate) struct Net {
     _delays: Vec<Ticker>,
+    is_lossy: Arc<AtomicBool>,
     balancer: Option<Balancer>,
 }
 
@@ -33,20 +40,26 @@ struct Balancer {
     address: Ipv4Addr,
     has_a_host: watch::Receiver<bool>,
     callers: proxy::Callers,
+    steps: router::Steps,
     _runtime: Runtime,
 }
 
 impl Net {
-    /// `round_trips` is by peer, and empty if their packets are not delayed.
-    pub(crate) fn start(layout: &Layout, round_trips: &[Duration]) -> Result<Self> {
+    /// `paths` is by peer, and empty if their packets are not delayed.
+    pub(crate) fn start(layout: &Layout, paths: &[PeerPath], seed: u64) -> Result<Self> {
         // Only connections that outlive their instance bring packets that fit none.
         if layout.entry.is_some() {
             internet::raise_firewall()?;
         }
-        let mut _delays = Vec::new();
+        let (mut _delays, is_lossy) = (Vec::new(), Arc::<AtomicBool>::default());
         let translation = layout.translated.then(translation::Translation::default);
-        if !round_trips.is_empty() || layout.translated {
-            _delays.push(internet::delay_packets(round_trips, translation.clone())?);
+        if !paths.is_empty() || layout.translated {
+            _delays.push(internet::delay_packets(
+                paths,
+                seed,
+                is_lossy.clone(),
+                translation.clone(),
+            )?);
         }
         if layout.has_zones() {
             router::join_zones()?;
@@ -55,28 +68,55 @@ impl Net {
             _delays.push(links::slow_down(layout)?);
         }
         let address = match layout.entry {
-            Some(Entry::Routed) => ROUTED_ADDRESS,
+            Some(Entry::Routed | Entry::Anycast) => ROUTED_ADDRESS,
             Some(Entry::Proxy) => BALANCER_ADDRESS,
-            _ => return Ok(Self { _delays, balancer: None }),
+            _ => return Ok(Self { _delays, is_lossy, balancer: None }),
         };
         tool::ip(&format!("address add {BALANCER_ADDRESS}/32 dev {BRIDGE}\n"))?;
         let mut builder = Builder::new_multi_thread();
         let _runtime = builder.worker_threads(2).thread_name("balancer").enable_all().build()?;
         let (ready, has_a_host) = watch::channel(false);
         let (_inside, move_time) = (_runtime.enter(), layout.move_time);
-        let (checks, callers) = (checks::Checks::start(), proxy::Callers::default());
-        match address {
-            ROUTED_ADDRESS => tokio::spawn(router::follow(checks, move_time, translation, ready)),
+        let (callers, steps) = (proxy::Callers::default(), router::Steps::default());
+        match layout.entry {
+            Some(Entry::Routed) => tokio::spawn(router::follow(
+                Checks::in_turn(),
+                move_time,
+                translation,
+                steps.clone(),
+                ready,
+            )),
+            Some(Entry::Anycast) => {
+                anycast::prepare()?;
+                tokio::spawn(anycast::follow(
+                    Checks::overlapping(),
+                    move_time,
+                    steps.clone(),
+                    ready,
+                ))
+            }
             _ => tokio::spawn(proxy::serve(
                 proxy::listen()?,
-                checks,
+                Checks::in_turn(),
                 move_time,
                 callers.clone(),
                 ready,
             )),
         };
         drop(_inside);
-        Ok(Self { _delays, balancer: Some(Balancer { address, has_a_host, callers, _runtime }) })
+        Ok(Self {
+            _delays,
+            is_lossy,
+            balancer: Some(Balancer { address, has_a_host, callers, steps, _runtime }),
+        })
+    }
+
+    pub(crate) fn routing(&self) -> Vec<(Instant, Routing)> {
+        self.balancer.iter().flat_map(|balancer| balancer.steps.lock().clone()).collect()
+    }
+
+    pub(crate) fn set_lossy(&self, is_lossy: bool) {
+        self.is_lossy.store(is_lossy, Ordering::Relaxed);
     }
 
     /// The one address that peers know, if it is the network's and not a host's.
