@@ -7,6 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use bitcoin::hashes::{Hash, sha256};
 use picket_config::{Config, Fees, SharedSettings, Values};
+use picket_router::Tools;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -30,8 +31,15 @@ pub struct Shared {
     pub network: Option<String>,
     /// Oldest first.
     pub outages: Vec<Outage>,
+    /// The tools for which a successor must wait. From level 4.
+    #[serde(skip_serializing_if = "has_no_tools")]
+    pub tools: Tools,
     #[serde(flatten)]
     later: Values,
+}
+
+fn has_no_tools(tools: &Tools) -> bool {
+    *tools == Tools::default()
 }
 
 /// What the operator has chosen.

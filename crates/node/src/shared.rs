@@ -9,9 +9,10 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use picket_api::shared::{Choices, Outage, Shared};
 use picket_config::{Config, Fees, Network};
+use picket_format::Level;
 use picket_history::clock;
 use picket_log::BoxError;
-use picket_router::{Ceiling, Item, Policy, Settings};
+use picket_router::{Ceiling, Item, Policy, Settings, Tools};
 
 use crate::active::Active;
 
@@ -124,6 +125,25 @@ impl Keeper {
         let mut logged = self.logged.lock();
         logged.note_outage(outage);
         append(&logged, active);
+    }
+
+    pub fn tools(&self) -> Tools {
+        self.logged.lock().tools
+    }
+
+    /// Logs which tools the shards have, after all that they have been told so far. One shard's thread
+    /// does it, so an older note never follows a newer one.
+    pub fn note_tools(self: &Arc<Self>, active: &Active) {
+        if !active.journal.log.level().allows(Level::FOUR) {
+            return;
+        }
+        let (keeper, own) = (self.clone(), active.clone());
+        active.workers.tell(0, move |shard| {
+            let mut logged = keeper.logged.lock();
+            if std::mem::replace(&mut logged.tools, shard.tools()) != logged.tools {
+                append(&logged, &own);
+            }
+        });
     }
 
     pub fn set_ceiling(&self, choices: &Choices) {

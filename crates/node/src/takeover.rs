@@ -54,6 +54,7 @@ impl Standing {
             ceiling: Default::default(),
             max_expiry: config.fees.max_expiry,
             accepts_keysend: false,
+            tools_at_takeover: Default::default(),
             reconnect_wait: config.node.reconnect_wait(),
             is_behind_proxy: config.is_behind_proxy(),
             backlog: Backlog::default(),
@@ -94,6 +95,7 @@ impl Standing {
         chain.level = log.level().clone();
         Arc::make_mut(&mut settings).ceiling = instance.shared.ceiling.clone();
         instance.shared.set_ceiling(&instance.shared.choices());
+        Arc::make_mut(&mut settings).tools_at_takeover = instance.shared.tools();
         shared::impose(&instance.shared.choices(), Arc::make_mut(&mut settings));
         if !log.memory_survived() {
             // It must be the epoch's first record: successors take any record as proof of this one.

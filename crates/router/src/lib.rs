@@ -46,7 +46,7 @@ pub use record::{Item, Record, RecordError};
 pub use replays::Replays;
 pub use replica::{Many, Replica};
 pub use resume::Share;
-pub use settings::{Backlog, Now, Settings, Store};
+pub use settings::{Backlog, Now, Settings, Store, Tools};
 pub use shard::{
     Applicant, HtlcEvent, HtlcStep, InDoubt, Legs, Logging, OpenRequest, Paused, PolicyChange,
     SCREENING_WITHIN, Shard, Stats, Stock, Testimony,

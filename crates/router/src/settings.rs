@@ -8,6 +8,7 @@ use picket_channel::{Env, Feerate, Keys, Limits};
 use picket_format::ClusterLevel;
 use picket_gossip::Profile;
 use picket_onchain::View;
+use serde::{Deserialize, Serialize};
 
 use crate::{Ceiling, PeerRules, Policy};
 
@@ -36,6 +37,8 @@ pub struct Settings {
     pub accepts_keysend: bool,
     /// The longest that a payment waits for its outgoing channel.
     pub reconnect_wait: Duration,
+    /// The tools that the last active had. This one waits for them to call again.
+    pub tools_at_takeover: Tools,
     /// Whether peers call through a TCP proxy.
     pub is_behind_proxy: bool,
     /// When channels wait in line.
@@ -44,6 +47,16 @@ pub struct Settings {
     pub state_bytes: usize,
     /// What may be logged, and so what a successor can be relied on to recover from.
     pub level: ClusterLevel,
+}
+
+/// Which of an operator's tools the node has, or still waits for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Tools {
+    /// One that rules on forwards.
+    pub interceptor: bool,
+    /// One that decides on offered channels.
+    pub acceptor: bool,
 }
 
 /// When channels begin to wait in line for their signatures, and how fast the line moves.

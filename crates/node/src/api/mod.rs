@@ -255,6 +255,7 @@ impl Node for Ties {
 
     fn applicants(&self) -> Vec<Applicant> {
         let each = self.0.runtime.block_on(self.active().workers.ask_each(Shard::applicants));
+        self.0.shared.note_tools(self.active());
         each.into_iter().flatten().collect()
     }
 
@@ -279,6 +280,7 @@ impl Node for Ties {
         for (shard, tool) in workers.shards().zip(std::iter::repeat(tool)) {
             workers.tell(shard, |shard| shard.set_interceptor(tool));
         }
+        self.0.shared.note_tools(self.active());
     }
 
     fn commit_turns(&self) -> Result<(), Failure> {

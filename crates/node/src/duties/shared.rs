@@ -68,6 +68,7 @@ pub fn keep(instance: &Arc<Instance>) {
             found(instance, active);
             found_network(instance, active);
             remove_expired_keys(instance, active);
+            keeper.note_tools(active);
         }
         let warnings = match keeper.logged_choices() {
             Some(choices) => match Config::load(&instance.config.path) {

@@ -3,7 +3,8 @@
 //! A tool may pay out on a question. So it is asked only about what the node could collect, and from
 //! then on only its ruling, the question's own time or the chain's deadline ends the forward.
 //!
-//! Questions are logged, and rulings are not. A successor asks again about those that have not been offered.
+//! Questions are logged, and rulings are not. A successor keeps those that have not been offered until
+//! it can ask again, since the tool may have failed or settled them.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,12 +15,12 @@ use picket_channel::{
 };
 use picket_history::Reason;
 
-use super::inward::{Decision, Unrouted};
+use super::inward::{Decision, Origin, Unrouted};
 use super::{Admission, Cause, Context, Limit, longest_wait};
 use crate::own::Invoice;
-use crate::{Directory, Legs};
+use crate::{Directory, Legs, Settings};
 
-/// Forwards wait for a tool that has left, in case it calls again within this time.
+/// Forwards wait for a tool that has left, or that a takeover has cut off, in case it calls again within this time.
 const TOOL_GONE_AFTER: Duration = Duration::from_secs(3);
 /// A forward with no ruling is failed this long before it expires. None with so little left could be
 /// offered.
@@ -69,7 +70,6 @@ pub(super) enum Hearing {
     Ruled(Ruling),
 }
 
-#[derive(Default)]
 pub(super) struct Interception {
     tool: Option<Interceptor>,
     /// How many tools have come.
@@ -79,13 +79,34 @@ pub(super) struct Interception {
 }
 
 impl Unrouted {
-    /// Whether a tool may have paid out for it. One that does so has the node wait for it.
+    /// Whether a tool may have paid out for it.
     pub fn may_have_been_asked(&self, context: &Context) -> bool {
-        !matches!(self.hearing, Hearing::Unasked) || self.is_inherited && needs_tool(context)
+        !matches!(self.hearing, Hearing::Unasked) || self.may_have_lost_ruling(context)
+    }
+
+    /// Whether a tool may have told a predecessor what to do with it. Only a tool can say so again.
+    fn may_have_lost_ruling(&self, context: &Context) -> bool {
+        match self.origin {
+            Origin::New => false,
+            // A store that was put back may lack the question.
+            Origin::Inherited => {
+                needs_tool(context) || context.settings.tools_at_takeover.interceptor
+            }
+            Origin::Asked => true,
+        }
     }
 }
 
 impl Interception {
+    pub fn new(settings: &Settings) -> Self {
+        let awaited_until = settings.tools_at_takeover.interceptor.then_some(TOOL_GONE_AFTER);
+        Self { tool: None, number: 0, awaited_until: awaited_until.unwrap_or_default() }
+    }
+
+    fn awaits_tool(&self, now: Duration) -> bool {
+        self.has_tool() || now < self.awaited_until
+    }
+
     pub fn has_tool(&self) -> bool {
         self.tool.is_some()
     }
@@ -120,14 +141,15 @@ impl Interception {
             Hearing::Unasked | Hearing::Asked(_) => {}
         }
         let may_have_been_asked = it.may_have_been_asked(context);
+        let may_have_lost_ruling = it.may_have_lost_ruling(context);
         // Routing fails a forward from a closed channel.
-        let is_wanted = (self.has_tool() || now < self.awaited_until || needs_tool(context))
+        let is_wanted = (self.awaits_tool(now) || needs_tool(context) || may_have_lost_ruling)
             && (may_have_been_asked || !channel.is_closed());
         let Some(mut question) = is_wanted.then(|| question(channel, htlc)).flatten() else {
             return resumed;
         };
         // Its settlement may have been lost with the predecessor.
-        if it.is_inherited && needs_tool(context) {
+        if may_have_lost_ruling {
             question.fails_at = Invoice::end_of_hold(htlc.expiry);
         }
         let lacks_question = !matches!(it.hearing, Hearing::Asked(number) if number == self.number);
@@ -184,6 +206,11 @@ fn question(channel: &Channel, htlc: &IncomingHtlc) -> Option<Intercepted> {
 }
 
 impl Admission {
+    /// Whether new forwards wait for a tool, whatever their peer's limits.
+    pub fn awaits_interceptor(&self, now: Duration) -> bool {
+        self.interception.awaits_tool(now)
+    }
+
     /// A tool has come, or has left.
     pub fn set_interceptor(&mut self, tool: Option<Interceptor>, now: Duration) {
         let number = self.interception.number + 1;
@@ -198,7 +225,7 @@ impl Admission {
         let is_awaited = match it.hearing {
             Hearing::Asked(_) => true,
             // Only a predecessor's question can have named it to the tool, so it was admitted then.
-            Hearing::Unasked => it.is_inherited && matches!(ruling, Ruling::Settle(_)),
+            Hearing::Unasked => it.origin != Origin::New && matches!(ruling, Ruling::Settle(_)),
             Hearing::Ruled(_) => false,
         };
         if is_awaited {

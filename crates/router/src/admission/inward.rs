@@ -24,8 +24,7 @@ pub(super) struct Line(Vec<Unrouted>);
 pub(super) struct Unrouted {
     id: HtlcId,
     pub since: Duration,
-    /// It was locked in before the takeover.
-    pub is_inherited: bool,
+    pub origin: Origin,
     /// A doubt holds it, and no tool can be asked about it.
     pub is_in_doubt: bool,
     /// It has its room, and waits only for the interceptor.
@@ -76,7 +75,7 @@ impl Admission {
         let htlc = Unrouted {
             id: source.htlc,
             since: now,
-            is_inherited: origin != Origin::New,
+            origin,
             is_in_doubt: false,
             is_admitted: origin == Origin::Asked,
             hearing: Hearing::default(),

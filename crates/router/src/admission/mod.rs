@@ -49,7 +49,8 @@ pub(crate) use self::siblings::Fit;
 pub(crate) use self::storage::CHANNEL_BYTES;
 use self::storage::Storage;
 pub(crate) use self::verdict::{Cause, Grounds};
-use self::wait::{Pace, Wait, longest_wait};
+pub(crate) use self::wait::longest_wait;
+use self::wait::{Pace, Wait};
 use crate::{Directory, Link, Now, Settings, ShardId};
 
 const DIRECTIONS: [Direction; 2] = [Direction::Incoming, Direction::Outgoing];
@@ -119,11 +120,11 @@ impl Admission {
         );
         let (inward, outward, paces, changed, claimed, terms, unfunded) = Default::default();
         let storage = Storage::new(shard, directory.clone());
-        let (refilled_at, interception, losses) = Default::default();
+        let (refilled_at, losses) = Default::default();
         Self {
             directory,
             refilled_at,
-            interception,
+            interception: interceptor::Interception::new(settings),
             losses,
             inward,
             outward,

@@ -14,7 +14,7 @@ const LONGEST_LINE_FOR_COVER: Duration = Duration::from_secs(30);
 const HELD_UP: Duration = Duration::from_secs(2);
 
 /// The one bound on all that a forward waits for, given how long it waits for a peer.
-pub(super) fn longest_wait(reconnect_wait: Duration) -> Duration {
+pub(crate) fn longest_wait(reconnect_wait: Duration) -> Duration {
     reconnect_wait.max(STANDSTILL)
 }
 

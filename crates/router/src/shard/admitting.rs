@@ -9,7 +9,7 @@ use picket_onchain::reserve;
 use super::Shard;
 use crate::admission::{Admission, Context};
 use crate::mail::Letter;
-use crate::{Interceptor, Item, Limit, Losses, Ruling};
+use crate::{Interceptor, Item, Limit, Losses, Ruling, Tools};
 
 impl Shard {
     /// How many forwards wait for their outgoing channel.
@@ -41,6 +41,12 @@ impl Shard {
         self.admission.set_interceptor(tool, self.now.online);
     }
 
+    /// The tools that it has or still waits for, and that a successor must wait for too.
+    pub fn tools(&self) -> Tools {
+        let interceptor = self.admission.awaits_interceptor(self.now.online);
+        Tools { interceptor, acceptor: self.awaits_acceptor() }
+    }
+
     /// Takes the tool's ruling. One that is late, or has another's preimage, changes nothing.
     pub fn rule(&mut self, source: Source, ruling: Ruling) {
         let htlc = self.channel(source.channel).and_then(|it| it.incoming_htlc(source.htlc));
@@ -50,11 +56,10 @@ impl Shard {
         }
     }
 
-    /// Logs the channel's new questions, if a successor would repeat them. The tool gets them only once
+    /// Logs the channel's new questions, for a successor to repeat. The tool gets them only once
     /// this turn has committed.
     pub(super) fn log_questions(&mut self, key: ChannelKey) {
         if let Some(link) = self.state.link(key)
-            && self.settings.peer_rules.of(link.channel.peer()).needs_interceptor
             && self.settings.level.allows(Level::THREE)
         {
             let new = self.admission.asked(key).filter(|htlc| !link.asked.contains(htlc));

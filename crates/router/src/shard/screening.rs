@@ -8,6 +8,7 @@ use lightning::ln::msgs::OpenChannel;
 use picket_channel::{Acceptance, ChannelId, ChannelKey, NodeId};
 
 use super::Shard;
+use crate::admission::longest_wait;
 
 /// An offer that has no verdict by then is refused.
 pub const SCREENING_WITHIN: Duration = Duration::from_secs(15);
@@ -26,7 +27,8 @@ pub struct Applicant {
 
 #[derive(Default)]
 pub(super) struct Screening {
-    until: Duration,
+    /// `None` until a tool has called this instance.
+    until: Option<Duration>,
     unseen: Vec<Applicant>,
     /// Each opening is with its peer's others, and so within their limits.
     held: BTreeMap<ChannelKey, Held>,
@@ -41,13 +43,21 @@ struct Held {
 impl Shard {
     /// The offers since the last call. Until [`end_screening`](Self::end_screening), each offer needs a verdict.
     pub fn applicants(&mut self) -> Vec<Applicant> {
-        self.openings.screening.until = Duration::MAX;
+        self.openings.screening.until = Some(Duration::MAX);
         mem::take(&mut self.openings.screening.unseen)
     }
 
     /// The tool has left.
     pub fn end_screening(&mut self) {
-        self.openings.screening.until = self.now.online + TOOL_GONE_AFTER;
+        self.openings.screening.until = Some(self.now.online + TOOL_GONE_AFTER);
+    }
+
+    /// A tool that a takeover has cut off gets as long as a peer to call again. A refused offer can be
+    /// repeated, and an accepted one cannot be taken back.
+    pub(super) fn awaits_acceptor(&self) -> bool {
+        let inherited = self.settings.tools_at_takeover.acceptor;
+        let inherited = inherited.then(|| longest_wait(self.settings.reconnect_wait));
+        self.openings.screening.until.or(inherited).is_some_and(|until| self.now.online < until)
     }
 
     /// Accepts an offer, or refuses it with a reason for the peer.
@@ -67,11 +77,11 @@ impl Shard {
 
     /// Answers an offer, or holds it for a verdict.
     pub(super) fn screen(&mut self, applicant: Applicant, id: ChannelId) {
-        let (screening, since, peer) =
-            (&mut self.openings.screening, self.now.online, applicant.peer);
-        if since >= screening.until {
+        let (since, peer) = (self.now.online, applicant.peer);
+        if !self.awaits_acceptor() {
             return self.answer_offer(peer, id, Acceptance::AsListed);
         }
+        let screening = &mut self.openings.screening;
         screening.held.insert(applicant.key, Held { peer, id, since });
         screening.unseen.push(applicant);
     }

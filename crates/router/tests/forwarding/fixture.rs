@@ -162,6 +162,7 @@ impl Fixture {
             ceiling: Default::default(),
             max_expiry: 2016,
             accepts_keysend: false,
+            tools_at_takeover: Default::default(),
             reconnect_wait: Duration::from_secs(90),
             is_behind_proxy: false,
             backlog: Backlog::default(),

@@ -81,16 +81,61 @@ fn the_next_tool_is_asked_again_and_with_none_the_forward_goes_on() {
 }
 
 #[test]
-fn a_successor_waits_for_the_tool_only_if_the_operator_needs_one() {
+fn a_successor_keeps_what_the_tool_was_asked_about_until_it_rules_again() {
     for needs_interceptor in [false, true] {
         let mut node = limited(PeerLimits { needs_interceptor, ..PeerLimits::default() });
         intercept(&mut node, Payment::new(2));
         take_over_and_reconnect(&mut node);
         node.wait(30);
-        assert_eq!(node.ledger().is_empty(), needs_interceptor);
+        assert!(node.ledger().is_empty());
         seat_tool(&mut node).try_iter().for_each(|it| rule(&mut node, &it, Ruling::Resume));
         assert_eq!(node.ledger().len(), 1);
     }
+}
+
+#[test]
+fn a_forward_that_the_tool_has_just_failed_never_goes_on_at_a_successor() {
+    let mut node = Fixture::new();
+    let source = intercept(&mut node, Payment::new(2)).source;
+    node.shards[PAYER].rule(source, Ruling::Fail(FailureCode::TemporaryChannelFailure.into()));
+    take_over_and_reconnect(&mut node);
+    node.wait(91);
+    assert_eq!((limits(&node), node.peers[RECEIVER].received.len()), (vec![Limit::Interceptor], 0));
+}
+
+/// As the node passes them on through its shared settings.
+pub fn take_over_with_tools(node: &mut Fixture) {
+    let tools = node.shards[PAYER].tools();
+    node.reconfigure(|it| it.tools_at_takeover = tools);
+    take_over_and_reconnect(node);
+}
+
+#[test]
+fn new_forwards_wait_briefly_for_a_tool_that_a_takeover_cut_off() {
+    for is_back in [true, false] {
+        let mut node = Fixture::new();
+        seat_tool(&mut node);
+        (0..2).for_each(|_| take_over_with_tools(&mut node));
+        node.pay(Payment::new(2));
+        node.wait(2);
+        let questions = is_back.then(|| seat_tool(&mut node));
+        node.wait(2);
+        assert_eq!(questions.iter().flat_map(Receiver::try_iter).count(), usize::from(is_back));
+        assert_eq!(node.ledger().is_empty(), is_back);
+        assert_eq!(node.shards[PAYER].tools().interceptor, is_back);
+    }
+}
+
+#[test]
+fn a_tool_that_left_before_the_takeover_holds_nothing_up() {
+    let mut node = Fixture::new();
+    seat_tool(&mut node);
+    node.turn(PAYER, |shard| shard.set_interceptor(None));
+    node.wait(4);
+    take_over_with_tools(&mut node);
+    node.pay(Payment::new(2));
+    node.settle();
+    assert_eq!(node.ledger().len(), 1);
 }
 
 /// Settles each question with its preimage, and says how many there were.

@@ -21,14 +21,24 @@ fn a_payment_passes_a_channel_whose_slots_are_held() {
 }
 
 #[test]
-#[should_panic(expected = "known bug edge 22")]
 fn no_channel_passes_the_acceptor_after_a_takeover() {
     let mut node = Fixture::new();
     let (peer, open) = (node.channel(PAYER).peer(), node.open_channel(1_001));
     node.turn(PAYER, |shard| assert!(shard.applicants().is_empty()));
-    crate::take_over_and_reconnect(&mut node);
+    crate::interceptor::take_over_with_tools(&mut node);
     node.wait(10);
-    assert!(!node.accepts_opening(peer, &open), "known bug edge 22");
+    assert!(!node.accepts_opening(peer, &open));
+    node.turn(PAYER, |shard| assert_eq!(shard.applicants().len(), 1));
+}
+
+#[test]
+fn the_settings_decide_again_if_the_acceptor_never_calls_the_successor() {
+    let mut node = Fixture::new();
+    let (peer, open) = (node.channel(PAYER).peer(), node.open_channel(1_001));
+    node.turn(PAYER, |shard| assert!(shard.applicants().is_empty()));
+    crate::interceptor::take_over_with_tools(&mut node);
+    node.wait(91);
+    assert!(node.accepts_opening(peer, &open) && !node.shards[PAYER].tools().acceptor);
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod folding;
 mod health;
 mod members;
 mod shared;
+mod tools;
 mod upgrade_check;
 
 use std::io::{Read, Write};

@@ -266,6 +266,7 @@ impl App for Payments {
             ceiling: Default::default(),
             max_expiry: 2_016,
             accepts_keysend: false,
+            tools_at_takeover: Default::default(),
             reconnect_wait: Duration::from_secs(90),
             is_behind_proxy: false,
             backlog: if is_behind { ONE_JOB_A_TURN } else { Backlog::default() },
