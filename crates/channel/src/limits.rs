@@ -69,7 +69,8 @@ pub struct Limits {
     /// to on one channel in one direction.
     pub max_unclaimable_sat: Option<u64>,
     /// What the whole node may have pending in each direction, however little the wallet holds.
-    pub max_undefended_sat: u64,
+    /// On mainnet that is nothing unless it is set.
+    pub max_undefended_sat: Option<u64>,
 }
 
 impl Default for Limits {
@@ -90,7 +91,7 @@ impl Default for Limits {
             max_dust_sat: None,
             max_dust_and_fee_sat: 500_000,
             max_unclaimable_sat: None,
-            max_undefended_sat: 1_000_000,
+            max_undefended_sat: None,
         }
     }
 }
@@ -105,9 +106,14 @@ impl Limits {
             max_dust_sat: Some(500_000),
             max_dust_and_fee_sat: 2_000_000,
             max_unclaimable_sat: Some(Amount::MAX_MONEY.to_sat()),
-            max_undefended_sat: Amount::MAX_MONEY.to_sat(),
+            max_undefended_sat: Some(Amount::MAX_MONEY.to_sat()),
             ..Limits::default()
         }
+    }
+
+    /// What the node may have pending in each direction that its wallet could not claim.
+    pub fn undefended(&self) -> Amount {
+        Amount::from_sat(self.max_undefended_sat.unwrap_or(1_000_000))
     }
 
     /// Names the first value that is out of range, and its range.
@@ -137,7 +143,7 @@ impl Limits {
         within("max_dust_sat", self.max_dust_sat, 0, all)?;
         within("max_dust_and_fee_sat", Some(self.max_dust_and_fee_sat), 300_000, all)?;
         within("max_unclaimable_sat", self.max_unclaimable_sat, 0, all)?;
-        within("max_undefended_sat", Some(self.max_undefended_sat), 0, all)?;
+        within("max_undefended_sat", self.max_undefended_sat, 0, all)?;
         match self.deny_peers.iter().find(|peer| self.allow_peers.contains(peer)) {
             Some(peer) => Err(format!("{peer} is in both allow_peers and deny_peers")),
             None => Ok(()),

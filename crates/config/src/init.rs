@@ -16,7 +16,9 @@ use crate::certificates::Authority;
 use crate::file::Document;
 use crate::names::{of_arbiter, of_host};
 use crate::sealed::{CREDENTIAL, KEY_FILES, Seal};
-use crate::{ApiName, Config, FORMAT, Files, FloatingAddress, HostId, Network, Secret};
+use crate::{
+    ApiName, Config, FORMAT, Files, FloatingAddress, HostId, Network, Risk, Secret, risks,
+};
 
 const MOVING_IN: &str = "# The node's id comes from LND. Do not change it.\nmoving_in = true\n";
 
@@ -68,6 +70,9 @@ pub struct Args {
     /// The same, but the hosts get the key from this program, which prints it
     #[arg(long, value_name = "PROGRAM")]
     pub unseal_command: Option<String>,
+    /// Accept these risks on mainnet, which otherwise refuses them
+    #[arg(long, value_name = "RISK,...", value_delimiter = ',')]
+    pub waive: Vec<Risk>,
 }
 
 impl Args {
@@ -89,6 +94,7 @@ impl Args {
             moving_in: false,
             seal: false,
             unseal_command: None,
+            waive: Vec::new(),
         }
     }
 
@@ -157,9 +163,11 @@ pub fn write(args: &Args) -> Result<[Config; 3]> {
     let (chain, mut shared) = split_chain_credentials(&args.chain)?;
     let settings = HostId::ALL.map(|host| render(args, host, &id, &chain));
     let first = args.folder(HostId::ALL[0].into()).join("picket.toml");
-    let Config { cluster, .. } = Document::new(settings[0].as_bytes(), &first)
+    let config = Document::new(settings[0].as_bytes(), &first)
         .and_then(|document| Config::parse(&document))
         .context("these flags give an invalid configuration")?;
+    risks::ensure_waived(&config.risks(risks::lacks_generation_id()), &args.waive)?;
+    let cluster = config.cluster;
     let authority_key = args.out.join("ca.key");
     for path in
         cluster.machines().iter().map(|it| args.folder(it.id)).chain([authority_key.clone()])
@@ -184,6 +192,8 @@ pub fn write(args: &Args) -> Result<[Config; 3]> {
         (names.readonly_token, new_token()),
         (names.ca_certificate.clone(), root.certificate.clone()),
     ]);
+    let waivers = String::from_iter(args.waive.iter().map(|risk| risk.name() + "\n"));
+    shared.extend((!waivers.is_empty()).then(|| (risks::WAIVERS.into(), waivers)));
     write_private(&authority_key, &root.key)?;
     let write_machine = |id, certified, settings: &str, given: &[(PathBuf, String)]| {
         let (folder, own) = (args.folder(id), authority.issue(id, certified)?);

@@ -56,8 +56,11 @@ fn of_host(
         (files.admin_token, names.admin_token),
         (files.readonly_token, names.readonly_token),
     ]);
-    let optional =
-        [(host.fees_token_path(), "fees.token".into()), (files.imported_keys, names.imported_keys)];
+    let optional = [
+        (host.fees_token_path(), "fees.token".into()),
+        (files.imported_keys, names.imported_keys),
+        (host.waivers_path(), crate::risks::WAIVERS.into()),
+    ];
     copies.extend(optional.into_iter().filter(|it| it.0.exists()));
     // A file elsewhere, such as bitcoind's cookie, is each machine's own.
     let folder = host.path.parent().expect("a file has a folder");

@@ -3,7 +3,7 @@
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 
-use picket_config::{Config, HostId, Service, certify, init};
+use picket_config::{Config, HostId, Network, Risk, Service, certify, init};
 use rustls::client::verify_server_name;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
@@ -65,6 +65,33 @@ fn init_writes_nothing_over_a_cluster_or_from_bad_flags() {
     let tabbed = init::Args { alias: "a\tb".into(), ..arguments(&empty) };
     assert!(init::write(&tabbed).unwrap_err().to_string().contains("U+0009"));
     assert_eq!(fs::read_dir(empty.path()).unwrap().count(), 0);
+}
+
+#[test]
+fn mainnet_needs_two_different_chain_sources_or_a_waiver_that_stays_out_of_the_settings() {
+    let write = |more: &[&str], waived: &[Risk]| {
+        let folder = tempfile::tempdir().unwrap();
+        let mut args = init::Args { network: Network::Mainnet, ..arguments(&folder) };
+        args.chain.extend(more.iter().map(ToString::to_string));
+        args.waive = [waived, &[Risk::NoGenerationId]].concat();
+        let written = init::write(&args).map_err(|error| error.to_string());
+        assert_eq!(written.is_err(), fs::read_dir(folder.path()).unwrap().next().is_none());
+        written.map(|[config, ..]| (folder, config))
+    };
+    for more in [&[][..], &["http://other:user@192.0.2.9:18443/"]] {
+        assert!(write(more, &[]).unwrap_err().ends_with("--waive one-chain-source"));
+    }
+    let (_folder, two) = write(&["http://192.0.2.10:18443"], &[]).unwrap();
+    assert_eq!([two.risks(false), two.risks(true)], [vec![], vec![Risk::NoGenerationId]]);
+    assert_eq!(cluster().1[0].risks(true), []);
+
+    let (_folder, one) = write(&[], &[Risk::OneChainSource]).unwrap();
+    assert!(one.unwaived().unwrap().is_empty());
+    assert!(!fs::read_to_string(&one.path).unwrap().contains("one-chain-source"));
+    fs::write(one.waivers_path(), "\u{feff}# Ours\r\n no-generation-id\r\n\r\n").unwrap();
+    assert!(one.unwaived().unwrap()[0].contains("add the line `one-chain-source`"));
+    fs::write(one.waivers_path(), "all").unwrap();
+    assert!(one.unwaived().unwrap_err().to_string().contains("is not `one-chain-source` or"));
 }
 
 #[test]

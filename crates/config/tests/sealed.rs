@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 
-use picket_config::{Config, Network, Sealed, init, newcomer, write_seal_keys};
+use picket_config::{Config, Network, Risk, Sealed, init, newcomer, write_seal_keys};
 use picket_import::fixture;
 use tempfile::TempDir;
 
@@ -35,7 +35,10 @@ const GIVES_KEY: &str = "cat unseal.key";
 
 #[test]
 fn a_mainnet_hosts_folder_holds_neither_the_seed_nor_a_key_to_it() {
-    let cluster = Cluster::new(|args| args.network = Network::Mainnet);
+    let cluster = Cluster::new(|args| {
+        (args.network, args.waive) =
+            (Network::Mainnet, vec![Risk::OneChainSource, Risk::NoGenerationId]);
+    });
     let seed = hex::encode(cluster.host(GIVES_KEY).seed().unwrap().expose());
     for file in fs::read_dir(cluster.path("host-1")).unwrap() {
         let text = fs::read_to_string(file.unwrap().path()).unwrap();

@@ -118,6 +118,7 @@ fn live(args: Args) -> Result<()> {
     duties::clocks::start(&instance, &mesh);
     duties::folding::start(&instance);
     duties::archiving::start(&instance);
+    duties::risks::start(&instance, &mesh);
     duties::conditions::start(&instance);
     duties::disks::start(&instance, &mesh);
     instance.spawn("signals", |instance| stop_on_signal(instance, signals));

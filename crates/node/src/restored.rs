@@ -4,9 +4,8 @@
 //! once, which has the kernel kill its child, and the service starts afresh. Linux keeps the hypervisor's
 //! generation id to itself, and shows a change only by a line in its log.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{BufRead, BufReader, ErrorKind, Seek, SeekFrom};
-use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{env, io, thread};
 
@@ -22,7 +21,7 @@ const LAST_LINE_WITHIN: Duration = Duration::from_millis(1);
 /// Call it before the first child starts.
 pub fn watch() {
     let Some(path) = env::var_os(KERNEL_LOG) else { return };
-    if lacks_generation_id(Path::new("/")) {
+    if picket_config::lacks_generation_id() {
         tracing::warn!(
             "this virtual machine has no generation id, or its kernel lacks CONFIG_VMGENID, so a \
              revert to a snapshot goes unnoticed and can lose a write"
@@ -39,16 +38,6 @@ pub fn watch() {
         Ok(log) => drop(thread::spawn(move || wait(log))),
         Err(error) => warn(error),
     }
-}
-
-/// Only x86 says that it runs under a hypervisor.
-fn lacks_generation_id(root: &Path) -> bool {
-    let entries = |folder: PathBuf| fs::read_dir(folder).into_iter().flatten().flatten();
-    let buses = entries(root.join("sys/bus"));
-    let mut bound = buses.flat_map(|bus| entries(bus.path().join("drivers/vmgenid")));
-    let cpus = fs::read_to_string(root.join("proc/cpuinfo")).unwrap_or_default();
-    cpus.split_whitespace().any(|flag| flag == "hypervisor")
-        && !bound.any(|it| it.file_name().as_encoded_bytes().contains(&b':'))
 }
 
 fn skip_past(mut log: File) -> io::Result<File> {
@@ -80,19 +69,6 @@ fn end() -> ! {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_virtual_machine_needs_both_the_driver_and_its_device() {
-        let root = tempfile::tempdir().unwrap();
-        let lacks_after = |folder: &str, flags: &str| {
-            fs::create_dir_all(root.path().join(folder)).unwrap();
-            fs::write(root.path().join("proc/cpuinfo"), format!("flags : fpu {flags}\n")).unwrap();
-            lacks_generation_id(root.path())
-        };
-        assert!(!lacks_after("proc", "") && lacks_after("proc", "hypervisor"));
-        assert!(lacks_after("sys/bus/acpi/drivers/vmgenid/module", "hypervisor"));
-        assert!(!lacks_after("sys/bus/acpi/drivers/vmgenid/QEMUVGID:00", "hypervisor"));
-    }
 
     #[test]
     fn only_the_kernels_own_line_counts() {

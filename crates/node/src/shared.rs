@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
+use bitcoin::constants::ChainHash;
 use parking_lot::Mutex;
 use picket_api::shared::{Choices, Outage, Shared};
 use picket_config::{Config, Fees, Network};
@@ -204,6 +205,9 @@ pub fn impose(choices: &Choices, settings: &mut Settings) {
     settings.max_expiry = chosen.fees.max_expiry;
     settings.accepts_keysend = chosen.receive.keysend;
     settings.limits = chosen.channels;
+    if settings.chain_hash == ChainHash::BITCOIN {
+        settings.limits.max_undefended_sat.get_or_insert(0);
+    }
     settings.peer_rules = choices.peer_limits.rules().into();
 }
 

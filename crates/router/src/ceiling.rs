@@ -15,6 +15,7 @@ pub struct Ceiling(Mutex<Standing>);
 struct Standing {
     most: Option<Amount>,
     lacks_copy: bool,
+    risks: Vec<String>,
     counted: Option<Funds>,
     /// What has been admitted since the count under way began, which may miss it.
     admitted: Msat,
@@ -31,11 +32,14 @@ pub struct Funds {
 }
 
 /// Why the node takes no more.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum NoRoom {
     /// The operator has not shown that the keys would outlive the hosts.
     #[error("no copy of the node's present keys has been checked; see `picket seed check --help`")]
     NoCopy,
+    /// A machine is set up in a way that mainnet refuses.
+    #[error("the node takes no channel, since {0}")]
+    Risk(String),
     /// The first count takes a second.
     #[error("the node's funds have not been counted yet; try again")]
     Uncounted,
@@ -63,6 +67,11 @@ impl Ceiling {
     pub fn set(&self, most: Option<Amount>, lacks_copy: bool) {
         let mut standing = self.0.lock();
         (standing.most, standing.lacks_copy) = (most, lacks_copy);
+    }
+
+    /// Takes what to do about each risk that the machines run, and that nobody has waived.
+    pub fn set_risks(&self, risks: Vec<String>) {
+        self.0.lock().risks = risks;
     }
 
     /// Replaces the funds with what `count` finds, if there is a ceiling. One thread calls it.
@@ -115,6 +124,9 @@ impl Standing {
     fn check(&self, more: Msat) -> Result<(), NoRoom> {
         if self.lacks_copy {
             return Err(NoRoom::NoCopy);
+        }
+        if let Some(risk) = self.risks.first() {
+            return Err(NoRoom::Risk(risk.clone()));
         }
         let Some(most) = self.most else { return Ok(()) };
         let Funds { owned: mut total, expected } = self.counted.ok_or(NoRoom::Uncounted)?;

@@ -44,6 +44,8 @@ pub struct Report {
     pub contradicted_by: Option<MemberId>,
     /// What was wrong with the disk that it last set aside, until an operator deletes that.
     pub set_aside: Option<String>,
+    /// Whether it runs on a virtual machine that would not notice a revert.
+    pub lacks_generation_id: bool,
 }
 
 impl Report {
@@ -54,6 +56,7 @@ impl Report {
             reads_level: Level::NEWEST,
             members,
             generation,
+            lacks_generation_id: picket_config::lacks_generation_id(),
             ..Self::default()
         }
     }

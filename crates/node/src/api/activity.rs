@@ -134,7 +134,7 @@ pub async fn measure(instance: &Instance, active: &Active) -> Activity {
         Err(NoRoom::Past(..)) => {
             Some("the node's funds are past `funds.ceiling_sat`, so it takes no channel".into())
         }
-        Err(reason @ NoRoom::NoCopy) => Some(reason.to_string()),
+        Err(reason @ (NoRoom::NoCopy | NoRoom::Risk(_))) => Some(reason.to_string()),
         Ok(()) | Err(NoRoom::Uncounted) => None,
     });
     activity

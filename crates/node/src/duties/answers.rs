@@ -42,6 +42,7 @@ pub fn serve(instance: &Arc<Instance>) -> Result<()> {
         )
         .route("/network", get(async |State(node): Shared| Json(node.config.network.name())))
         .route(crate::importing::KEYS_PATH, get(async |State(node): Shared| Json(node.moving.keys)))
+        .route(super::risks::PATH, get(async |State(node): Shared| Json(super::risks::own(&node))))
         .route("/files", get(async |State(node): Shared| Json(node.shared.from_files.clone())))
         .route(
             "/graph/stamp",

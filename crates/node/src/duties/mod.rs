@@ -20,6 +20,7 @@ mod link_trials;
 pub mod moving;
 pub mod outages;
 pub mod reach;
+pub mod risks;
 mod saving;
 pub mod shared;
 mod shelving;

@@ -76,6 +76,9 @@ fn check(args: Check) -> Result<()> {
     picket_migrate::refuse_old_folder(&config)?;
     config.check_floating_certificate()?;
     check_secrets(&config)?;
+    access::check(&config.store_dir(), [&*config.waivers_path()])?;
+    let risks = config.unwaived()?;
+    ensure!(risks.is_empty(), "this release would take no new channel:\n{}", risks.join("\n"));
     crate::fencing::check(&config).context("run this check as root; if you did, mend the host")?;
     picket_store::check_cluster(&config)?;
     let members_read = check_others(&member)?;

@@ -84,7 +84,7 @@ pub struct Cover {
 impl Cover {
     /// As the wallet is now.
     pub fn new(limits: &Limits, chain: &View) -> Cover {
-        Cover { funds: chain.wallet / 2, undefended: Amount::from_sat(limits.max_undefended_sat) }
+        Cover { funds: chain.wallet / 2, undefended: limits.undefended() }
     }
 
     /// Whether the node may have this burden.

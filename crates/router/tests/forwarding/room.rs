@@ -85,7 +85,7 @@ fn a_forward_is_offered_whichever_of_the_peers_channels_it_names() {
             chain.wallet = [Amount::ZERO, Amount::ONE_BTC][rng.random_range(0..2)];
             chain.feerates.urgent = FeeRate::from_sat_per_kwu(2_500);
             node.turn(RECEIVER, |shard| {
-                shard.reconfigure(|it| it.limits.max_undefended_sat = 0);
+                shard.reconfigure(|it| it.limits.max_undefended_sat = Some(0));
                 shard.set_chain(chain);
             });
             let (before, sat) = (offered(&node), [300, 5_000, 150_000][rng.random_range(0..3)]);

@@ -144,7 +144,7 @@ fn a_burst_of_honest_small_payments_waits_for_room_and_none_fails() {
 
 #[test]
 fn a_short_wallet_limits_what_is_pending_until_a_deposit() {
-    let limits = Limits { max_undefended_sat: 200_000, ..Limits::default() };
+    let limits = Limits { max_undefended_sat: Some(200_000), ..Limits::default() };
     for shard in [PAYER, RECEIVER] {
         let mut node = Fixture::configured(|settings| settings.limits = limits.clone());
         node.peers[RECEIVER].holds = true;
@@ -249,7 +249,7 @@ fn random_payments_stay_within_the_default_limits_and_all_end() {
 /// A node with this `wallet` that has forwarded 200,000 sat to `peer`, who holds them. Claiming that
 /// costs 78,050 sat at 100 sat/vB, and 312,200 at 400.
 fn hold_one(peer: usize, sat_vb: u64, wallet_sat: u64) -> Fixture {
-    let limits = Limits { max_undefended_sat: 0, ..Limits::default() };
+    let limits = Limits { max_undefended_sat: Some(0), ..Limits::default() };
     let mut node = Fixture::configured(|settings| settings.limits = limits);
     node.peers.iter_mut().for_each(|peer| peer.holds = true);
     show(&mut node, &[PAYER, RECEIVER], &chain(sat_vb, Amount::from_sat(wallet_sat)));

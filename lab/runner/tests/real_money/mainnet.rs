@@ -9,8 +9,8 @@ use picket_channel::ShortChannelId;
 use picket_config::Config;
 use picket_lab::gossip::{Listener, MadeUpNetwork};
 use picket_lab::{Scenario, Setup};
-use picket_peers::{ChannelInfo, ChannelSpec, PeerIndex};
-use picket_testbed::{Action, Fault, Host, LAB_ADDRESS, Target, isolated};
+use picket_peers::{ChannelInfo, ChannelSpec, Outcome, PeerIndex};
+use picket_testbed::{Action, Fault, Host, LAB_ADDRESS, Service, Target, isolated};
 use serde_json::Value;
 
 use crate::{Safe, mine_until_done, output};
@@ -100,6 +100,50 @@ fn funds_need_a_checked_copy_and_past_the_ceiling_only_new_channels_are_refused(
             node.picket("settings set funds.ceiling_sat=100_000_000").unwrap();
         });
         scenario.assert_nothing_stale();
+    });
+}
+
+#[test]
+fn a_standby_with_one_source_and_no_waiver_stops_only_new_channels() {
+    isolated(|| {
+        let node = Mainnet::start(Setup::with_peers(3));
+        let scenario = &node.scenario;
+        node.picket(&node.safe.check()).unwrap();
+        (0..2).for_each(|peer| _ = node.peer_opens(peer).unwrap());
+        let standby = scenario.testbed.active().others()[0];
+        let waivers = Config::load(&scenario.testbed.config_path(standby)).unwrap().waivers_path();
+        let waived = fs::read_to_string(&waivers).unwrap();
+        fs::write(&waivers, waived.replace("one-chain-source", "")).unwrap();
+        let says = |line: &[&str], words: &str| {
+            let output = scenario.testbed.command(standby, line).output().unwrap();
+            format!("{output:?}").contains(words).then_some(())
+        };
+        let (peer, fault) = (node.picket("peers").unwrap()["peer"].take(), "only one chain source");
+        scenario.eventually("the alert", || says(&["status"], fault));
+        assert!(says(&["open", peer.as_str().unwrap(), "1000000"], fault).is_some());
+        assert!(says(&["upgrade", "check"], fault).is_some());
+
+        scenario.testbed.restart(standby, Service::Node, None).unwrap();
+        scenario.eventually("its start", || scenario.passes(standby, "standby").then_some(()));
+        scenario.hand_over_to(standby);
+        scenario.pay(0, 1, 10_000);
+        fs::write(&waivers, waived).unwrap();
+        node.peer_opens(2).unwrap();
+    });
+}
+
+#[test]
+fn an_empty_wallet_forwards_nothing_large_unless_the_operator_allows_it() {
+    isolated(|| {
+        let node = Mainnet::start(Setup::with_peers(2));
+        let scenario = &node.scenario;
+        node.picket(&node.safe.check()).unwrap();
+        (0..2).for_each(|peer| _ = node.peer_opens(peer).unwrap());
+        node.picket("settings reset channels.max_undefended_sat").unwrap();
+        let payment = scenario.send(scenario.payment(0, 1, 900_000));
+        assert_ne!(scenario.outcome(payment), Outcome::Settled);
+        node.picket("settings set channels.max_undefended_sat=1_000_000").unwrap();
+        scenario.pay(0, 1, 900_000);
     });
 }
 

@@ -60,7 +60,9 @@ impl Hosts {
         init.arg("init").arg("--out").arg(&folder);
         init.args(["--hosts", &addresses, "--data-dir", "data", "--network"]);
         match options.mainnet {
-            true => init.args(["mainnet", "--unseal-command"]).arg(crate::key_service(&folder)?),
+            true => init
+                .args(["mainnet", "--waive=one-chain-source,no-generation-id", "--unseal-command"])
+                .arg(crate::key_service(&folder)?),
             false => init.arg("regtest"),
         };
         init.args(["--chain", &options.chain_url]).args(entry_flags(&layout).split(' '));
