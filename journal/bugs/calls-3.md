@@ -19,5 +19,5 @@ that a host with no other vote cannot revive it. A key that the vote calls expir
 **`picket macaroon bake --expires`** counted from the clock of the machine on which it ran. It now also sends the span, which the active adds to the voted time.
 `a_new_macaroons_life_counts_from_the_voted_clock_and_not_from_the_commands` was seen to fail.
 
-**Left.** A `time-before` caveat is not in the log, so a host
-that has heard no other clock judges it alone.
+**A `time-before` caveat** is not in the log, so a host that had heard no other clock judged it alone. It now waits 2 s for one, and then answers that it cannot tell.
+Such a host can commit nothing, so no call is lost but a status, which a token still gets. The test is `a_host_that_has_heard_no_other_clock_cannot_tell_whether_a_macaroon_has_expired`.

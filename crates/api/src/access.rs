@@ -91,6 +91,11 @@ impl Tokens {
         self.recognise(headers).ok().map(|holder| holder.access)
     }
 
+    /// Whether that is a macaroon with a caveat on the time.
+    pub fn has_end(&self, headers: &HeaderMap) -> bool {
+        self.recognise(headers).is_ok_and(|holder| holder.grant.caveats.has_end())
+    }
+
     fn recognise(&self, headers: &HeaderMap) -> Result<Holder, String> {
         let file = presented(headers).and_then(|it| hex::decode(it).ok()).unwrap_or_default();
         self.token_holder(&file).map(Ok).unwrap_or_else(|| {

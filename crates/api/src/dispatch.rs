@@ -56,6 +56,8 @@ const SECOND_PATIENCE: Duration = Duration::from_secs(1);
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 /// How long a standby that does not know a token waits, in case its log is about to show it.
 const NEW_TOKEN_WITHIN: Duration = Duration::from_millis(500);
+/// An instance that has just started hears another clock within this.
+const OTHER_CLOCK_WITHIN: Duration = Duration::from_secs(2);
 /// The news of a handover may overtake an answer that was sent before it.
 const LAST_ANSWER_WITHIN: Duration = Duration::from_millis(250);
 /// A call that moves money and has no stamp starts only within this time of a sign from its caller.
@@ -137,6 +139,7 @@ impl Dispatcher {
             self.tokens.note_address(&mut parts.headers, from.ip());
         }
         self.await_token(&parts.headers).await?;
+        self.await_clock(&parts.headers).await?;
         let (call, holder) = self.tokens.admit(path, &parts.headers)?;
         let budget = match holder.access {
             Access::Keyholder => &self.for_keyholder,
@@ -414,6 +417,21 @@ impl Dispatcher {
         while !has_expired() && Instant::now() < give_up {
             sleep(LOOK_AGAIN_AFTER).await;
         }
+    }
+
+    /// One clock alone may be slow, and would then take an expired macaroon for a valid one.
+    async fn await_clock(&self, headers: &HeaderMap) -> Result<(), Status> {
+        let came = Instant::now();
+        while !self.instance.member.is_clock_seconded() && self.tokens.has_end(headers) {
+            if came.elapsed() >= OTHER_CLOCK_WITHIN {
+                return Err(unstarted(
+                    "the macaroon's `time-before` cannot be checked here, since this host has heard \
+                     no other machine's clock; call another host, or use a token",
+                ));
+            }
+            sleep(LOOK_AGAIN_AFTER).await;
+        }
+        Ok(())
     }
 
     /// Waits for the log to show a token. It is an error if this host cannot tell whether it would.

@@ -36,6 +36,8 @@ pub trait Member: Send + Sync {
     fn credentials(&self) -> Arc<Choices> {
         self.choices()
     }
+    /// Whether its clock has another's vote, without which it cannot tell that a time is still to come.
+    fn is_clock_seconded(&self) -> bool;
     /// How its work is going. It never waits for that work.
     fn health(&self) -> Health;
 }

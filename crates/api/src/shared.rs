@@ -230,6 +230,17 @@ impl Choices {
         self.root_keys.retain(|key| self.tokens.iter().any(|token| token.id() == key.token));
     }
 
+    /// The ids of the tokens in a host's `files` that these choices do not accept.
+    pub fn refused_among(&self, files: &Self) -> Vec<String> {
+        files.tokens.iter().filter(|it| !self.tokens.contains(it)).map(Token::id).collect()
+    }
+
+    /// These choices, less the tokens with those ids.
+    pub fn without_tokens(mut self, ids: &[String]) -> Self {
+        self.keep_tokens(|token| !ids.contains(&token.id()));
+        self
+    }
+
     /// Whether [`remove_expired_keys`](Self::remove_expired_keys) would change anything.
     pub fn has_expired_keys(&self) -> bool {
         self.root_keys.has_any_to_remove()

@@ -18,6 +18,7 @@ mod machines;
 mod member;
 mod names;
 pub mod newcomer;
+mod revoked;
 mod risks;
 mod sealed;
 mod secrets;

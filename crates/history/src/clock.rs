@@ -33,6 +33,11 @@ pub fn hear_tip(unix_s: u64) {
     CLOCK.lock().hear_tip(unix_s);
 }
 
+/// Whether another machine's clock has been heard.
+pub fn is_seconded() -> bool {
+    CLOCK.lock().is_seconded()
+}
+
 /// The time now.
 pub fn read() -> Reading {
     CLOCK.lock().read(own_unix_ms(), START.elapsed())

@@ -4,6 +4,8 @@
 //! old files changes nothing.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 
 use anyhow::Result;
 use bitcoin::constants::ChainHash;
@@ -45,8 +47,12 @@ pub struct Keeper {
     copy_code: Option<String>,
     /// As of the last record applied or appended.
     logged: Mutex<Shared>,
-    /// The logged choices at the last reset. That may be to another history, so they only judge tokens.
-    before_reset: Mutex<Option<Arc<Choices>>>,
+    /// The logged choices at the last reset, or another host's. They may be of another history, so
+    /// they only judge tokens.
+    last_known: Mutex<Option<Arc<Choices>>>,
+    /// The tokens in the files that this host never saw revoked.
+    unrevoked: Arc<Choices>,
+    has_asked_others: AtomicBool,
     warnings: Mutex<Vec<String>>,
 }
 
@@ -54,12 +60,14 @@ impl Keeper {
     pub fn new(config: &Config) -> Result<Self> {
         let from_files = Arc::new(Choices::from_files(config));
         Ok(Self {
+            unrevoked: Choices::clone(&from_files).without_tokens(&config.revoked_tokens()).into(),
+            has_asked_others: AtomicBool::new(false),
             from_files,
             ceiling: Arc::default(),
             network_in_file: config.network,
             copy_code: config.is_sealed()?.then(|| config.copy_code()).transpose()?,
             logged: Mutex::default(),
-            before_reset: Mutex::default(),
+            last_known: Mutex::default(),
             warnings: Mutex::default(),
         })
     }
@@ -68,9 +76,22 @@ impl Keeper {
         self.logged_choices().unwrap_or_else(|| self.from_files.clone())
     }
 
-    pub fn credentials(&self) -> Arc<Choices> {
-        let last = self.logged_choices().or_else(|| self.before_reset.lock().clone());
-        last.unwrap_or_else(|| self.from_files.clone())
+    /// What judges tokens. A log that is still loading may lack a revocation, and so may the files.
+    pub fn credentials(&self, is_loading: bool) -> Arc<Choices> {
+        let logged = self.logged_choices().filter(|_| !is_loading);
+        logged.or_else(|| self.last_known.lock().clone()).unwrap_or_else(|| match is_loading {
+            false => self.from_files.clone(),
+            true if self.has_asked_others.load(SeqCst) => self.unrevoked.clone(),
+            true => Arc::default(),
+        })
+    }
+
+    /// Takes the choices of a host that has loaded the log, if one has answered.
+    pub fn hear_credentials(&self, heard: Option<Arc<Choices>>) {
+        if heard.is_some() {
+            *self.last_known.lock() = heard;
+        }
+        self.has_asked_others.store(true, SeqCst);
     }
 
     pub fn logged_choices(&self) -> Option<Arc<Choices>> {
@@ -112,7 +133,7 @@ impl Keeper {
 
     pub fn reset(&self) {
         if let Some(choices) = self.logged_choices() {
-            *self.before_reset.lock() = Some(choices);
+            *self.last_known.lock() = Some(choices);
         }
         *self.logged.lock() = Shared::default();
     }
@@ -235,7 +256,9 @@ mod tests {
         logged.choices = Some(Arc::default());
         keeper.apply(&logged.encode()).unwrap();
         (0..2).for_each(|_| keeper.reset());
-        assert!(keeper.credentials() == Arc::default() && keeper.choices() == keeper.from_files);
+        assert!(
+            keeper.credentials(true) == Arc::default() && keeper.choices() == keeper.from_files
+        );
     }
 
     #[test]
@@ -249,14 +272,22 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known bug stale 3")]
     fn a_revoked_token_stays_revoked_from_a_restart_until_the_log_is_loaded() {
         let (_folder, config) = host();
-        let (keeper, mut revoked) = (Keeper::new(&config).unwrap(), Shared::default());
-        revoked.choices = Some(Arc::default());
-        keeper.apply(&revoked.encode()).unwrap();
-        assert!(keeper.credentials() == Arc::default());
-        let restarted = Keeper::new(&config).unwrap();
-        assert!(restarted.credentials() == Arc::default(), "known bug stale 3");
+        let files = Choices::from_files(&config);
+        let accepted = |keeper: &Keeper| 2 - keeper.credentials(true).refused_among(&files).len();
+        let keeper = Keeper::new(&config).unwrap();
+        assert_eq!(accepted(&keeper), 0, "it has yet to ask the others");
+        keeper.hear_credentials(None);
+        assert_eq!(accepted(&keeper), 2);
+
+        config.note_revoked_tokens(&Choices::default().refused_among(&files)[..1]).unwrap();
+        let (restarted, mut older) = (Keeper::new(&config).unwrap(), Shared::default());
+        restarted.hear_credentials(None);
+        older.choices = Some(files.clone().into());
+        restarted.apply(&older.encode()).unwrap();
+        assert_eq!(accepted(&restarted), 1);
+        [Some(Arc::default()), None].into_iter().for_each(|it| restarted.hear_credentials(it));
+        assert_eq!(accepted(&restarted), 0);
     }
 }

@@ -57,6 +57,10 @@ impl Caveats {
         self.0.iter().map(|(text, _)| &**text)
     }
 
+    pub fn has_end(&self) -> bool {
+        self.0.iter().any(|(_, it)| matches!(it, Condition::Before(_)))
+    }
+
     /// Says which of them does not hold now, for a caller at this address.
     pub fn check(&self, caller: Option<IpAddr>) -> Result<(), String> {
         let now = now();

@@ -48,6 +48,8 @@ pub struct World {
     /// Whether the standbys have yet to load the log.
     pub is_loading: bool,
     pub is_tip_stale: bool,
+    /// No instance has heard another machine's clock.
+    pub has_lone_clocks: bool,
     /// No instance has heard from the store yet.
     pub has_no_head: bool,
     /// This one alone has not.
@@ -319,6 +321,10 @@ impl Drop for Cluster {
 }
 
 impl Member for Scripted {
+    fn is_clock_seconded(&self) -> bool {
+        !self.1.lock().has_lone_clocks
+    }
+
     fn reads_level(&self) -> picket_format::Level {
         picket_format::Level::NEWEST
     }

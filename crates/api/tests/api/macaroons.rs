@@ -87,6 +87,18 @@ fn a_macaroon_allows_its_permissions_and_no_more_and_its_holder_is_named() {
 }
 
 #[test]
+fn a_host_that_has_heard_no_other_clock_cannot_tell_whether_a_macaroon_has_expired() {
+    let cluster = Cluster::start(&[]);
+    let lasting = named(&cluster, "a readonly").unwrap();
+    let files = [with(&lasting, &timeout(600)), lasting];
+    let answers = || files.each_ref().map(|file| get_info(&cluster, 0, file));
+    cluster.world.lock().has_lone_clocks = true;
+    assert_eq!(answers(), [Code::Unavailable, Code::Ok]);
+    cluster.world.lock().has_lone_clocks = false;
+    assert_eq!(answers(), [Code::Ok; 2]);
+}
+
+#[test]
 fn caveats_are_checked_on_every_host_and_unknown_ones_refused() {
     let cluster = Cluster::start(&[]);
     let file = named(&cluster, "a readonly").unwrap();

@@ -67,6 +67,11 @@ impl Clock {
         self.others.remove(&other);
     }
 
+    /// Whether it has any vote but this host's.
+    pub fn is_seconded(&self) -> bool {
+        !self.others.is_empty()
+    }
+
     /// Takes the time of a chain source's newest block.
     pub fn hear_tip(&mut self, unix_s: u64) {
         self.tip_unix_ms = self.tip_unix_ms.max(unix_s.saturating_mul(1000).try_into().ok());
@@ -92,7 +97,7 @@ impl Clock {
         let least_lead = |vote: &&Vote| vote.lead_ms.min(vote.believed_lead_ms);
         votes.sort_by_key(least_lead);
         let passed = at(least_lead(&votes[(votes.len() - 1) / 2])) as u64;
-        let passed = if self.others.is_empty() { 0 } else { passed };
+        let passed = if self.is_seconded() { passed } else { 0 };
         Reading { unix_ms, passed_unix_ms: passed.max(EARLIEST_MS).min(unix_ms) }
     }
 }

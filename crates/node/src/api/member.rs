@@ -42,7 +42,11 @@ impl picket_api::Member for Member {
     }
 
     fn credentials(&self) -> Arc<Choices> {
-        self.shared.credentials()
+        self.shared.credentials(self.log.status().role == picket_log::Role::Loading)
+    }
+
+    fn is_clock_seconded(&self) -> bool {
+        picket_history::clock::is_seconded()
     }
 
     fn health(&self) -> picket_api::Health {

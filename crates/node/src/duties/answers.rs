@@ -43,6 +43,10 @@ pub fn serve(instance: &Arc<Instance>) -> Result<()> {
         .route("/network", get(async |State(node): Shared| Json(node.config.network.name())))
         .route(crate::importing::KEYS_PATH, get(async |State(node): Shared| Json(node.moving.keys)))
         .route(super::risks::PATH, get(async |State(node): Shared| Json(super::risks::own(&node))))
+        .route(
+            super::shared::CHOICES_PATH,
+            get(async |State(node): Shared| Json(super::shared::loaded_choices(&node))),
+        )
         .route("/files", get(async |State(node): Shared| Json(node.shared.from_files.clone())))
         .route(
             "/graph/stamp",

@@ -4,12 +4,15 @@ use std::sync::Arc;
 use std::thread::sleep;
 use std::time::Duration;
 
+use anyhow::Result;
 use picket_api::shared::Choices;
 use picket_config::Config;
+use picket_log::Role;
 
 use crate::active::Active;
 use crate::instance::Instance;
 
+pub const CHOICES_PATH: &str = "/choices";
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 
 /// If the log has no choices yet, logs those on which two hosts' files agree. One host alone may
@@ -59,9 +62,27 @@ fn remove_expired_keys(instance: &Instance, active: &Active) {
     }
 }
 
+/// What this host tells one that is still loading.
+pub fn loaded_choices(instance: &Instance) -> Option<Arc<Choices>> {
+    let is_loading = instance.member.status().role == Role::Loading;
+    instance.shared.logged_choices().filter(|_| !is_loading)
+}
+
+/// Learns of revocations from the other hosts while this one is loading, and notes them for its next start.
+fn follow_revocations(instance: &Instance) -> Result<()> {
+    let Some(choices) = loaded_choices(instance) else {
+        let answers = instance.hosts.ask_both::<Option<Arc<Choices>>>(CHOICES_PATH);
+        instance.shared.hear_credentials(answers.into_iter().flatten().flatten().next());
+        return Ok(());
+    };
+    let config = &instance.config;
+    config.note_revoked_tokens(&choices.refused_among(&Choices::from_files(config)))
+}
+
 pub fn keep(instance: &Arc<Instance>) {
     let keeper = &instance.shared;
     loop {
+        let unnoted = follow_revocations(instance).err().map(|error| format!("{error:#}"));
         sleep(CHECK_EVERY);
         let active = instance.active.get();
         if let Some(active) = active {
@@ -86,6 +107,6 @@ pub fn keep(instance: &Arc<Instance>) {
             ],
             None => Vec::new(),
         };
-        keeper.set_warnings(warnings);
+        keeper.set_warnings(warnings.into_iter().chain(unnoted).collect());
     }
 }

@@ -113,6 +113,31 @@ fn the_former_default_fees_last_although_the_actives_clock_is_outvoted() {
 }
 
 #[test]
+fn a_host_that_cannot_load_the_log_shows_nothing_to_a_revoked_token_in_its_files() {
+    isolated(|| {
+        let scenario = Scenario::with_peers(1);
+        let (testbed, stale) = (&scenario.testbed, scenario.testbed.active().others()[1]);
+        let rotated = testbed.active();
+        scenario.ask(rotated, "token rotate readonly").unwrap();
+        let note = testbed.config_path(stale).with_file_name("learned/revoked.tokens");
+        scenario.eventually("the note", || note.exists().then_some(()));
+        let status = |holder| {
+            let host = stale.to_string();
+            format!("{:?}", testbed.command(holder, &["status", "--host", &host]).output().unwrap())
+        };
+        testbed.inject(&Host::ALL.map(|it| Fault::new(Target::Member(it), Action::Kill, 600.0)));
+        testbed.restart(stale, Service::Node, None).unwrap();
+        scenario.eventually("its status", || status(rotated).contains("loading").then_some(()));
+        assert!(status(stale).contains("cannot be checked here"));
+
+        testbed.inject(&stale.others().map(|it| Fault::new(Target::Host(it), Action::Kill, 600.0)));
+        testbed.restart(stale, Service::Node, None).unwrap();
+        scenario.eventually("its start", || scenario.passes(stale, "live").then_some(()));
+        assert!(status(stale).contains("cannot be checked here"));
+    });
+}
+
+#[test]
 fn a_rotated_token_works_at_once_everywhere_and_the_old_one_never_again() {
     isolated(|| {
         let scenario = Scenario::with_peers(1);
