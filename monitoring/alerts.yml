@@ -88,15 +88,18 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: >-
-            The store waits for a missing host. Bring it back, or power it off and run
-            `picket store confirm disk-not-restored` on {{ $labels.instance }}.
+            The store waits for a missing host. Bring it back. Only if that host is powered off, and you know
+            that the disk of {{ $labels.instance }} was not restored, replaced or rolled back, run
+            `picket store confirm disk-not-restored` there. A false word can lose whole channels. See
+            "Confirm a fact" in the runbooks.
       - alert: PicketStoreAwaitsWitness
         expr: picket_store_awaits_witness == 1
         labels: { severity: critical }
         annotations:
           summary: >-
-            The store waits for a missing host. Bring it back, or power it off and run
-            `picket store confirm witness-is-off` on {{ $labels.instance }}.
+            The store waits for a missing host. Bring it back. Only if that host is powered off and stays off, run
+            `picket store confirm witness-is-off` on {{ $labels.instance }}. A false word can lose whole
+            channels. See "Confirm a fact" in the runbooks.
       - alert: PicketStoreDataMissing
         expr: picket_store_data_missing == 1
         labels: { severity: critical }

@@ -13,7 +13,7 @@ use crate::verdict::Verdict;
 
 pub const OVERTAKEN: &str = "the cluster still runs, because a takeover came first; run this again";
 const OTHER_STEP: &str = "the store is at another step of the stop; if that lasts, only `picket start \
-    --receipt-lost` ends it";
+    --receipt-lost` ends it, and that puts every channel in doubt until its peer reconnects";
 
 pub fn parse<T: FromStr>(text: &str) -> Result<T, Status> {
     text.parse().map_err(|_| Status::invalid_argument("expected 32 hex digits"))

@@ -24,7 +24,8 @@ pub fn check(config: &Config) -> Result<()> {
     Filter::check(crate::floating::address(config)).map_err(|error| {
         anyhow!(
             "cannot set up the packet filter that silences a superseded instance: {error}. \
-             In an emergency, `node.allow_unfenced = true` lets the node run without it"
+             Only if no host can run otherwise, set `node.allow_unfenced = true`: a superseded \
+             instance may then resend to peers"
         )
     })
 }

@@ -187,11 +187,11 @@ fn describe(report: &Report, status: &Status) -> String {
 
 fn advice(report: &Report, waiting: Waiting) -> String {
     let has_arbiters = report.members.count() > 3;
-    let remedy = |absent: &str, are_several, fact| {
+    let remedy = |absent: &str, are_several, fact, condition| {
         format!(
-            "Bring {absent} back, or power {} off and run `picket store confirm {fact}` on this \
-             member's {}",
-            if are_several { "them" } else { "it" },
+            "Bring {absent} back. Only if {} powered off{condition}, run `picket store confirm \
+             {fact}` on this member's {}. A false word can lose whole channels",
+            if are_several { "they are" } else { "it is" },
             if has_arbiters { "machine" } else { "host" }
         )
     };
@@ -202,13 +202,15 @@ fn advice(report: &Report, waiting: Waiting) -> String {
         Waiting::Alone => "neither other member answers. Bring one back".into(),
         Waiting::Unvouched { missing } => {
             let (missing, are_several) = names(missing, report.unheard());
-            let remedy = remedy(&missing, are_several, "disk-not-restored");
+            let condition =
+                ", and you know that this disk was not restored, replaced or rolled back";
+            let remedy = remedy(&missing, are_several, "disk-not-restored", condition);
             let are = if are_several { "are" } else { "is" };
             format!("nothing vouches for its disk while {missing} {are} missing. {remedy}")
         }
         Waiting::Pact { witness } => {
             let (missing, are_several) = names(witness, report.witnesses);
-            let remedy = remedy(&missing, are_several, "witness-is-off");
+            let remedy = remedy(&missing, are_several, "witness-is-off", "");
             let (witness, are) = if are_several { ("witnesses", "are") } else { ("witness", "is") };
             format!("its {witness} {missing} {are} missing. {remedy}")
         }
@@ -227,6 +229,32 @@ fn advice(report: &Report, waiting: Waiting) -> String {
             "the disks that answer are from before a change of members. Bring \
              back the machines that `picket members` lists, on their newest disks"
                 .into()
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_advice_or_alert_names_a_dangerous_command_without_its_condition() {
+        let other = MemberId::ARBITERS[0];
+        let waits = [Waiting::Unvouched { missing: other }, Waiting::Pact { witness: other }];
+        let advised = waits.map(|waiting| advice(&Report::default(), waiting));
+        let rules = include_str!("../../../monitoring/alerts.yml").split("- alert:");
+        let dangerous = [
+            "store confirm",
+            "store override",
+            "picket vouch",
+            "clear-halt",
+            "write-off",
+            "--force",
+        ];
+        for text in advised.iter().map(String::as_str).chain(rules) {
+            let Some(at) = dangerous.iter().filter_map(|it| text.find(it)).min() else { continue };
+            assert!(text[..at].contains("Only if") && text.contains("can lose"), "{text}");
+            assert_eq!(text.contains("disk-not-restored"), text.contains("not restored"), "{text}");
         }
     }
 }

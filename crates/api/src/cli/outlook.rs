@@ -24,7 +24,7 @@ pub fn shutdown(cluster: &Cluster) -> String {
         None => "its hosts may be shut down".into(),
         Some(names) => format!(
             "you should mend {names} before you shut its hosts down. After a restart of all, the store \
-             waits for every machine, or for `picket store confirm`"
+             waits for every machine, or for an operator"
         ),
     }
 }

@@ -74,8 +74,8 @@ impl Member {
                 // A witness that runs would go on vouching, also for a disk that lacks later writes.
                 if !sabotaged("override_ends_pact") {
                     return Err(
-                        "this member waits for its witness, not for data. Power that host \
-                         off, and run `picket store confirm witness-is-off`",
+                        "this member waits for its witness, not for data. Only if that host is \
+                         powered off, run `picket store confirm witness-is-off`",
                     );
                 }
                 self.abandon_pact();
