@@ -1,6 +1,6 @@
 # assayer 2: a late volume behind a bind mount is not awaited
 
-Rank 2. Fixed, but for a subvolume. It is what the fix of [curator 2](curator-2.md) leaves.
+Rank 2. Fixed. It is what the fix of [curator 2](curator-2.md) leaves.
 
 **Found** by an independent tester, a model.
 
@@ -20,6 +20,10 @@ A service waits while the path is the noted one with more in front. That path is
 **Cost.** A bind does not follow a later mount, so the container must be restarted, as the log says. Whoever moves the data from a volume's top into a folder, and binds that in the same place, must delete the note,
 as after any move off a volume. So must whoever [replaces a whole volume by a folder](surveyor-2.md).
 
-**Left.** A volume that is itself a folder of its file system, as a subvolume of btrfs is, has that folder's name in its path. What lies beneath it is not noticed. Nor is it if the path is the same on both.
+**A subvolume of btrfs** has its own name in its path, so what lay beneath it was not noticed. The note now also has the folder's inode and time of birth. A service waits if it finds files under any other path,
+unless the folder is the same one. So an orchestrator's rename starts, and so does an empty folder or a restore in place. Reading `subvol=` from the mount's options was rejected, as it would not cover a bind of a late bind.
+0.8.0 ignores the new field. Nothing was run on btrfs: links stand for the binds.
 
-**Test.** `a_bind_of_the_folder_beneath_a_volume_is_not_taken_for_that_volume`, which was an expected failure. `nor_is_the_folder_beneath_a_subvolume_taken_for_that` is one now.
+Other data at the very same path is a restored disk, which [one host may have](core-19.md).
+
+**Tests.** `a_bind_of_the_folder_beneath_a_volume_is_not_taken_for_that_volume` and `nor_is_the_folder_beneath_a_subvolume_taken_for_that` were expected failures. The second now has a file in its old copy.

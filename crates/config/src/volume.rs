@@ -9,7 +9,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 use std::{fs, thread};
 
 use anyhow::{Result, bail};
@@ -20,6 +20,15 @@ use crate::learned::{folder_of_copy, replace_file};
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// The folders within a service's that may have a volume of their own, and without which it must not run.
 const INNER: [&str; 3] = ["history", "raft", "deposits"];
+
+/// What a mounted folder shows. A field is empty if it is unknown.
+#[derive(Default, PartialEq)]
+struct Source {
+    /// Its path within its own file system.
+    within: PathBuf,
+    /// Its inode and the time of its birth, which a rename keeps and a copy does not.
+    identity: String,
+}
 
 impl MemberConfig {
     /// Returns once a service's data `folder`, and each of its inner ones, is on the volume that it last had, if any.
@@ -39,9 +48,7 @@ impl MemberConfig {
         let inner = INNER.iter().map(|name| folder.join(name));
         let outer = folder.ancestors().find(|it| is_mount(it)).map(PathBuf::from);
         let volumes = inner.filter(|it| is_mount(it)).chain(outer);
-        let volumes = BTreeMap::from_iter(
-            volumes.map(|it| (it.clone(), path_in_file_system(&it).unwrap_or_default())),
-        );
+        let volumes = BTreeMap::from_iter(volumes.map(|it| (it.clone(), Source::of(&it))));
         write(&note, &volumes);
     }
 
@@ -59,7 +66,7 @@ impl MemberConfig {
         let is_near =
             |it: &Path| it.parent() == Some(folder) || it.has_root() && folder.starts_with(it);
         let mut volumes = read(&self.note_of(folder)).into_iter().filter(|(it, _)| is_near(it));
-        volumes.find(|(it, within)| !is_mount(it) || is_beneath(it, within)).map(|(it, _)| it)
+        volumes.find(|(it, last)| !is_mount(it) || is_beneath(it, last)).map(|(it, _)| it)
     }
 
     /// Fails if a service with this `folder` would wait.
@@ -79,20 +86,38 @@ impl MemberConfig {
     }
 }
 
-/// Each volume, and the path that it had within its own file system, which is empty if unknown.
-fn read(note: &Path) -> BTreeMap<PathBuf, PathBuf> {
+impl Source {
+    fn of(volume: &Path) -> Self {
+        let identity = fs::metadata(volume).map(|it| {
+            let born = it.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
+            format!("{} {}", it.ino(), born.unwrap_or_default().as_nanos())
+        });
+        Self {
+            within: path_in_file_system(volume).unwrap_or_default(),
+            identity: identity.unwrap_or_default(),
+        }
+    }
+}
+
+/// Each volume, and what it last showed.
+fn read(note: &Path) -> BTreeMap<PathBuf, Source> {
     let text = fs::read(note).unwrap_or_default();
     let lines = text.split_inclusive(|it| *it == b'\n').filter_map(|it| it.strip_suffix(b"\n"));
     let paths = |line: &[u8]| {
-        let mut fields = line.split(|it| *it == b'\t').map(|it| OsStr::from_bytes(it).into());
-        (fields.next().unwrap_or_default(), fields.next().unwrap_or_default())
+        let mut fields = line.split(|it| *it == b'\t').map(OsStr::from_bytes);
+        let [volume, within, identity] = [(); 3].map(|()| fields.next().unwrap_or_default());
+        (
+            volume.into(),
+            Source { within: within.into(), identity: identity.to_string_lossy().into() },
+        )
     };
     lines.map(paths).collect()
 }
 
-fn write(note: &Path, volumes: &BTreeMap<PathBuf, PathBuf>) {
-    let lines = volumes.iter().flat_map(|(volume, within)| {
-        [volume.as_os_str().as_bytes(), b"\t", within.as_os_str().as_bytes(), b"\n"].concat()
+fn write(note: &Path, volumes: &BTreeMap<PathBuf, Source>) {
+    let lines = volumes.iter().flat_map(|(volume, Source { within, identity })| {
+        let [volume, within] = [volume, within].map(|it| it.as_os_str().as_bytes());
+        [volume, b"\t", within, b"\t", identity.as_bytes(), b"\n"].concat()
     });
     let saved = match volumes.is_empty() {
         _ if *volumes == read(note) => Ok(()),
@@ -109,13 +134,19 @@ fn is_mount(path: &Path) -> bool {
     device(path).zip(path.parent().and_then(device)).is_some_and(|(own, above)| own != above)
 }
 
-/// Whether a bind that was `within` a volume now shows what lies beneath that. A bind of `/mnt/disk/picket` is
-/// `/picket` in the volume's file system, and `/mnt/disk/picket` in the one beneath.
-fn is_beneath(bind: &Path, within: &Path) -> bool {
-    let (Ok(tail), Some(now)) = (within.strip_prefix("/"), path_in_file_system(bind)) else {
-        return false;
+/// Whether a bind of a folder on a volume may now show what lies beneath that. A bind of `/mnt/disk/picket` is
+/// `/picket` in the volume's file system, and `/mnt/disk/picket` in the one beneath. A subvolume's path has no
+/// such likeness, so data under any other path is refused too, unless its folder has only been renamed.
+fn is_beneath(bind: &Path, last: &Source) -> bool {
+    let now = Source::of(bind);
+    let Ok(tail) = last.within.strip_prefix("/") else { return false };
+    let is_other_data = || {
+        let has_files = fs::read_dir(bind).is_ok_and(|mut files| files.next().is_some());
+        has_files && !last.identity.is_empty() && now.identity != last.identity
     };
-    now != within && now.ends_with(tail)
+    now.within.has_root()
+        && now.within != last.within
+        && (now.within.ends_with(tail) || is_other_data())
 }
 
 /// Unlike a device's number, this stays the same from boot to boot, and on a new disk in the old one's place.
@@ -164,6 +195,11 @@ mod tests {
     /// What a host waits for once its data is a link to `then`, where it was one to `first`. Links into another file
     /// system stand for binds. `NAME` is the folder there in which every path begins.
     fn missing_after(first: &str, then: &str) -> Option<PathBuf> {
+        missing_with(first, then, |_, _| ())
+    }
+
+    /// The same, after `change` has had the two folders.
+    fn missing_with(first: &str, then: &str, change: fn(&Path, &Path)) -> Option<PathBuf> {
         let (folder, disks) =
             (tempfile::tempdir().unwrap(), tempfile::tempdir_in("/dev/shm").unwrap());
         let hosts = [1, 2, 3].map(|n| [127, 0, 0, n].into());
@@ -174,11 +210,13 @@ mod tests {
             let source = disks.path().join(source.replace("NAME", name));
             _ = fs::remove_file(&config.data_dir);
             fs::create_dir_all(&source).unwrap();
-            std::os::unix::fs::symlink(source, &config.data_dir).unwrap();
+            std::os::unix::fs::symlink(&source, &config.data_dir).unwrap();
+            source
         };
-        bind(first);
+        let first = bind(first);
+        fs::create_dir(config.node_dir()).unwrap();
         config.member().await_volume(&config.node_dir());
-        bind(then);
+        change(&first, &bind(then));
         config.member().missing_volume(&config.node_dir())
     }
 
@@ -189,9 +227,20 @@ mod tests {
 
     /// The path within the volume begins with the subvolume's name, which the folder beneath lacks.
     #[test]
-    #[should_panic(expected = "known bug assayer 2")]
     fn nor_is_the_folder_beneath_a_subvolume_taken_for_that() {
-        missing_after("@data/picket", "mnt/volume/NAME/picket").expect("known bug assayer 2");
+        let old_copy = |_: &Path, beneath: &Path| fs::create_dir(beneath.join("node")).unwrap();
+        assert!(missing_with("@data/picket", "mnt/volume/NAME/picket", old_copy).is_some());
+    }
+
+    #[test]
+    fn data_that_has_only_been_renamed_or_was_put_back_in_its_place_is_not_awaited() {
+        let rename = |first: &Path, then: &Path| fs::rename(first, then).unwrap();
+        assert_eq!(missing_with("pods/1/picket", "pods/2/picket", rename), None);
+        let put_back = |place: &Path, _: &Path| {
+            fs::rename(place, place.with_extension("old")).unwrap();
+            fs::create_dir_all(place.join("node")).unwrap();
+        };
+        assert_eq!(missing_with("@data/picket", "@data/picket", put_back), None);
     }
 
     #[test]
