@@ -99,6 +99,10 @@ fn close_all(config: &Config, network: Network, args: CloseAll) -> Result<()> {
     damaged.iter().for_each(|entry| eprintln!("Warning: {}", entry.text));
     ensure!(!list.channels.is_empty(), "the lists hold no channel");
     guard::ensure_stopped(config, args.silent_hosts_are_off)?;
+    guard::ensure_unanswered(
+        config,
+        &picket_transport::noise::KeyPair::new(keys.node_secret()).public(),
+    )?;
 
     // No state is left that could be stale, so there is no lease to hold.
     let (gate, _keeper) = Gate::detached();

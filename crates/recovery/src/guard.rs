@@ -1,7 +1,7 @@
 //! Keeps a recovery from closing the channels of a node that still runs.
 
 use std::collections::BTreeSet;
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Read, Write};
 use std::net::{
     IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, TcpStream, ToSocketAddrs, UdpSocket,
 };
@@ -9,10 +9,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
+use bitcoin::secp256k1::PublicKey;
 use picket_config::{Config, HostId, Service};
+use picket_transport::noise::{ACT_TWO_BYTES, Initiator, KeyPair};
 use rustls::{CertificateError, ClientConfig, ClientConnection};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
+const STOP: &str = "stop `picket node` on every host first";
 /// A firewall may hide any of them, so all are tried.
 const SERVICES: [Service; 4] = [Service::NodeMesh, Service::Api, Service::Health, Service::Peers];
 const HUNG_UP: [ErrorKind; 3] =
@@ -85,6 +88,35 @@ fn running(answers: [Answer; 4]) -> Option<usize> {
     telling.iter().position(|answer| *answer == Answer::Accepted)
 }
 
+/// Whether `node` itself answers a peer's greeting at `address`, which takes its key.
+fn is_greeted_by(node: &PublicKey, address: SocketAddr) -> bool {
+    let greet = || {
+        let mut stream = TcpStream::connect_timeout(&address, ANSWER_WITHIN)?;
+        stream.set_read_timeout(Some(5 * ANSWER_WITHIN))?;
+        let (initiator, act_one) = Initiator::start(node, KeyPair::random());
+        let mut act_two = [0; ACT_TWO_BYTES];
+        stream.write_all(&act_one)?;
+        stream.read_exact(&mut act_two)?;
+        io::Result::Ok(initiator.finish(&KeyPair::random(), &act_two).is_ok())
+    };
+    greet().unwrap_or(false)
+}
+
+/// Fails if the node answers where its peers call it. That finds one whose hosts have all been replaced.
+pub fn ensure_unanswered(config: &Config, node: &PublicKey) -> Result<()> {
+    let entry = config.entry.as_ref().and_then(|entry| entry.address);
+    let entry = entry.map(|ip| SocketAddr::from((ip, config.ports.of(Service::Peers))));
+    let mut places = BTreeSet::from_iter(entry);
+    for address in config.peer_addresses() {
+        let found = address.is_name().then(|| address.to_string().to_socket_addrs().ok());
+        places.extend(found.flatten().into_iter().flatten().chain(address.ip()));
+    }
+    match places.into_iter().find(|at| is_greeted_by(node, *at)) {
+        Some(open) => bail!("the node still runs, at {open}; {STOP}"),
+        None => Ok(()),
+    }
+}
+
 /// Fails unless every host shows that no instance runs, or the operator vouches for silent ones.
 pub fn ensure_stopped(config: &Config, silent_hosts_are_off: bool) -> Result<()> {
     let at = |ip: IpAddr| SERVICES.map(|service| SocketAddr::new(ip, config.ports.of(service)));
@@ -116,7 +148,6 @@ fn judge(
     silent_hosts_are_off: bool,
     knock: impl Fn(SocketAddr) -> Answer,
 ) -> Result<()> {
-    const STOP: &str = "stop `picket node` on every host first";
     let mut silent = Vec::new();
     for (host, addresses) in hosts {
         let answers = addresses.map(&knock);
@@ -163,6 +194,31 @@ mod tests {
             std::thread::spawn(serve);
             assert_eq!(knock(address, Some(&ours.mutual_client)), answer);
         }
+    }
+
+    #[test]
+    fn a_node_on_other_hosts_is_found_at_its_peers_address_and_a_stranger_there_is_not_taken_for_it()
+     {
+        let (folder, hosts) =
+            (tempfile::tempdir().unwrap(), [1, 2, 3].map(|n| [127, 0, 0, n].into()));
+        let args = picket_config::init::Args::regtest(folder.path(), hosts, "http://127.0.0.1:1");
+        let [config, ..] = picket_config::init::write(&args).unwrap();
+        let (listener, node) = (TcpListener::bind("127.0.0.1:0").unwrap(), KeyPair::random());
+        let announce = format!("[node]\nannounce = [\"{}\"]", listener.local_addr().unwrap());
+        let text = std::fs::read_to_string(&config.path).unwrap().replace("[node]", &announce);
+        std::fs::write(&config.path, text).unwrap();
+        let (config, id) = (Config::load(&config.path).unwrap(), node.public());
+        std::thread::spawn(move || {
+            for mut stream in listener.incoming().flatten() {
+                let mut act_one = [0; ACT_TWO_BYTES];
+                stream.read_exact(&mut act_one).unwrap();
+                let answer =
+                    picket_transport::noise::Responder::start(&node, KeyPair::random(), &act_one);
+                stream.write_all(&answer.map_or(act_one, |(_, act_two)| act_two)).unwrap();
+            }
+        });
+        assert!(ensure_unanswered(&config, &id).unwrap_err().to_string().contains("still runs"));
+        ensure_unanswered(&config, &KeyPair::random().public()).unwrap();
     }
 
     #[test]
