@@ -20,3 +20,5 @@ onion is set aside for it.
 
 A closed channel that is set aside gets no new claim. Making one is the very work that crashed, on the same input and in the same thread as all other claims, so to go on
 would stop those too. What is logged for it still goes out, and it is tried again within 16 minutes. `known_bug_a_close_that_is_set_aside_gets_no_claim` is expected to fail.
+
+Ending that needs a feature: a watchtower, whose other code could still punish, and for HTLCs a second implementation of their claims.

@@ -11,4 +11,7 @@ for a millisatoshi, and keep the payment.
 
 **Test.** `a_reader_does_not_learn_the_secret_of_an_unpaid_invoice_without_an_amount`, seen to fail.
 
+**Why the rest stays.** A hop that has the invoice can build an onion for any amount, with the right secret. The payee then gets the same bytes as from an honest payer of that amount, whom it must accept.
+Only an offer (BOLT 12), whose payer names the amount before the invoice is made, ends that. `a_hop_cannot_buy_the_preimage_of_an_invoice_with_no_amount_for_a_satoshi` is expected to fail.
+
 **Cost.** A tool that displays such invoices needs an `invoice` macaroon. LND shows them to any reader.

@@ -22,3 +22,5 @@ the blocks since then, in the background. The books show the sweep as a deposit.
 **Left.** HTLCs and penalties are not claimed. A close that was never swept is missed if the channel is over 2,016 blocks older than the store's tip when the instance
 starts; `picket recover` finds it. If every list is as old as the store, only the peer's word is left, which anybody could make up, and the channel's random key is gone:
 `known_bug_a_channel_that_only_a_lost_state_had_is_not_taken_up` is expected to fail.
+
+Ending that needs a feature: peer storage (BOLT 1), by which each peer hands back our own sealed record of its channel. Penalties would need a watchtower.
