@@ -23,13 +23,13 @@ macro_rules! frozen {
     (
         $(#[$doc:meta])*
         $visibility:vis struct $name:ident of $live:path {
-            $($field:ident $($each:ident)?: $type:ty,)*
+            $($(#[$attribute:meta])* $field:ident $($each:ident)?: $type:ty,)*
         } $(without { $($other:ident),* })?
     ) => {
         $(#[$doc])*
         #[derive(serde::Serialize, serde::Deserialize)]
         $visibility struct $name {
-            $($field: $type,)*
+            $($(#[$attribute])* $field: $type,)*
         }
 
         impl $crate::Frozen<$live> for $name {

@@ -11,6 +11,7 @@ mod admission;
 mod ceiling;
 mod changes;
 mod directory;
+mod doubt;
 mod features;
 mod lanes;
 mod mail;

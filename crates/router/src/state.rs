@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use picket_channel::{
-    Channel, ChannelKey, Closure, Event, Extras, HtlcId, Msat, NodeId, Notice, Outcome, Source,
+    Channel, ChannelKey, Event, Extras, HtlcId, Msat, NodeId, Notice, Outcome, Source,
 };
 use picket_gossip::{PeerUpdate, Update};
 
+use crate::doubt::{Certainty, News, RecentCloses};
 use crate::own::Book;
 use crate::policy::{InboundFees, Policies};
 use crate::{Bounds, InboundFee, Item, Peer, Policy, Record, Replays, replays};
@@ -27,7 +28,7 @@ pub struct Link {
     pub(crate) update: Option<Update>,
     pub(crate) peer_update: Option<PeerUpdate>,
     pub(crate) swept: bool,
-    pub(crate) in_doubt: bool,
+    pub(crate) certainty: Certainty,
     /// See [`Item::Burn`].
     pub(crate) burn: Msat,
     pub(crate) bounds: Bounds,
@@ -36,8 +37,6 @@ pub struct Link {
     pub(crate) doubted_below: u64,
     /// What an imported channel had received and sent when it came.
     pub(crate) probation: Option<(Msat, Msat)>,
-    /// Whether it surely is as LND left it: its peer has not agreed, and the store has not been in doubt.
-    pub(crate) is_as_imported: bool,
     /// See [`Item::Asked`].
     pub(crate) asked: BTreeSet<HtlcId>,
 }
@@ -64,12 +63,11 @@ impl Link {
             update: None,
             peer_update: None,
             swept: false,
-            in_doubt: false,
+            certainty: Certainty::Sure,
             burn: Msat::ZERO,
             bounds: Bounds::default(),
             doubted_below: 0,
             probation: None,
-            is_as_imported: false,
             asked: BTreeSet::new(),
         }
     }
@@ -104,23 +102,9 @@ impl Link {
         self.update = update.map(|update| Update { inbound: self.inbound_fee(), ..update });
     }
 
-    /// Whether the channel's state may be old, so that the node will not broadcast its commitment.
-    pub fn is_in_doubt(&self) -> bool {
-        (self.in_doubt || self.channel.is_stopped()) && !self.channel.is_closed()
-    }
-
-    /// Whether it was force-closed from a state that may be old, so that its commitment must wait.
-    pub fn is_close_withheld(&self) -> bool {
-        self.in_doubt && self.is_forced()
-    }
-
     /// Whether it is closed, and the chain may still hold something to claim.
     pub fn is_unswept(&self) -> bool {
         self.channel.is_closed() && !self.swept
-    }
-
-    fn is_forced(&self) -> bool {
-        self.channel.closure() == Some(&Closure::Forced)
     }
 
     /// Keeps what must outlive the channel's own memory of it.
@@ -155,45 +139,6 @@ pub struct State {
     /// Empty in every shard but its home.
     pub(crate) own: Book,
     closes: RecentCloses,
-}
-
-/// The closes that a doubt may reach.
-#[derive(Debug, Default)]
-pub(crate) struct RecentCloses {
-    /// The channels that the latest batch of the log closed.
-    last: BTreeSet<ChannelKey>,
-    /// Those of the batch before. To an [`Item::Doubt`] that is read from the log, that was the last one.
-    before: BTreeSet<ChannelKey>,
-}
-
-impl RecentCloses {
-    /// `link` is the channel before this `closure`, if its image has come.
-    pub fn note(&mut self, key: ChannelKey, closure: &Closure, link: Option<&Link>) {
-        if *closure == Closure::Forced || link.is_none_or(|it| !it.channel.is_closed()) {
-            self.last.insert(key);
-        }
-    }
-
-    pub fn begin_batch(&mut self) {
-        self.before = std::mem::take(&mut self.last);
-    }
-
-    /// Applies an [`Item::Doubt`] to one channel.
-    pub fn put_in_doubt(&self, link: &mut Link) {
-        // No `Vouched` follows for the closes that stand if 0.5.0 logged this.
-        let is_recent =
-            [&self.last, &self.before].iter().any(|it| it.contains(&link.channel.key()));
-        link.in_doubt |= !link.is_forced() || is_recent;
-        link.doubted_below = link.channel.counters().incoming_htlcs;
-        link.is_as_imported = false;
-    }
-
-    /// The items of a doubt in these channels.
-    pub fn doubt<'a>(&self, links: impl Iterator<Item = &'a Link>) -> Vec<Item> {
-        let closed = links.filter(|link| link.channel.is_closed() && !link.in_doubt);
-        let standing = closed.map(|link| link.channel.key()).filter(|key| !self.last.contains(key));
-        [Item::Doubt].into_iter().chain(standing.map(Item::Vouched)).collect()
-    }
 }
 
 impl State {
@@ -243,9 +188,7 @@ impl State {
                 self.links.values_mut().for_each(|link| self.closes.put_in_doubt(link));
                 self.own.put_in_doubt();
             }
-            Item::Vouched(key) => {
-                self.change(key, |link| (link.in_doubt, link.is_as_imported) = (false, false))
-            }
+            Item::Vouched(key) => self.change(key, |link| link.learn(News::Vouched)),
             Item::Removed(key) => drop(self.links.remove(&key)),
             Item::Peer(id, None) => drop(self.peers.remove(&id)),
             Item::Peer(id, Some(peer)) => drop(self.peers.insert(id, peer)),

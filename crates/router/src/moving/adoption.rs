@@ -4,6 +4,7 @@ use picket_channel::{Channel, Msat};
 use picket_history::{Booking, Entry, Kind, Line};
 
 use super::{Arrival, Decision, Move, Phase, Progress};
+use crate::doubt::News;
 use crate::own::{Change, Counters};
 use crate::{Bounds, Item, Link, Peer, Policy};
 
@@ -20,12 +21,8 @@ impl Move {
         let mut items = vec![Item::Own(Change::Counters(counters))];
         let mut decision = Decision::from(Progress { phase: Phase::Live, ..self.progress });
         for arrival in self.arrivals() {
-            let (burn, is_as_imported) = (self.burn(&arrival.channel), self.was_never_live);
-            items.extend(arrival.items_with(Link {
-                burn,
-                is_as_imported,
-                ..arrival.link(least_expiry_delta)
-            }));
+            let link = arrival.link(least_expiry_delta, self.was_never_live);
+            items.extend(arrival.items_with(Link { burn: self.burn(&arrival.channel), ..link }));
             decision.entries.extend(opening_line(&arrival.channel, unix_ms));
         }
         Some((items, decision))
@@ -40,7 +37,7 @@ impl Move {
 impl Arrival {
     /// What makes the channel and its peer a state's own.
     pub fn items(&self, least_expiry_delta: u16) -> [Item; 2] {
-        self.items_with(self.link(least_expiry_delta))
+        self.items_with(self.link(least_expiry_delta, false))
     }
 
     fn items_with(&self, link: Link) -> [Item; 2] {
@@ -49,9 +46,10 @@ impl Arrival {
         [peer.item(self.channel.peer()), Item::Link(link.into())]
     }
 
-    fn link(&self, least_expiry_delta: u16) -> Link {
+    fn link(&self, least_expiry_delta: u16, is_first_use: bool) -> Link {
         let (mut link, counters) = (Link::new(self.channel.clone()), self.channel.counters());
-        (link.in_doubt, link.probation) = (true, Some((counters.received, counters.sent)));
+        link.learn(News::Imported { is_first_use });
+        link.probation = Some((counters.received, counters.sent));
         link.peer_update.clone_from(&self.peer_update);
         link.inbound_fees.current = self.inbound_fee;
         link.set_update(self.update);

@@ -10,8 +10,8 @@ use picket_onchain::Watch;
 use rayon::prelude::*;
 
 pub(crate) use self::part::Part;
+use crate::doubt::RecentCloses;
 use crate::own::{self, Book};
-use crate::state::RecentCloses;
 use crate::{Directory, Item, Link, Peer, Record, ShardId, State};
 
 /// Less work than this is not worth waking other threads for.

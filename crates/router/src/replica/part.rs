@@ -6,8 +6,8 @@ use std::mem;
 use picket_channel::{Channel, ChannelId, ChannelKey, NodeId};
 use picket_onchain::Watch;
 
+use crate::doubt::RecentCloses;
 use crate::replays::{self, Onion};
-use crate::state::RecentCloses;
 use crate::{Directory, Item, Link, State};
 
 #[derive(Default)]
@@ -92,7 +92,9 @@ impl Part {
             group.carried = group.carried.max(counters.incoming_htlcs + counters.outgoing_htlcs);
             links.push(link);
         }
-        directory.follow_doubts(links.iter().map(|it| (it.channel.key(), it.in_doubt)).collect());
+        directory.follow_doubts(
+            links.iter().map(|it| (it.channel.key(), !it.certainty.is_sure())).collect(),
+        );
         directory.retain_outdated(&mut links);
         links.into_iter().map(|link| Watch::of(&link.channel)).collect()
     }

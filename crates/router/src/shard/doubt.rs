@@ -1,10 +1,6 @@
-//! In doubt about a channel's state, the node never broadcasts to find out.
+//! What a shard does about a channel [in doubt](crate::doubt), and when that ends.
 //!
-//! If only disks speak for the store, all of them may be old. HTLCs long settled then look expired,
-//! and the commitment that would enforce them may be revoked. So each channel stays in doubt, across
-//! later takeovers too, until its peer's `channel_reestablish` agrees or the operator vouches for it.
-//! Until then the node could not enforce its HTLCs, so it gives nothing for them. A force close that
-//! [may rest on such a state](crate::State::doubt) waits in the same way.
+//! Until then the node could not enforce the channel's HTLCs, so it gives nothing for them.
 
 use std::collections::BTreeSet;
 
@@ -52,7 +48,7 @@ impl Shard {
                 && !is_expiring(htlc, self.chain.height)
                 && !self.directory.doubted_exits(*scid).is_empty()
         };
-        link.in_doubt && !link.channel.is_closed() || may_have_left()
+        !link.certainty.is_sure() && !link.channel.is_closed() || may_have_left()
     }
 
     /// Collects an HTLC that a lost state forwarded, if the next peer has claimed that on chain.
@@ -105,7 +101,7 @@ impl Shard {
     /// expired, and then claim it. Waiting guards against nobody: an honest peer that holds our
     /// secret shows it, and a dishonest one can lift the stop by agreeing.
     pub(super) fn overrule_claim(&mut self, key: ChannelKey) {
-        if self.state.link(key).is_some_and(|link| !link.in_doubt) {
+        if self.state.link(key).is_some_and(|link| link.certainty.is_sure()) {
             self.decide(key, |channel, _, effects| channel.resume(effects));
         }
     }
@@ -114,7 +110,7 @@ impl Shard {
         if self.state.link(key).is_some_and(Link::is_close_withheld) {
             self.turn.output.chain.push(ToChain::Release(key));
         }
-        let was_in_doubt = self.state.link(key).is_some_and(|link| link.in_doubt);
+        let was_in_doubt = self.state.link(key).is_some_and(|link| !link.certainty.is_sure());
         if was_in_doubt {
             self.change(Item::Vouched(key));
             self.directory.lift_doubt(key);
@@ -133,7 +129,7 @@ impl Shard {
         let (before, soon) =
             (std::mem::take(&mut self.deadlines.blocked), self.chain.height.plus(NOTICE_BLOCKS));
         let is_blocked = |link: &Link| {
-            link.in_doubt
+            !link.certainty.is_sure()
                 && (must_close(&link.channel, soon) || self.has_hold_ending(&link.channel, soon))
         };
         let busy = self.deadlines.busy.iter().copied();

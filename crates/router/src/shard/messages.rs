@@ -4,6 +4,7 @@ use picket_channel::{Channel, ChannelId, ChannelKey, DecodeError, Message, NodeI
 use picket_sabotage::sabotaged;
 
 use super::Shard;
+use crate::doubt::Certainty;
 use crate::{Link, Stale};
 
 impl Shard {
@@ -142,7 +143,9 @@ impl Shard {
                 tracing::error!(%peer, channel = %id, reason, "stopped a channel");
                 self.decide(key, |channel, _, effects| channel.stop(effects));
             }
-            Violation::ProvenBehind { .. } if self.state.links[&key].is_as_imported => {
+            Violation::ProvenBehind { .. }
+                if self.state.links[&key].certainty == Certainty::AsImported =>
+            {
                 self.give_up_refuted(key);
             }
             proof @ Violation::ProvenBehind { revoked, .. } => {

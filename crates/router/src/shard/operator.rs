@@ -7,6 +7,7 @@ use picket_channel::{ChannelKey, CloseOrder, NodeId, PeerAddress};
 use picket_format::Level;
 
 use super::Shard;
+use crate::doubt::Clearance;
 use crate::{Bounds, InboundFee, Item, Peer, Policy, Settings};
 
 /// Why nothing is broadcast for a close: the channel's state may be old.
@@ -74,7 +75,7 @@ impl Shard {
 
     /// Has our commitment broadcast in place of an agreed close that cannot confirm.
     pub fn force_agreed_close(&mut self, key: ChannelKey) -> Result<(), InDoubt> {
-        if self.state.link(key).is_some_and(|link| link.in_doubt || link.channel.is_stopped()) {
+        if self.state.link(key).is_some_and(|link| link.clearance() != Clearance::Given) {
             return Err(InDoubt::HeldBack);
         }
         self.decide(key, |channel, _, effects| channel.force_agreed_close(effects));
@@ -82,10 +83,10 @@ impl Shard {
     }
 
     fn check_doubt(&self, key: ChannelKey) -> Result<(), InDoubt> {
-        match self.state.link(key) {
-            Some(link) if link.is_in_doubt() => Err(InDoubt::StaysOpen),
-            Some(link) if link.is_close_withheld() => Err(InDoubt::HeldBack),
-            _ => Ok(()),
+        match self.state.link(key).map(|link| link.clearance()) {
+            Some(Clearance::StaysOpen) => Err(InDoubt::StaysOpen),
+            Some(Clearance::Withheld) => Err(InDoubt::HeldBack),
+            Some(Clearance::Given | Clearance::NoReplacement) | None => Ok(()),
         }
     }
 

@@ -17,7 +17,7 @@ impl Link {
 
     /// Whether the peer must name the channel first. It would close on hearing of an old state.
     pub(super) fn hears_peer_first(&self) -> bool {
-        self.in_doubt && self.is_on_probation() && self.channel.is_unnamed()
+        !self.certainty.is_sure() && self.is_on_probation() && self.channel.is_unnamed()
     }
 
     /// A payment either way shows that the peer agreed with the imported state.

@@ -11,6 +11,7 @@ use picket_gossip::{PeerUpdate, Update};
 use serde::{Deserialize, Serialize};
 
 use super::Item;
+use crate::doubt::Certainty;
 use crate::policy::InboundFees;
 use crate::{Bounds, Policy, keep_old_policy};
 
@@ -22,9 +23,23 @@ frozen! {
         update: Option<Update>,
         peer_update: Option<PeerUpdate>,
         swept: bool,
-        in_doubt: bool,
+        #[serde(rename = "in_doubt")]
+        certainty: bool,
     } without {
-        burn, bounds, doubted_below, outcome_extras, inbound_fees, probation, is_as_imported, asked
+        burn, bounds, doubted_below, outcome_extras, inbound_fees, probation, asked
+    }
+}
+
+/// The base says only whether the channel is in doubt. [`LinkField::AsImported`] has the rest.
+impl Frozen<Certainty> for bool {
+    fn of(certainty: &Certainty) -> bool {
+        !certainty.is_sure()
+    }
+}
+
+impl From<bool> for Certainty {
+    fn from(is_in_doubt: bool) -> Self {
+        if is_in_doubt { Self::Doubted } else { Self::Sure }
     }
 }
 
@@ -69,7 +84,7 @@ impl LinkField {
             (link.burn > Msat::ZERO).then_some(Self::Burn(link.burn)),
             has_inbound.then_some(Self::InboundFees(inbound, earlier_inbound)),
             link.probation.filter(|_| link.is_on_probation()).map(Self::Probation),
-            link.is_as_imported.then_some(Self::AsImported),
+            (link.certainty == Certainty::AsImported).then_some(Self::AsImported),
         ];
         let extras = link.outcome_extras.clone().into_iter();
         (single.into_iter().flatten())
@@ -89,7 +104,7 @@ pub(super) fn restore(base: Link, fields: Vec<LinkField>) -> Box<crate::Link> {
             LinkField::DoubtedBelow(id) => link.doubted_below = id,
             LinkField::Burn(burn) => link.burn = burn,
             LinkField::Probation(counters) => link.probation = Some(counters),
-            LinkField::AsImported => link.is_as_imported = true,
+            LinkField::AsImported => link.certainty = Certainty::AsImported,
             LinkField::Asked(htlc) => _ = link.asked.insert(htlc),
             LinkField::Channel(field) => field.restore(&mut link.channel),
             LinkField::OutcomeExtras(source, it) => drop(link.outcome_extras.insert(source, it)),
