@@ -24,6 +24,7 @@ mod env;
 mod event;
 mod extras;
 mod failure;
+mod funding;
 mod htlc;
 mod ids;
 mod keys;
@@ -56,6 +57,7 @@ pub use env::Env;
 pub use event::{AddedHtlc, AnnouncementProof, Event, ReceivedHtlc};
 pub use extras::{Carrier, Extras};
 pub use failure::{Failure, FailureCode};
+pub use funding::Funding;
 pub use htlc::{
     Direction, IncomingHtlc, NewHtlc, Outcome, OutgoingHtlc, RetiredHtlc, Route, Source,
 };

@@ -71,7 +71,7 @@ impl Announcement {
         channel: &Channel,
         theirs: &AnnouncementSignatures,
     ) -> Option<AnnouncementProof> {
-        let funding_key = &channel.terms().remote.keys.funding;
+        let funding_key = &channel.funding().remote_key;
         let is_valid = signed::verify(&self.contents, &theirs.node_signature, &channel.peer())
             && signed::verify(&self.contents, &theirs.bitcoin_signature, funding_key);
         is_valid.then(|| AnnouncementProof {

@@ -137,7 +137,7 @@ fn main() -> Result<()> {
     let all = Export::open(file.path(), &to, &nodes[0])?.prove(&parsed(&census)?, !0)?.channels;
     let proved = all.into_iter().find(|it| it.channel.peer() == peer).unwrap();
 
-    let funding = Some(proved.channel.terms().funding.into());
+    let funding = Some(proved.channel.funding().outpoint.into());
     let is_it = |terms: &Option<proto::Terms>| terms.as_ref().unwrap().funding == funding;
     let [mut keys, mut state] = ["hub.keys", "hub.state"].map(|it| fixture::records(it, &to));
     let (mut secrets, mut record) = Default::default();

@@ -73,7 +73,7 @@ impl Export {
 fn shared_names(channels: &[ProvedChannel]) -> Vec<Problem> {
     let (mut owners, mut problems) = (BTreeMap::new(), Vec::new());
     for proved in channels {
-        let funding = proved.channel.terms().funding;
+        let funding = proved.channel.funding().outpoint;
         for name in proved.names() {
             if let Some(other) = owners.insert(name, funding) {
                 problems

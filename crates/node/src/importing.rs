@@ -206,7 +206,7 @@ impl<'a> Importer<'a> {
 
     /// The channels whose funding outputs have been spent since they were proved.
     fn spent(&self) -> Vec<OutPoint> {
-        let named = |it: &Arrival| (it.channel.key(), it.channel.terms().funding);
+        let named = |it: &Arrival| (it.channel.key(), it.channel.funding().outpoint);
         let all = self.instance.moving.read(|it| Vec::from_iter(it.arrivals().map(named)));
         self.active.chain.with_state(|chain| {
             let spent = all.into_iter().flatten().filter(|(key, _)| chain.trail(*key).is_some());
@@ -242,7 +242,7 @@ impl<'a> Importer<'a> {
             _ => {
                 let (mut testimonies, spent) = (self.testimonies(), self.spent());
                 let describe = |Arrival { channel, .. }: &Arrival| {
-                    let funding = channel.terms().funding;
+                    let funding = channel.funding().outpoint;
                     match testimonies.remove(&funding).unwrap_or(Testimony::Unheard) {
                         _ if spent.contains(&funding) => row(channel, "closed"),
                         _ if refuted == Some(funding) => row(channel, "refuted"),
@@ -284,7 +284,7 @@ fn adopted(shard: &mut Shard) -> Vec<(ImportedChannel, u64)> {
 
 fn row(channel: &picket_channel::Channel, state: &str) -> ImportedChannel {
     ImportedChannel {
-        channel_point: channel.terms().funding.to_string(),
+        channel_point: channel.funding().outpoint.to_string(),
         peer: channel.peer().to_string(),
         local_msat: channel.worth().0,
         state: state.into(),

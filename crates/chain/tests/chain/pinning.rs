@@ -251,7 +251,7 @@ fn an_urgent_claim_takes_the_coin_that_two_commitments_children_share() {
     let payment = world.lock_in(US, 1_500_000, 20);
     world.hosts[PEER].crash();
     world.hosts[US].force_close();
-    let commitment = world.confirm(world.channel(US).terms().funding);
+    let commitment = world.confirm(world.channel(US).funding().outpoint);
 
     assert_eq!(world.chain.broadcast(vec![theirs]).unwrap(), [Ok(())]);
     world.chain.set_service(1, Service::CutOff).unwrap();

@@ -86,7 +86,7 @@ impl World {
         mut tx: Transaction,
         at: usize,
     ) -> Transaction {
-        let script = anchor_script(&self.channel(PEER).terms().local.keys.funding);
+        let script = anchor_script(&self.channel(PEER).funding().local_key);
         let vout =
             commitment.output.iter().position(|paid| paid.script_pubkey == script.to_p2wsh());
         let previous_output = OutPoint::new(commitment.compute_txid(), vout.unwrap() as u32);

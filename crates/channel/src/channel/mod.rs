@@ -32,8 +32,8 @@ use crate::htlc::Fate;
 use crate::revocations::Revocations;
 use crate::{
     AddHtlc, AnnouncementProof, Carrier, ChannelId, ChannelKey, CommitmentNumber, Extras, Failure,
-    Feerate, HtlcId, IncomingHtlc, Msat, NewHtlc, NodeId, Onion, Outcome, OutgoingHtlc, Point,
-    Route, ShortChannelId, Terms,
+    Feerate, Funding, HtlcId, IncomingHtlc, Msat, NewHtlc, NodeId, Onion, Outcome, OutgoingHtlc,
+    Point, Route, ShortChannelId, Terms,
 };
 
 pub use close_terms::{CloseOrder, CloseTerms};
@@ -222,6 +222,13 @@ impl Channel {
     /// What was agreed at opening.
     pub fn terms(&self) -> &Terms {
         &self.terms
+    }
+
+    /// The output that backs it.
+    pub fn funding(&self) -> Funding {
+        let Terms { funding: outpoint, capacity, local, remote, .. } = &self.terms;
+        let (local_key, remote_key) = (local.keys.funding, remote.keys.funding);
+        Funding { outpoint: *outpoint, capacity: *capacity, local_key, remote_key }
     }
 
     /// Where its funding output is, once that is deep enough.

@@ -33,7 +33,7 @@ pub fn our_close(network: &Network, link: usize) -> Option<Transaction> {
 }
 
 pub fn their_close(network: &Network, link: usize) -> Option<Transaction> {
-    let funding = network.channel(link).terms().funding;
+    let funding = network.channel(link).funding().outpoint;
     let broadcasts = network.peers[link].host.broadcasts.lock().unwrap();
     broadcasts.iter().find(|spend| spend.input[0].previous_output == funding).cloned()
 }
@@ -126,7 +126,7 @@ fn fee_after_a_rise(ours: u32, theirs: u32) -> Option<u64> {
     }
     assert_eq!(our_close(&network, OPENED), agreed);
     let paid = their_close(&network, OPENED)?.output.iter().map(|it| it.value).sum();
-    Some((network.channel(OPENED).terms().capacity - paid).to_sat())
+    Some((network.channel(OPENED).funding().capacity - paid).to_sat())
 }
 
 /// LDK force-closes a negotiation that does not end.
@@ -157,7 +157,7 @@ fn fee_with_a_demanding_peer(theirs: u32) -> Option<u64> {
     network.finish();
     assert_eq!(our_close(&network, OPENED).as_ref(), Some(&theirs));
     let paid = theirs.output.iter().map(|it| it.value).sum();
-    Some((network.channel(OPENED).terms().capacity - paid).to_sat())
+    Some((network.channel(OPENED).funding().capacity - paid).to_sat())
 }
 
 #[test]

@@ -17,7 +17,7 @@ fn pay_both_ways(network: &mut Network) {
 fn keys_for(network: &Network, seed: u8) -> Keys {
     let old = &network.hub.settings.keys;
     let channels = LINKS.map(|link| network.channel(link));
-    let secrets = channels.map(|it| (it.terms().funding, old.channel(it.key())));
+    let secrets = channels.map(|it| (it.funding().outpoint, old.channel(it.key())));
     Keys::from_seed(&[seed; 32]).with_imported(old.node_secret(), secrets.into())
 }
 

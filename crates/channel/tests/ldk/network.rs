@@ -142,7 +142,7 @@ pub fn open(setup: &Setup, peer: &Peer, link: usize) -> (Channel, Transaction) {
         }
     }
     let (channel, funding) = (channel.unwrap(), funding.unwrap());
-    assert_eq!(channel.terms().funding_output(), funding.output[0]);
+    assert_eq!(channel.funding().output(), funding.output[0]);
     (channel, funding)
 }
 

@@ -31,7 +31,7 @@ fn amount(rng: &mut ChaCha8Rng, capacity: Amount) -> Msat {
 pub fn act(network: &mut Network, rng: &mut ChaCha8Rng) {
     let link = rng.random_range(0..2);
     match rng.random_range(0..200) {
-        0..16 => _ = network.pay(link, amount(rng, network.channel(link).terms().capacity)),
+        0..16 => _ = network.pay(link, amount(rng, network.channel(link).funding().capacity)),
         16..26 => network.answer(rng.random_bool(0.7)),
         26..96 => _ = network.deliver_to_hub(link),
         96..156 => _ = network.deliver_to_peer(link),

@@ -71,7 +71,7 @@ fn the_history_gives_every_script_of_a_real_cheat() {
     for cheat in cheats.map(Result::unwrap) {
         let mut channels = proved.channels.iter().map(|it| &it.channel);
         let channel =
-            channels.find(|it| it.terms().funding == cheat.input[0].previous_output).unwrap();
+            channels.find(|it| it.funding().outpoint == cheat.input[0].previous_output).unwrap();
         let (terms, keyring) = (channel.terms(), channel.terms().imported_keyring(&keys).unwrap());
         let number = terms.commitment_number(&cheat).unwrap();
         let built = RevokedCommitment::new(
@@ -154,7 +154,7 @@ fn the_channels_must_be_the_censuss_each_once_and_with_ids_of_their_own() {
 #[test]
 fn a_funding_must_be_unspent_and_as_agreed() {
     let channel = Move::of_hub().prove().unwrap().0.channels.remove(0).channel;
-    let (txid, output) = (Some(channel.terms().funding.txid), channel.terms().funding_output());
+    let (txid, output) = (Some(channel.funding().outpoint.txid), channel.funding().output());
     let short = TxOut { value: output.value - Amount::ONE_SAT, ..output };
     assert!(prove_funding(&channel, txid, None).unwrap_err().reason.contains("is spent"));
     assert!(prove_funding(&channel, txid, Some(&short)).unwrap_err().reason.contains("amount"));

@@ -45,7 +45,7 @@ fn set_policy(shard: &mut Shard, change: PolicyChange) -> Option<PolicyInForce> 
     shard.set_terms(change);
     let link = shard.state().link(change.key)?;
     let policy = snapshot::policies(shard, link).0;
-    Some(PolicyInForce { funding: link.channel.terms().funding, policy, bounds: link.bounds() })
+    Some(PolicyInForce { funding: link.channel.funding().outpoint, policy, bounds: link.bounds() })
 }
 
 /// An opening that a shard has begun.

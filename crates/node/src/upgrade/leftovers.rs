@@ -76,6 +76,6 @@ impl Leftovers {
 
     fn fundings(&self, is_wanted: impl Fn(&Link) -> bool) -> Vec<OutPoint> {
         let wanted = self.router.links().filter(|link| is_wanted(link));
-        wanted.map(|link| link.channel.terms().funding).collect()
+        wanted.map(|link| link.channel.funding().outpoint).collect()
     }
 }

@@ -125,7 +125,7 @@ impl Move {
             return Err(Refusal::Overtaken);
         }
         for (key, Arrival { channel, .. }) in &self.arrivals {
-            let Cursor { funding, next, secrets } = self.cursor(*key, channel.terms().funding);
+            let Cursor { funding, next, secrets } = self.cursor(*key, channel.funding().outpoint);
             if next != channel.remote_number() {
                 return Err(Refusal::History(funding, channel.remote_number(), next));
             } else if secrets != channel.revocations_digest() {
@@ -156,7 +156,7 @@ impl Move {
     /// A channel of this attempt whose peer has proved its state to be old.
     pub fn refuted_arrival(&self) -> Option<OutPoint> {
         let channels =
-            self.arrivals().map(|it| (it.channel.terms().funding, it.channel.local_number()));
+            self.arrivals().map(|it| (it.channel.funding().outpoint, it.channel.local_number()));
         let mut old =
             channels.filter(|(funding, number)| self.refuted.get(funding) >= Some(number));
         old.next().map(|(funding, _)| funding)
@@ -182,7 +182,7 @@ impl Move {
             Phase::Trial => self.go(Phase::Refuted(channel))?,
             _ => Decision::default(),
         };
-        let old = self.arrivals().find(|it| it.channel.terms().funding == channel);
+        let old = self.arrivals().find(|it| it.channel.funding().outpoint == channel);
         decision.steps.extend(old.map(|it| Step::Refuted(channel, it.channel.local_number())));
         Ok(decision)
     }

@@ -17,7 +17,7 @@ impl Shard {
     pub(super) fn funding_stands(&mut self, key: ChannelKey, standing: Standing) {
         let Some(channel) = self.channel(key) else { return };
         if self.directory.note_funding(key, standing) != standing && channel.usable_id().is_some() {
-            let funding = channel.terms().funding;
+            let funding = channel.funding().outpoint;
             tracing::warn!(%funding, ?standing, "a channel's funding has changed its standing");
             self.announce(key);
         }

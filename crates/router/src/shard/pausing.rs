@@ -32,7 +32,7 @@ impl Shard {
     pub fn paused(&mut self, key: ChannelKey) -> Option<Paused> {
         self.advance_proposal(key);
         if let Some(channel) = self.channel(key) {
-            return Some(Paused::Signed(channel.terms().funding));
+            return Some(Paused::Signed(channel.funding().outpoint));
         }
         let proposed = self.proposals.get(&key)?;
         let proposal = &proposed.request.proposal;

@@ -116,7 +116,7 @@ impl Shard {
             return;
         };
         let (peer, is_late) = (request.peer, self.now.online >= *until);
-        match (stage, self.channel(key).map(|channel| channel.terms().funding)) {
+        match (stage, self.channel(key).map(|channel| channel.funding().outpoint)) {
             (Stage::Ended(_), _) => {}
             (_, Some(funding)) => self.set_stage(key, Stage::Ended(Ok(funding))),
             (Stage::Connecting, _) if self.session(peer).is_some() => {

@@ -12,7 +12,7 @@ impl Shard {
         let candidates = self.peers.contacts.iter().filter_map(|(peer, contact)| {
             let channels = contact.channels.values().filter_map(|key| self.channel(*key));
             let public = channels.filter(|it| it.terms().public && it.is_live());
-            Some((*peer, public.map(|channel| channel.terms().capacity).max()?))
+            Some((*peer, public.map(|channel| channel.funding().capacity).max()?))
         });
         candidates.collect()
     }

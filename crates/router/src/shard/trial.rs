@@ -51,7 +51,7 @@ impl Shard {
     /// What has been heard of each of those channels.
     pub fn testimonies(&self) -> Vec<(OutPoint, Testimony)> {
         let all = self.trial.iter().flat_map(|trial| trial.0.values()).flat_map(BTreeMap::values);
-        all.map(|(it, testimony)| (it.terms().funding, testimony.clone())).collect()
+        all.map(|(it, testimony)| (it.funding().outpoint, testimony.clone())).collect()
     }
 
     pub(super) fn overhear(&mut self, peer: NodeId, bytes: &[u8]) -> Option<()> {

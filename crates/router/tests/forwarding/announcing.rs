@@ -280,8 +280,8 @@ fn the_peers_signatures_are_taken_from_its_channel_announcement() {
     let (channel, ours) =
         (node.channel(RECEIVER), node.heard(RECEIVER, ANNOUNCEMENT_SIGNATURES)[0]);
     let mut ends = [
-        (node.node_id(), channel.terms().local.keys.funding, signatures(ours)),
-        (channel.peer(), channel.terms().remote.keys.funding, signatures(&theirs[2..])),
+        (node.node_id(), channel.funding().local_key, signatures(ours)),
+        (channel.peer(), channel.funding().remote_key, signatures(&theirs[2..])),
     ];
     ends.sort_by_key(|(id, ..)| *id);
     let [(id_1, key_1, first), (id_2, key_2, second)] = ends;

@@ -17,7 +17,7 @@ fn a_signature_names_its_funding_transaction() {
     node.pay(Payment::new(2));
     node.settle();
     let signed: CommitmentSigned = read(node.heard(RECEIVER, COMMITMENT_SIGNED)[0]).unwrap();
-    assert_eq!(signed.funding_txid, Some(node.channel(RECEIVER).terms().funding.txid));
+    assert_eq!(signed.funding_txid, Some(node.channel(RECEIVER).funding().outpoint.txid));
 }
 
 #[test]

@@ -60,7 +60,7 @@ impl Logged {
 
 /// What the peer has revoked `since` an earlier state, with one HTLC in each commitment.
 fn revoked(channel: &Channel, since: Option<&Channel>) -> Past {
-    let funding = channel.terms().funding;
+    let funding = channel.funding().outpoint;
     let at = |it: &Channel| Cursor {
         funding,
         next: it.remote_number(),
@@ -164,7 +164,7 @@ fn only_a_mark_on_the_proved_state_begins_the_trial_and_only_a_final_one_ends_it
 #[test]
 fn a_refutation_while_committing_gives_no_more_permits_and_leaves_the_rest_to_the_mark() {
     let arrivals = export(&used());
-    let funding = arrivals[0].channel.terms().funding;
+    let funding = arrivals[0].channel.funding().outpoint;
     for is_final in [false, true] {
         let mut logged = Logged::proved(&arrivals);
         logged.ask(|it| it.begin_trial(MARKED)).unwrap();
@@ -189,7 +189,7 @@ fn a_refutation_while_committing_gives_no_more_permits_and_leaves_the_rest_to_th
 fn a_refuted_move_can_only_be_undone_and_a_second_needs_only_the_newer_history() {
     let mut node = used();
     let old = export(&node);
-    let (mut logged, funding) = (Logged::proved(&old), old[0].channel.terms().funding);
+    let (mut logged, funding) = (Logged::proved(&old), old[0].channel.funding().outpoint);
     logged.ask(|it| it.begin_trial(MARKED)).unwrap();
     logged.ask(|it| it.refute(funding)).unwrap();
     assert_eq!(logged.ask(Move::commit), Err(Refusal::Phase(Phase::Refuted(funding))));

@@ -29,7 +29,7 @@ fn a_standby_lists_each_channel_once_and_forgets_one_that_is_removed() {
             it.directory().capacity_with(&channel.peer()),
         )
     };
-    assert_eq!(listed(&standby), (Some((PAYER, keys[PAYER])), channel.terms().capacity));
+    assert_eq!(listed(&standby), (Some((PAYER, keys[PAYER])), channel.funding().capacity));
 
     node.pay(Payment::new(2));
     node.settle();

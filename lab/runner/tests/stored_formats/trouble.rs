@@ -86,7 +86,7 @@ impl Trouble {
         records.iter().flat_map(|it| Record::decode(it).unwrap()).for_each(|it| state.apply(it));
         assert_eq!(state.links().len(), 5);
         for link in state.links() {
-            let funding = link.channel.terms().funding;
+            let funding = link.channel.funding().outpoint;
             assert_eq!(link.is_in_doubt(), funding == self.in_doubt);
             assert_eq!(link.is_close_withheld(), funding == self.held_back);
         }

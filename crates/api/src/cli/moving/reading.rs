@@ -189,7 +189,7 @@ fn payment(paid: import::Paid) -> Paid {
 fn arrivals(proved: Proved) -> Vec<Arrival> {
     let addresses = HashMap::<_, _>::from_iter(proved.peers);
     let arrival = |ProvedChannel { channel, further_aliases, mut update, peer_update }| {
-        let note = |text: &str| eprintln!("Channel {}: {text}.", channel.terms().funding);
+        let note = |text: &str| eprintln!("Channel {}: {text}.", channel.funding().outpoint);
         let addresses = addresses.get(&channel.peer()).cloned().unwrap_or_default();
         update.iter_mut().flat_map(bring_into_range).for_each(|change| note(&change));
         if !further_aliases.is_empty() {
