@@ -28,6 +28,7 @@ use super::{Passage, Shared};
 use crate::ConnId;
 use crate::backoff::doublings;
 use crate::socket::Offsets;
+use crate::tunnel::COPY_MARK;
 
 /// Linux answers a stray segment at most twice a second.
 const PROBE_AGAIN_AFTER: Duration = Duration::from_millis(550);
@@ -96,6 +97,8 @@ struct Segment {
     sequence: u32,
     data_bytes: u32,
     acknowledged: u32,
+    /// A relay kept it, so the peer may have received more since.
+    is_copy: bool,
 }
 
 impl Subject {
@@ -132,7 +135,7 @@ impl Trial {
         if before.cast_signed() < 0 {
             self.gap_since.get_or_insert(now);
         }
-        if !self.may_send {
+        if !self.may_send && !segment.is_copy {
             let fresh_from = |(first, _)| first + self.subject.tcp.round_trip() + STRAGGLERS;
             match beyond {
                 0 => {
@@ -292,6 +295,7 @@ fn parse(packet: &[u8], inner: Option<Ipv4Addr>) -> Option<(Route, Segment)> {
         sequence: tcp.sequence_number(),
         data_bytes: u32::from(ip.payload_len().ok()?).checked_sub(tcp.slice().len() as u32)?,
         acknowledged: tcp.acknowledgment_number(),
+        is_copy: ip.ttl() == COPY_MARK,
     };
     let is_ordinary = tcp.ack() && !tcp.syn() && !tcp.rst();
     is_ordinary.then_some((Route { inner, local_port: tcp.destination_port(), remote }, segment))

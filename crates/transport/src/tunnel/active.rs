@@ -83,6 +83,8 @@ struct State {
     is_behind: bool,
     /// The host of each call that came while it [took early ones](Links::takes_early_calls).
     early_calls: HashMap<Ends, usize>,
+    /// For each host, whether its relay is still to be asked for its [copies](super::recent).
+    wants_replay: [bool; HOSTS],
     gate: Option<Gate>,
     listeners: Vec<Callback>,
 }
@@ -103,6 +105,7 @@ impl Tunnel {
             last_leg: LastLeg::new(SocketAddrV4::new(paths[0].inner, port)),
             is_behind: false,
             early_calls: HashMap::new(),
+            wants_replay: [false; HOSTS],
             paths,
             gate: None,
             listeners: Vec::new(),
@@ -186,7 +189,10 @@ impl Tunnel {
 
     /// Says that this host has only now got the inner addresses, and could answer nothing before.
     pub(crate) fn note_claimed(&self) {
-        self.shared.state.lock().last_leg.excuse();
+        let mut state = self.shared.state.lock();
+        state.last_leg.excuse();
+        state.wants_replay = [true; HOSTS];
+        state.access.iter().flatten().for_each(|it| self.shared.tell(it, &Message::Replay));
     }
 
     /// Whether this host drops the packets between the tunnel and its own sockets.
@@ -249,14 +255,36 @@ impl Shared {
         let host = state.access.iter().position(is_sender)?;
         match state.access[host].as_ref()?.key.open(datagram)? {
             Message::Answer(answer) => {
+                // The first request may have come before the relay served this instance.
+                if answer.is_served && std::mem::take(&mut state.wants_replay[host]) {
+                    self.tell(state.access[host].as_ref()?, &Message::Replay);
+                }
                 state.links.handle_answer(Time::now(), host, answer);
                 let worked = state.receipts[host].doubted_since().unwrap_or_else(Time::now);
                 state.outbound.iter_mut().for_each(|waiting| waiting.confirm(host, worked));
             }
             Message::Inbound { proof, packet } => self.pass_in(state, host, proof, packet)?,
-            Message::Greeting(_) | Message::Outbound { .. } => {}
+            Message::Replayed { packet } => self.pass_copy(state, host, packet)?,
+            Message::Greeting(_) | Message::Outbound { .. } | Message::Replay => {}
         }
         Some(())
+    }
+
+    /// A copy is old, so it says nothing about its entry.
+    fn pass_copy(&self, state: &mut State, host: usize, packet: &[u8]) -> Option<()> {
+        let mut packet = self.with_alias(state, host, packet)?;
+        let inner = state.paths[host % state.paths.len()].inner;
+        let (ends, _) = packets::ends(&packet, Way::Inbound)?;
+        packets::mark_as_copy(&mut packet);
+        self.channel_peers.has(inner, ends).then(|| state.take_input(packet, inner))?
+    }
+
+    fn with_alias(&self, state: &mut State, host: usize, packet: &[u8]) -> Option<Vec<u8>> {
+        let mut packet = packet.to_vec();
+        if packets::our_end(&packet, Way::Inbound)?.port() == self.port {
+            state.aliases.hide(&mut packet, host, &state.access);
+        }
+        Some(packet)
     }
 
     fn pass_in(
@@ -267,11 +295,8 @@ impl Shared {
         packet: &[u8],
     ) -> Option<()> {
         let now = Time::now();
-        let (is_receipt, mut packet) =
-            (state.receipts[host].handle_answer(packet), packet.to_vec());
-        if packets::our_end(&packet, Way::Inbound)?.port() == self.port {
-            state.aliases.hide(&mut packet, host, &state.access);
-        }
+        let is_receipt = state.receipts[host].handle_answer(packet);
+        let packet = self.with_alias(state, host, packet)?;
         let (path, segment) = (host % state.paths.len(), packets::ends(&packet, Way::Inbound));
         let sender = match segment {
             Some((ends, _)) if self.channel_peers.has(state.paths[path].inner, ends) => {
@@ -298,8 +323,7 @@ impl Shared {
             may_pass &= !(tcp.rst() && state.links.may_draw_false_resets(now));
             may_pass |= state.early_host(ends) == Some(host);
         }
-        packets::translate(&mut packet, Way::Inbound, state.paths[path].inner)?;
-        (may_pass && state.inbound.len() < MOST_PACKETS).then(|| state.inbound.push_back(packet))
+        may_pass.then(|| state.take_input(packet, state.paths[path].inner))?
     }
 
     /// Says whether more is ready.
@@ -374,6 +398,11 @@ impl Shared {
 impl State {
     fn early_host(&self, ends: Ends) -> Option<usize> {
         self.early_calls.get(&ends).copied().filter(|&host| self.links.takes_early_calls(host))
+    }
+
+    fn take_input(&mut self, mut packet: Vec<u8>, inner: Ipv4Addr) -> Option<()> {
+        packets::translate(&mut packet, Way::Inbound, inner)?;
+        (self.inbound.len() < MOST_PACKETS).then(|| self.inbound.push_back(packet))
     }
 
     /// Gives input to the kernel, and says whether more is ready.

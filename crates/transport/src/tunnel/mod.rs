@@ -14,6 +14,7 @@ mod knock;
 mod last_leg;
 mod packets;
 mod receipts;
+mod recent;
 mod relay;
 mod routing;
 mod seal;
@@ -41,6 +42,8 @@ use crate::socket::make_room;
 
 /// A datagram is at most 100 bytes longer, which fits the 1,460 of the narrowest common cloud.
 const MTU: usize = 1_280;
+/// The time to live that marks a packet as a relay's [copy](recent), which shows nothing of the present.
+pub(crate) const COPY_MARK: u8 = 1;
 /// Of one kind, before the other kinds have their turn.
 const PACKETS_PER_TURN: usize = 64;
 const LONGEST_WAIT_MS: u8 = 10;

@@ -5,8 +5,8 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use etherparse::checksum::Sum16BitWords;
 use etherparse::{IpNumber, Ipv4HeaderSlice, TcpHeaderSlice, icmpv4};
 
-use super::MTU;
 use super::waiting::Arrival;
+use super::{COPY_MARK, MTU};
 
 const ICMP_HEADER_BYTES: usize = 8;
 
@@ -72,7 +72,23 @@ pub(super) fn arrival(packet: &[u8]) -> Option<Arrival> {
 
 /// Whether anything follows `tcp`, the header of this [`segment`].
 pub(super) fn has_data(packet: &[u8], tcp: &TcpHeaderSlice) -> bool {
-    header(packet).is_some_and(|(_, length)| packet.len() > length + tcp.slice().len())
+    data_bytes(packet, tcp) > 0
+}
+
+/// How much does.
+pub(super) fn data_bytes(packet: &[u8], tcp: &TcpHeaderSlice) -> u32 {
+    header(packet).map_or(0, |(_, length)| (packet.len() - length - tcp.slice().len()) as u32)
+}
+
+/// Compares sequence numbers or timestamps, which wrap round.
+pub(crate) fn is_after(one: u32, other: u32) -> bool {
+    one.wrapping_sub(other).cast_signed() > 0
+}
+
+/// Call it before [`translate`], which mends the checksum.
+pub(super) fn mark_as_copy(packet: &mut [u8]) {
+    const TIME_TO_LIVE: usize = 8;
+    packet[TIME_TO_LIVE] = COPY_MARK;
 }
 
 /// Whether it is a segment that only acknowledges, as a keepalive and its answer do.

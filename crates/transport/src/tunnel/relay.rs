@@ -3,7 +3,7 @@
 //! Raw sockets see packets after the host's firewall, and send through it. So the operator's rules
 //! treat the relay as they would any listener, and flushing them loses nothing.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::io::{self, Read};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket};
 use std::os::fd::AsFd;
@@ -19,6 +19,7 @@ use socket2::{Domain, Protocol, SockFilter, Socket, Type};
 
 use super::knock::Knocker;
 use super::packets::{self, Way};
+use super::recent::Recent;
 use super::seal::{self, Key, Message};
 use super::{PACKETS_PER_TURN, Pump, make_room, open_raw, open_udp, wait_for_any};
 
@@ -73,6 +74,9 @@ struct State {
     filtered_from: Time,
     /// Whose packets have the filter's present tag.
     filtered_for: Option<HolderId>,
+    recent: Recent,
+    /// The instance that last asked for those, and what it has yet to get.
+    replay: Option<(HolderId, VecDeque<Vec<u8>>)>,
 }
 
 struct Grant {
@@ -102,14 +106,14 @@ impl Relay {
         let knocker = options.routed.map(|to| Knocker::new(&options.secret, options.listen, to));
         let id = RelayId(rand::random());
         let rules = picket_entry::Relay::new(id, options.host, options.cut_off_after);
-        let (grants, filtered_from, filtered_for) = Default::default();
+        let (grants, filtered_from, filtered_for, recent, replay) = Default::default();
         let shared = Arc::new(Shared {
             udp: open_udp(options.listen.into())?,
             inbound,
             outbound,
             knocker: knocker.transpose()?,
             _listeners: ends.map(deaf_listener).collect::<io::Result<_>>()?,
-            state: Mutex::new(State { rules, grants, filtered_from, filtered_for }),
+            state: Mutex::new(State { rules, grants, filtered_from, filtered_for, recent, replay }),
             options,
         });
         let (pumped, mut buffer) = (shared.clone(), vec![0; u16::MAX.into()]);
@@ -155,7 +159,9 @@ impl Relay {
 
 impl Shared {
     fn turn(&self, buffer: &mut [u8]) {
-        wait_for_any([self.udp.as_fd(), self.inbound[0].as_fd(), self.inbound[1].as_fd()]);
+        if !self.replay_some(&mut self.state.lock()) {
+            wait_for_any([self.udp.as_fd(), self.inbound[0].as_fd(), self.inbound[1].as_fd()]);
+        }
         let state = &mut self.state.lock();
         for _ in 0..PACKETS_PER_TURN {
             let Ok((length, from)) = self.udp.recv_from(buffer) else { break };
@@ -179,14 +185,28 @@ impl Shared {
         Time::now() < grant.until && (self.options.hosts)()[grant.host] == address.ip()
     }
 
-    fn pass_in(&self, state: &State, packet: &[u8]) -> Option<()> {
+    fn pass_in(&self, state: &mut State, packet: &[u8]) -> Option<()> {
         let active = state.rules.serves().filter(|_| self.is_ours(packet, Way::Inbound))?;
-        let grant = state.grants.get(&active)?;
-        let address = grant.address.filter(|&address| self.holds(grant, address))?;
-        let proof = self.proof(state, packet);
+        let (proof, now) = (self.proof(state, packet), Time::now());
         packets::split(packet, |packet| {
-            _ = self.udp.send_to(&grant.key.seal(&Message::Inbound { proof, packet }), address);
+            state.recent.handle_inbound(packet, now);
+            self.tell(state.grants.get(&active), &Message::Inbound { proof, packet });
         })
+    }
+
+    fn tell(&self, grant: Option<&Grant>, message: &Message) -> Option<()> {
+        let grant = grant?;
+        let address = grant.address.filter(|&address| self.holds(grant, address))?;
+        self.udp.send_to(&grant.key.seal(message), address).ok().map(drop)
+    }
+
+    /// Says whether more are left.
+    fn replay_some(&self, State { replay, grants, .. }: &mut State) -> bool {
+        let Some((successor, left)) = replay else { return false };
+        for packet in left.drain(..left.len().min(PACKETS_PER_TURN)) {
+            self.tell(grants.get(successor), &Message::Replayed { packet: &packet });
+        }
+        !left.is_empty()
     }
 
     /// Where the network translates, a packet for this host's own address looks like any other. So
@@ -223,9 +243,16 @@ impl Shared {
                 if self.is_ours(packet, Way::Outbound) && state.rules.admits(now, sender, permit) {
                     self.open_filter(state, sender, permit);
                     _ = self.outbound.send_to(packet, &peer.into());
+                    state.recent.handle_outbound(packet);
                 }
             }
-            Message::Answer(_) | Message::Inbound { .. } => {}
+            Message::Replay => {
+                let has_asked = state.replay.as_ref().is_some_and(|(last, _)| *last == sender);
+                if state.rules.serves() == Some(sender) && !has_asked {
+                    state.replay = Some((sender, state.recent.copies(now).collect()));
+                }
+            }
+            Message::Answer(_) | Message::Inbound { .. } | Message::Replayed { .. } => {}
         }
         Some(())
     }

@@ -21,6 +21,9 @@ pub(super) enum Message<'a> {
     Answer(Answer),
     Inbound { proof: Option<Proof>, packet: &'a [u8] },
     Outbound { permit: Permit, packet: &'a [u8] },
+    // A successor has its sockets, and asks for the packets that nobody has acknowledged.
+    Replay,
+    Replayed { packet: &'a [u8] },
 }
 
 /// What one instance and one relay share.
