@@ -51,7 +51,7 @@ pub struct Answer {
     pub(crate) relay: RelayId,
     pub(crate) clock_ns: u64,
     /// Whether peers' packets go to the greeting's sender.
-    pub(crate) is_served: bool,
+    pub is_served: bool,
     pub(crate) is_recalled: bool,
     pub(crate) is_stopping: bool,
     pub(crate) placement: Option<Placement>,

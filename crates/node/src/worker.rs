@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use picket_format::Level;
 use picket_log::{Gate, GateState, Held, Log, Position};
 use picket_router::{Connection, Now, Output, Shard, Store};
+use picket_transport::floating::Bequest;
 use picket_transport::{ConnId, Endpoint, Event};
 use slotmap::{Key, KeyData};
 
@@ -30,6 +31,8 @@ pub struct Worker {
     logged: Position,
     /// The level whose features the endpoint offers.
     level: Level,
+    /// A halt drops its turn's messages, so no session is offered to a successor again.
+    has_halted: bool,
     now: Now,
     last_turn: Instant,
 }
@@ -53,6 +56,7 @@ impl Worker {
             gate,
             logged,
             level: Level::ONE,
+            has_halted: false,
             now,
             last_turn,
         }
@@ -61,12 +65,11 @@ impl Worker {
     pub fn run(mut self) -> ! {
         let mut events = Vec::new();
         let (mut replies, mut looks) = (Vec::new(), Vec::new());
-        let mut has_halted = false;
-        self.offer_features();
+        self.follow_level();
         self.endpoint.resume(&mut events);
         loop {
             self.advance_time();
-            self.offer_features();
+            self.follow_level();
             let (log, space) = (&self.active.journal.log, self.active.disks.of_quorum());
             self.active.journal.set_channel_bytes(self.active.workers.directory.state_bytes());
             self.shard.set_prompt_help(self.active.errands.are_prompt());
@@ -101,20 +104,11 @@ impl Worker {
                     }
                 }
             }
-            let is_loaded = self.shard.is_loaded();
-            let stir =
-                |stirred: &mut dyn Iterator<Item = _>| self.endpoint.stir(stirred.map(conn_id));
-            let output = self.shard.stir_and_finish_turn(stir, |record, history, how| {
-                self.logged = self.active.journal.append_turn(record, history, how.is_barrier);
-                if how.will_sign && !is_loaded {
-                    self.active.journal.log.hurry();
-                }
-            });
-            // A halt drops its turn's messages, so their peers are never at rest again.
-            has_halted |= output.halt.is_some();
+            let output = self.finish_turn();
             self.carry_out(output);
-            self.endpoint
-                .rest(|peer| self.shard.memo_if_at_rest((*peer).into()).filter(|_| !has_halted));
+            self.endpoint.rest(|peer| {
+                self.shard.memo_if_at_rest((*peer).into()).filter(|_| !self.has_halted)
+            });
             replies.drain(..).for_each(|reply| reply());
             looks.drain(..).for_each(|look| look(&self.shard));
 
@@ -130,10 +124,37 @@ impl Worker {
         }
     }
 
-    fn offer_features(&mut self) {
+    /// Logs the turn, with what it has read from its streams and what it sends on them.
+    fn finish_turn(&mut self) -> Output {
+        let Self { shard, endpoint, active: Active { journal, .. }, logged, has_halted, .. } = self;
+        let is_loaded = shard.is_loaded();
+        shard.decide_turn();
+        *has_halted |= shard.is_halting();
+        endpoint.stir(shard.stirred().map(conn_id));
+        endpoint.begin_streams();
+        shard.offer_messages(|connection, bytes| endpoint.place(conn_id(connection), bytes));
+        let advances = endpoint.advance(|peer| {
+            let (memo, notes) = shard.bequest((*peer).into()).filter(|_| !*has_halted)?;
+            Some(Bequest { memo, notes })
+        });
+        let is_awaited = advances.is_awaited();
+        let output = shard.log_turn(advances.encode(), |record, history, how| {
+            *logged = advances.log(|| journal.append_turn(record, history, how.is_barrier));
+            if (how.will_sign || is_awaited) && !is_loaded {
+                journal.log.hurry();
+            }
+        });
+        endpoint.release(*logged);
+        output
+    }
+
+    fn follow_level(&mut self) {
         let level = self.shard.settings().level.get();
         if std::mem::replace(&mut self.level, level) != level {
             self.endpoint.offer(picket_router::features(level));
+            if level >= Level::FOUR && self.endpoint.log_streams() {
+                self.shard.log_streams();
+            }
         }
     }
 
@@ -159,9 +180,14 @@ impl Worker {
                     shard.handle_reached(peer.into(), &dialled);
                 }
             }
-            Event::Resumed { conn, peer, address, inbound, memo, features } => {
+            Event::Resumed { conn, peer, address, inbound, memo, notes, features } => {
                 let connection = Connection(conn.data().as_ffi());
-                shard.handle_resumed(peer.into(), (connection, address, inbound), features, &memo);
+                shard.handle_resumed(
+                    peer.into(),
+                    (connection, address, inbound),
+                    features,
+                    (&memo, &notes),
+                );
             }
             Event::Outdated { peer } => shard.handle_outdated(peer.into()),
             Event::Message { peer, bytes, .. } => shard.handle_message(peer.into(), &bytes),

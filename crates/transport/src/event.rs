@@ -44,8 +44,11 @@ pub enum Event {
         address: SocketAddr,
         /// Whether the peer dialled.
         inbound: bool,
-        /// What was given to [`Endpoint::rest`](crate::Endpoint::rest).
+        /// What was given to [`Endpoint::rest`](crate::Endpoint::rest), or last to
+        /// [`Endpoint::advance`](crate::Endpoint::advance).
         memo: Vec<u8>,
+        /// The notes that were given with it.
+        notes: Vec<crate::floating::Note>,
     },
     /// The peer's connection began with fewer features than the node [offers](crate::Endpoint::offer) now.
     Outdated {

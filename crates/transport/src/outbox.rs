@@ -23,8 +23,8 @@ pub struct Outbox {
 
 struct Item {
     held: Held<Vec<u8>>,
-    /// Handshake acts go out as they are.
-    is_act: bool,
+    /// Handshake acts, and a stream's bytes, go out as they are.
+    is_sealed: bool,
 }
 
 /// Why flushing stopped.
@@ -38,11 +38,15 @@ pub enum Flushed {
 
 impl Outbox {
     pub fn push_message(&mut self, held: Held<Vec<u8>>) {
-        self.push(Item { held, is_act: false });
+        self.push(Item { held, is_sealed: false });
     }
 
     pub fn push_act(&mut self, position: Position, act: &[u8]) {
-        self.push(Item { held: Held::new(position, act.to_vec()), is_act: true });
+        self.push_sealed(Held::new(position, act.to_vec()));
+    }
+
+    pub fn push_sealed(&mut self, held: Held<Vec<u8>>) {
+        self.push(Item { held, is_sealed: true });
     }
 
     fn push(&mut self, item: Item) {
@@ -93,10 +97,10 @@ impl Outbox {
         mut sender: Option<&mut Sender>,
     ) -> Result<Option<Wait>, Ended> {
         while self.wire.len() < WRITE_BYTES
-            && let Some(&Item { is_act, .. }) = self.queue.front()
+            && let Some(&Item { is_sealed, .. }) = self.queue.front()
         {
-            let sender = sender.as_deref_mut().filter(|_| !is_act);
-            assert!(is_act || sender.is_some(), "messages follow the handshake");
+            let sender = sender.as_deref_mut().filter(|_| !is_sealed);
+            assert!(is_sealed || sender.is_some(), "messages follow the handshake");
             let encryptor = match sender.map(|sender| sender.unlock(gate)).transpose() {
                 Ok(encryptor) => encryptor,
                 Err(wait) => return Ok(Some(wait)),
@@ -106,7 +110,7 @@ impl Outbox {
                 Ok(released) => released.into_inner(),
                 Err(held) => {
                     let wait = Wait::Commit(held.position());
-                    self.queue.push_front(Item { held, is_act });
+                    self.queue.push_front(Item { held, is_sealed });
                     return Ok(Some(wait));
                 }
             };

@@ -61,6 +61,12 @@ impl Sender {
         }
     }
 
+    /// Gives up the encryptor for good, with the position that its output must wait for.
+    pub fn retire(self) -> (Encryptor, Position) {
+        assert!(self.resting.is_none() && !self.is_on_trial, "its next nonce may be a successor's");
+        (self.encryptor, self.stirred)
+    }
+
     pub fn unlock(&mut self, gate: &Gate) -> Result<&mut Encryptor, Wait> {
         if !sabotaged("send_while_resting") {
             self.stir();

@@ -78,6 +78,12 @@ pub fn make_room(socket: &impl AsFd) -> io::Result<()> {
         .or_else(|_| SockRef::from(socket).set_recv_buffer_size(RECEIVE_BUFFER_BYTES))
 }
 
+/// The same for so many `bytes` of output.
+pub fn set_send_room(socket: &impl AsFd, bytes: usize) -> io::Result<()> {
+    setsockopt(socket, sockopt::SndBufForce, &bytes)
+        .or_else(|_| SockRef::from(socket).set_send_buffer_size(bytes))
+}
+
 /// What the kernel has received on a TCP socket, and the program has not read.
 pub fn unread_bytes(socket: BorrowedFd) -> io::Result<u32> {
     nix::ioctl_read_bad!(ask, libc::FIONREAD, libc::c_int);

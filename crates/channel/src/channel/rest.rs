@@ -1,19 +1,26 @@
 //! Carrying a channel on over a connection that outlives its instance, with no `channel_reestablish`.
 
 use super::{Channel, Link, Session};
+use crate::HtlcId;
 
 impl Channel {
     /// Whether the channel's logged state is all that its connection depends on.
     pub fn is_at_rest(&self) -> bool {
+        self.is_closed()
+            || self.is_steady() && self.unsigned_by_peer() == 0 && self.session.revealed.is_empty()
+    }
+
+    /// The same, but for the [peer's updates](Self::unsigned_by_peer) and [our preimages](Self::revealed).
+    pub fn is_steady(&self) -> bool {
         // Every field is named, so that a new one cannot be overlooked.
         let Session {
             link,
-            adds,
+            adds: _,
             arrivals: _,
-            removals,
-            feerate,
+            removals: _,
+            feerate: _,
+            revealed: _,
             offers,
-            revealed,
             owes_shutdown,
             peer_shutdown,
             closing_fee,
@@ -31,11 +38,25 @@ impl Channel {
             check: _,
             derivation: _,
         } = &self.session;
-        let is_unsigned = !adds.is_empty() || !removals.is_empty() || feerate.is_some();
         let is_closing =
             self.is_shutting_down() || *peer_shutdown || *owes_shutdown || closing_fee.is_some();
-        let is_steady = *link == Link::Up && !self.stopped && !is_closing;
-        self.is_closed() || is_steady && !is_unsigned && offers.is_empty() && revealed.is_empty()
+        self.is_closed() || *link == Link::Up && !self.stopped && !is_closing && offers.is_empty()
+    }
+
+    /// How many updates the peer has sent since its last signature.
+    pub fn unsigned_by_peer(&self) -> usize {
+        let Session { adds, removals, feerate, .. } = &self.session;
+        adds.len() + removals.len() + usize::from(feerate.is_some())
+    }
+
+    /// The HTLCs whose preimages have gone ahead of our next signature.
+    pub fn revealed(&self) -> impl Iterator<Item = HtlcId> {
+        self.session.revealed.iter().copied()
+    }
+
+    /// Says of a channel that is [carried on](Self::carry_on) that `id` was one of them.
+    pub fn note_revealed(&mut self, id: HtlcId) {
+        self.session.revealed.insert(id);
     }
 
     /// Whether it is confirmed and open for payments, and neither side has anything under way on it.
@@ -53,8 +74,8 @@ impl Channel {
         }
     }
 
-    /// Goes on with the connection on which the channel was last [at rest](Self::is_at_rest). The
-    /// peer must have been sent all that follows from its events, and nothing more have been read.
+    /// Goes on with the connection on which the channel was last [steady](Self::is_steady). The
+    /// peer must get all that follows from its events, and the channel all that was read since them.
     pub fn carry_on(&mut self) {
         self.disconnected();
         if !self.is_closed() {

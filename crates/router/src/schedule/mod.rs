@@ -189,8 +189,8 @@ impl Scheduler {
         self.pacing.keep_back(key, messages);
     }
 
-    pub(crate) fn has_kept(&self, key: ChannelKey) -> bool {
-        self.pacing.has_kept(key)
+    pub(crate) fn kept(&self, key: ChannelKey) -> &[Vec<u8>] {
+        self.pacing.kept(key)
     }
 
     /// A channel whose silence or rest is over, and what it kept back.

@@ -95,8 +95,8 @@ impl Pacing {
         }
     }
 
-    pub(super) fn has_kept(&self, key: ChannelKey) -> bool {
-        self.kept.get(&key).is_some_and(|kept| !kept.is_empty())
+    pub(super) fn kept(&self, key: ChannelKey) -> &[Vec<u8>] {
+        self.kept.get(&key).map_or(&[], |kept| kept)
     }
 
     /// What was kept back belonged to the connection.

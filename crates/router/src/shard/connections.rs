@@ -138,6 +138,7 @@ impl Shard {
             self.state.links.get_mut(key).expect("contacts list links").channel.disconnected();
             self.scheduler.disconnected(*key);
             self.unread.remove(key);
+            self.unsigned.forget(*key);
         }
         let longest = self.settings.reconnect_wait;
         // One that gave up on a cut-off instance may be found gone only at the next write.

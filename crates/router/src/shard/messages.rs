@@ -4,6 +4,7 @@ use picket_channel::{Channel, ChannelId, ChannelKey, DecodeError, Message, NodeI
 use picket_sabotage::sabotaged;
 
 use super::Shard;
+use super::notes::Heard;
 use crate::doubt::Certainty;
 use crate::{Link, Stale};
 
@@ -17,7 +18,7 @@ impl Shard {
             return self.overhear(peer, bytes).unwrap_or_default();
         }
         let handled = match picket_channel::decode(bytes) {
-            Ok(message) => return self.dispatch(peer, message),
+            Ok(message) => return self.dispatch(peer, self.hear(message, bytes)),
             Err(DecodeError::OtherType(picket_channel::onion_message::KIND)) => {
                 return self.take_onion_message(peer, &bytes[2..]);
             }
@@ -46,7 +47,7 @@ impl Shard {
         }
     }
 
-    fn dispatch(&mut self, peer: NodeId, message: Message) {
+    pub(super) fn dispatch(&mut self, peer: NodeId, Heard { message, note }: Heard) {
         let id = message.channel_id();
         let key = self.peers.contacts[&peer].channels.get(&id).copied();
         match (message, key) {
@@ -63,17 +64,18 @@ impl Shard {
             (error @ Message::Error(_), _) if id == ChannelId::ALL => {
                 self.openings.abandon(peer);
                 for key in self.channels_with(peer) {
-                    self.receive(peer, key, error.clone());
+                    self.receive(peer, key, Heard { message: error.clone(), note: None });
                 }
             }
             // Its id is a temporary one, so it must not reach a channel that happens to share it.
             (Message::OpenChannel(open), _) => self.accept_channel(peer, id, &open),
-            (message, Some(key)) => self.receive(peer, key, message),
+            (message, Some(key)) => self.receive(peer, key, Heard { message, note }),
             (message, None) => self.continue_opening(peer, id, message),
         }
     }
 
-    pub(super) fn deliver(&mut self, peer: NodeId, key: ChannelKey, mut message: Message) {
+    pub(super) fn deliver(&mut self, peer: NodeId, key: ChannelKey, mut heard: Heard) {
+        let (update, mut message) = (heard.update(), heard.message);
         if let Message::RemoveHtlc { outcome, extras, .. } = &mut message {
             self.fit_failure(key, outcome, extras);
         }
@@ -113,6 +115,9 @@ impl Shard {
             }
             channel.handle(env, message, effects)
         });
+        if let Some(link) = self.state.link(key) {
+            self.unsigned.follow(&link.channel, update.filter(|_| matches!(handled, Some(Ok(())))));
+        }
         match handled {
             Some(Ok(())) if is_reestablish => {
                 self.decide(key, |channel, _, _| channel.expect_repetition());

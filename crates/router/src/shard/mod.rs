@@ -19,6 +19,7 @@ mod keysend;
 mod lost_attempts;
 mod messages;
 mod news;
+mod notes;
 mod observing;
 mod onion_messages;
 mod opening;
@@ -60,6 +61,7 @@ use self::connections::{Contact, Peers};
 use self::expiries::Deadlines;
 use self::feerates::Peak;
 use self::gossip::Audience;
+use self::notes::Unsigned;
 pub use self::observing::{HtlcEvent, HtlcStep, Legs};
 use self::onion_messages::OnionMessages;
 use self::opening::Openings;
@@ -104,6 +106,9 @@ pub struct Shard {
     peak: Peak,
     /// Peers' signatures that wait to be checked.
     unread: BTreeMap<ChannelKey, Unread>,
+    unsigned: Unsigned,
+    /// See [`Shard::log_streams`].
+    logs_streams: bool,
     scheduler: Scheduler,
     /// What it may take of long failures until the next tick.
     spare_failure_bytes: usize,
@@ -180,6 +185,8 @@ impl Shard {
             admission,
             peak: Peak::default(),
             unread: BTreeMap::new(),
+            unsigned: Unsigned::default(),
+            logs_streams: false,
             scheduler,
             spare_failure_bytes: 0,
             delayed: Default::default(),

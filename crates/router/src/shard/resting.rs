@@ -1,7 +1,8 @@
 //! Which connections a successor may carry on, and carrying one on.
 //!
 //! `channel_reestablish` heals whatever a break loses. A resumed connection has none, so it is
-//! resumed only from a moment at which nothing about its peer was kept in memory alone.
+//! resumed only from a moment at which nothing about its peer was kept in memory alone, or nothing
+//! but its [notes](super::notes).
 
 use std::net::SocketAddr;
 use std::ops::Range;
@@ -13,6 +14,7 @@ use picket_sabotage::sabotaged;
 use serde::{Deserialize, Serialize};
 
 use super::Shard;
+use super::notes::Written;
 use super::quarrels::SetAside;
 use crate::Connection;
 
@@ -62,14 +64,39 @@ impl Shard {
     /// If a successor could carry on with `peer` from the records so far, what it must be told.
     /// Ask between turns, and only once all of the peer's messages have been sent.
     pub fn memo_if_at_rest(&self, peer: NodeId) -> Option<Vec<u8>> {
+        self.memo(peer, |key, is_set_aside| {
+            (is_set_aside || self.state.links[&key].channel.is_at_rest())
+                && !self.unread.contains_key(&key)
+                && self.scheduler.kept(key).is_empty()
+        })
+    }
+
+    /// The same for a connection whose every turn is logged, and its notes. Ask once the turn is
+    /// [decided](Self::decide_turn).
+    pub fn bequest(&self, peer: NodeId) -> Option<(Vec<u8>, Vec<Written>)> {
+        let mut notes = Vec::new();
+        let memo = self.memo(peer, |key, is_set_aside| {
+            (is_set_aside || self.state.links[&key].channel.is_steady())
+                && self.write_notes(key, &mut notes).is_some()
+        });
+        Some((memo?, notes))
+    }
+
+    /// `can_go_on` judges each channel, and is told whether it sits out the connection.
+    fn memo(
+        &self,
+        peer: NodeId,
+        mut can_go_on: impl FnMut(ChannelKey, bool) -> bool,
+    ) -> Option<Vec<u8>> {
         let contact = self.peers.contacts.get(&peer)?;
         let reader = &contact.session.as_ref()?.reader;
         let mut postscripts = Vec::new();
         let mut rests = |key: &ChannelKey| {
             let set_aside = self.set_aside(*key).filter(|_| postscripts.len() < MAX_SET_ASIDE);
-            let is_steady = set_aside.is_some() || self.state.links[key].channel.is_at_rest();
             postscripts.extend(set_aside.map(|it| Postscript::SetAside(*key, it)));
-            is_steady && self.keeps_nothing_back(*key)
+            can_go_on(*key, set_aside.is_some())
+                && !self.state.links[key].is_in_doubt()
+                && !self.announcing.has_early(*key)
         };
         let is_at_rest = !contact.channels.is_empty()
             && !reader.has_query()
@@ -85,21 +112,14 @@ impl Shard {
             .then(|| memo.encode(postscripts).expect("writing to memory succeeds"))
     }
 
-    fn keeps_nothing_back(&self, key: ChannelKey) -> bool {
-        !self.state.links[&key].is_in_doubt()
-            && !self.unread.contains_key(&key)
-            && !self.scheduler.has_kept(key)
-            && !self.announcing.has_early(key)
-    }
-
-    /// `peer`'s connection has outlived the predecessor, and was at rest with this `memo`. Call it
+    /// `peer`'s connection has outlived the predecessor, with this `memo` and these `notes`. Call it
     /// before the first turn ends.
     pub fn handle_resumed(
         &mut self,
         peer: NodeId,
         (connection, address, inbound): (Connection, SocketAddr, bool),
         features: InitFeatures,
-        memo: &[u8],
+        (memo, notes): (&[u8], &[Written]),
     ) {
         self.begin_session(peer, connection, address, inbound, features);
         let Ok((Memo { gossip_filter }, postscripts)) = Memo::decode(memo) else {
@@ -132,6 +152,9 @@ impl Shard {
                 self.channel_reestablished(key);
             }
         }
+        if self.take_in_notes(peer, notes).is_none() {
+            self.reconnect(peer);
+        }
     }
 
     /// Whether a broken rule on this connection may be the resumption's fault and not the peer's.
@@ -141,7 +164,8 @@ impl Shard {
     }
 
     /// The connections of the peers whose channels this turn has changed, and those that it ends.
-    pub(super) fn stirred(&self) -> impl Iterator<Item = Connection> {
+    /// The log must hear of them ahead of the turn's record, or in it.
+    pub fn stirred(&self) -> impl Iterator<Item = Connection> {
         let changed =
             self.turn.changed.iter().filter_map(|peer| Some(self.session(*peer)?.connection));
         changed.chain(self.turn.output.disconnects.iter().copied())

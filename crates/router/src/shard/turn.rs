@@ -4,11 +4,12 @@ use std::mem;
 
 use picket_channel::{NodeId, Signing};
 use picket_history::Entry;
+use picket_sabotage::sabotaged;
 use picket_suspects::{Suspect, blame};
 
 use super::Shard;
 use crate::schedule::Job;
-use crate::{Connection, Output, Record};
+use crate::{Connection, Item, Output, Record};
 
 /// What the present turn has decided so far.
 #[derive(Default)]
@@ -37,36 +38,62 @@ impl Shard {
     /// Signs what is owed (behind a backlog, a part of it), gives `append` the turn's record and the history
     /// entries within it (unless there is no record), and returns what follows from that record.
     pub fn finish_turn(&mut self, append: impl FnOnce(&[u8], Vec<Entry>, Logging)) -> Output {
-        self.stir_and_finish_turn(|_| (), append)
+        self.decide_turn();
+        self.log_turn(None, append)
     }
 
-    /// As [`finish_turn`](Self::finish_turn), and first gives `stir` the connections that are no
-    /// longer [at rest](Self::memo_if_at_rest). The log must say so ahead of the turn's record.
-    pub fn stir_and_finish_turn(
-        &mut self,
-        stir: impl FnOnce(&mut dyn Iterator<Item = Connection>),
-        append: impl FnOnce(&[u8], Vec<Entry>, Logging),
-    ) -> Output {
+    /// The first half of [`finish_turn`](Self::finish_turn). Where output is logged, it is then whole.
+    pub fn decide_turn(&mut self) {
         self.serve_line();
         self.serve_gossip();
         self.order_page();
-        stir(&mut self.stirred());
+        if self.logs_streams {
+            self.finish_output();
+        }
+    }
+
+    /// Whether the turn has found proof that the state is old. None of its messages may be logged.
+    pub fn is_halting(&self) -> bool {
+        self.turn.output.halt.is_some()
+    }
+
+    /// Offers each message of the decided turn to `take`. The [`Output`] lacks those that it takes.
+    pub fn offer_messages(&mut self, mut take: impl FnMut(Connection, &mut Vec<u8>) -> bool) {
+        if !self.is_halting() || sabotaged("log_output_of_a_halt") {
+            self.turn.output.messages.retain_mut(|(connection, bytes)| !take(*connection, bytes));
+        }
+    }
+
+    /// The second half. The record also gets what the turn has done to its connections' `streams`.
+    pub fn log_turn(
+        &mut self,
+        streams: Option<Vec<u8>>,
+        append: impl FnOnce(&[u8], Vec<Entry>, Logging),
+    ) -> Output {
         self.turn.changed.clear();
-        let record = self.turn.record.take();
+        let mut record = self.turn.record.take();
+        let state_bytes = record.bytes().len();
+        streams.into_iter().for_each(|bytes| record.push(&Item::Endpoints(bytes)));
         if !record.bytes().is_empty() {
             let history = mem::take(&mut self.turn.history);
             let how =
                 Logging { will_sign: !self.turn.signings.is_empty(), is_barrier: record.closes };
             self.directory.log_changes(self.id, &record, || append(record.bytes(), history, how));
         }
-        self.finish_signings();
-        self.serve_onion_messages();
-        if self.admission.storage.note_logged(record.bytes().len(), self.settings.state_bytes) {
+        if !self.logs_streams {
+            self.finish_output();
+        }
+        if self.admission.storage.note_logged(state_bytes, self.settings.state_bytes) {
             self.measure_state();
         }
         self.publish();
-        self.keep_silent();
         mem::take(&mut self.turn.output)
+    }
+
+    fn finish_output(&mut self) {
+        self.finish_signings();
+        self.serve_onion_messages();
+        self.keep_silent();
     }
 
     /// Whom a crash is put down to that comes of work for `peer`.

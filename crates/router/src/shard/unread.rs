@@ -9,43 +9,50 @@ use picket_channel::{Channel, ChannelKey, Errand, Message, NodeId};
 use picket_suspects::blame;
 
 use super::Shard;
+use super::notes::Heard;
 use crate::Link;
 
 const MOST_BEHIND: usize = 32;
 
 pub(super) struct Unread {
     peer: NodeId,
-    signature: Message,
-    behind: Vec<Message>,
+    signature: Heard,
+    behind: Vec<Heard>,
+}
+
+impl Unread {
+    pub fn messages(&self) -> impl Iterator<Item = &Heard> {
+        std::iter::once(&self.signature).chain(&self.behind)
+    }
 }
 
 impl Shard {
-    pub(super) fn receive(&mut self, peer: NodeId, key: ChannelKey, message: Message) {
+    pub(super) fn receive(&mut self, peer: NodeId, key: ChannelKey, heard: Heard) {
         use Message::{AddHtlc, RemoveHtlc, RevokeAndAck};
         if let Some(unread) = self.unread.get_mut(&key).filter(|it| it.behind.len() < MOST_BEHIND)
             && self.scheduler.is_checked_elsewhere(key)
-            && matches!(message, AddHtlc(_) | RemoveHtlc { .. } | RevokeAndAck(_))
+            && matches!(heard.message, AddHtlc(_) | RemoveHtlc { .. } | RevokeAndAck(_))
         {
-            return unread.behind.push(message);
+            return unread.behind.push(heard);
         }
         self.take_in_unread(key);
         if self.session(peer).is_none() {
             return;
         }
         let wants_help = self.scheduler.wants_help();
-        match message {
+        match heard.message {
             Message::CommitmentSigned(_) if wants_help || self.scheduler.has_backlog() => {
                 if wants_help {
-                    self.delegate(key, |channel| channel.delegate_check(&message));
+                    self.delegate(key, |channel| channel.delegate_check(&heard.message));
                 }
                 self.scheduler.wait_to_check(key, self.state.links[&key].channel.work());
-                self.unread.insert(key, Unread { peer, signature: message, behind: Vec::new() });
+                self.unread.insert(key, Unread { peer, signature: heard, behind: Vec::new() });
             }
             RevokeAndAck(_) if self.scheduler.is_short_of_time() => {
-                self.deliver(peer, key, message);
+                self.deliver(peer, key, heard);
                 self.delegate(key, Channel::delegate_keys);
             }
-            _ => self.deliver(peer, key, message),
+            _ => self.deliver(peer, key, heard),
         }
     }
 
@@ -67,7 +74,7 @@ impl Shard {
         self.deliver(peer, key, signature);
         self.admission.storage.ration = None;
         self.scheduler.checked(key, self.state.link(key).map_or(0, Link::htlcs));
-        behind.into_iter().for_each(|message| self.receive(peer, key, message));
+        behind.into_iter().for_each(|heard| self.receive(peer, key, heard));
     }
 
     /// Begins the line's turn, and takes in each signature that holds up other messages past its moment.

@@ -116,6 +116,8 @@ pub struct Fixture {
     pub books: crate::books::Reader,
     /// Whether a standby verifies what it is offered, and how many signatures it has confirmed.
     pub confirmed: Option<usize>,
+    /// Whether the connections are behind the tunnel at level 4.
+    pub logs_streams: bool,
     settings: Arc<Settings>,
     directory: Arc<Directory>,
     mail: VecDeque<(ShardId, Mail)>,
@@ -183,6 +185,7 @@ impl Fixture {
             events: Vec::new(),
             books: Default::default(),
             confirmed: None,
+            logs_streams: false,
             settings: Arc::new(settings),
             last_payment: None,
             directory,
@@ -407,6 +410,9 @@ impl Fixture {
 
     pub fn turn(&mut self, shard: ShardId, input: impl FnOnce(&mut Shard)) {
         let now = self.read_clock();
+        if self.logs_streams {
+            self.shards[shard].log_streams();
+        }
         self.shards[shard].advance(now);
         input(&mut self.shards[shard]);
         let output = self.finish_turn(shard);

@@ -39,6 +39,7 @@ mod room;
 mod settlements;
 mod siblings;
 mod standing_by;
+mod streams;
 mod unanswered;
 mod unclaimable;
 mod uptime;

@@ -1,6 +1,8 @@
 //! One TCP connection, from its first packet through the handshake to a stream of messages.
 
+mod allowance;
 mod resting;
+mod streaming;
 
 use std::io;
 use std::net::SocketAddr;
@@ -11,6 +13,8 @@ use lightning::ln::msgs::SocketAddress;
 use lightning::types::features::InitFeatures;
 use picket_log::{Gate, Held, Position};
 
+pub use self::streaming::Step;
+use self::streaming::Streaming;
 use crate::floating::{Floating, LoggedRoute};
 use crate::floods::Flood;
 use crate::noise::{self, Decryptor, Initiator, Responder, Session};
@@ -105,6 +109,7 @@ pub struct Vitals {
 enum Cipher {
     Handshake(Box<Handshake>),
     Session(Sender, Decryptor),
+    Stream(Box<Streaming>, Decryptor),
 }
 
 #[derive(Default)]
@@ -208,7 +213,7 @@ impl Connection {
     }
 
     pub fn is_authenticated(&self) -> bool {
-        matches!(self.cipher, Cipher::Session(..))
+        !matches!(self.cipher, Cipher::Handshake(_))
     }
 
     /// Takes the handshake one act further, if the socket allows. It never reads past an act, so
@@ -291,20 +296,31 @@ impl Connection {
     fn begin_session(&mut self, session: Session, shared: &Shared) {
         self.cipher = Cipher::Session(Sender::new(session.encryptor), session.decryptor);
         self.our_init = shared.offer.read().init.clone();
-        self.push_control(self.our_init.clone());
+        self.push_message(self.our_init.clone());
     }
 
-    /// Queues a message that derives from no update, and so waits only for an open gate.
-    pub fn push_control(&mut self, message: Vec<u8>) {
-        self.outbox.push_message(Held::new(Position::default(), message));
+    /// Queues a message that derives from no update, and so waits only for an open gate. On a
+    /// stream, any message is queued so, and waits for the next record.
+    pub fn push_message(&mut self, message: Vec<u8>) {
+        match self.streaming_mut() {
+            Some(streaming) => streaming.push(message),
+            None => self.outbox.push_message(Held::new(Position::default(), message)),
+        }
     }
 
     pub fn decrypt(&mut self, input: &mut &[u8]) -> Result<Option<Vec<u8>>, Ended> {
-        let Cipher::Session(_, decryptor) = &mut self.cipher else { return Ok(None) };
+        let (Cipher::Session(_, decryptor) | Cipher::Stream(_, decryptor)) = &mut self.cipher
+        else {
+            return Ok(None);
+        };
         Ok(decryptor.decrypt(input)?)
     }
 
     pub fn flush(&mut self, gate: &Gate) -> Result<Flushed, Ended> {
+        let waits = self.streaming().filter(|_| !self.outbox.is_empty());
+        if let Some(wait) = waits.and_then(|streaming| streaming.wait(gate)) {
+            return Ok(wait);
+        }
         let flushed = self.outbox.flush(&self.socket, gate, self.cipher.sender());
         self.log_progress();
         flushed
@@ -312,7 +328,9 @@ impl Connection {
 
     /// Keeps the logged sequence numbers fit for resetting the connection.
     pub fn log_progress(&mut self) {
-        self.route.iter_mut().for_each(|route| route.follow(self.socket.offsets()));
+        if !self.streaming().is_some_and(Streaming::is_offered) {
+            self.route.iter_mut().for_each(|route| route.follow(self.socket.offsets()));
+        }
     }
 }
 
@@ -320,7 +338,7 @@ impl Cipher {
     fn sender(&mut self) -> Option<&mut Sender> {
         match self {
             Self::Session(sender, _) => Some(sender),
-            Self::Handshake(_) => None,
+            Self::Handshake(_) | Self::Stream(..) => None,
         }
     }
 }

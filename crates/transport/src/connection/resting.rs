@@ -5,12 +5,13 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use lightning::types::features::InitFeatures;
-use picket_log::Gate;
+use picket_log::{Gate, Held, Position};
 use picket_sabotage::sabotaged;
 
-use super::{Cipher, Connection, Output, Phase};
-use crate::floating::{Heirloom, Restored, Saved};
-use crate::noise::{KeyUses, Session};
+use super::{Cipher, Connection, Output, Phase, Streaming};
+use crate::floating::{Heirloom, Legacy, Restored, Saved};
+use crate::noise::{KeyUses, Keys, Session};
+use crate::outbox::Outbox;
 use crate::sender::Sender;
 use crate::socket::unread_bytes;
 
@@ -19,20 +20,37 @@ const MOST_UNREAD_BYTES: usize = 32 << 10;
 
 impl Connection {
     pub fn resumed(restored: Restored, address: SocketAddr, heirloom: &Heirloom) -> Self {
-        let (Restored { route, resting, socket, .. }, saved) = (restored, &heirloom.saved);
-        let mut uses = heirloom.rest.uses;
+        let (Restored { route, socket, subject }, saved) = (restored, &heirloom.saved);
+        let mut uses = heirloom.legacy.uses();
         if sabotaged("resume_with_spent_nonce") {
             uses[0] = KeyUses::default();
         }
         let Session { encryptor, decryptor } = Session::at(saved.keys, uses);
+        let (mut outbox, mut resumed_at) = (Outbox::default(), None);
+        let cipher = match &heirloom.legacy {
+            Legacy::Rest(_) => {
+                resumed_at = Some(subject.offsets.received);
+                Cipher::Session(Sender::inherited(encryptor, route.resting()), decryptor)
+            }
+            Legacy::Stream(stream) => {
+                let (_, unproven) = stream.split_output().expect("it would be no heirloom");
+                if !unproven.is_empty() {
+                    outbox.push_sealed(Held::new(Position::default(), unproven.to_vec()));
+                }
+                let hold = route.hold(subject.offsets, true);
+                let streaming = Streaming::inherited(encryptor, hold, (saved, stream));
+                Cipher::Stream(streaming.into(), decryptor.within(stream.frame.clone()))
+            }
+        };
         Self {
             inbound: saved.inbound,
             phase: Phase::Live,
             route: Some(route),
             features: InitFeatures::from_le_bytes(saved.features.clone()),
             our_init: saved.our_init.clone(),
-            cipher: Cipher::Session(Sender::inherited(encryptor, resting), decryptor),
-            resumed_at: Some(socket.offsets().received),
+            cipher,
+            outbox,
+            resumed_at,
             ..Self::new(socket, address, Some(saved.peer))
         }
     }
@@ -40,6 +58,11 @@ impl Connection {
     /// The peer has all that the predecessor sent.
     pub fn pass_trial(&mut self) {
         self.cipher.sender().map(Sender::pass_trial);
+        self.streaming_mut().map(Streaming::pass_trial);
+        self.unblock();
+    }
+
+    pub(super) fn unblock(&mut self) {
         if self.output == Output::Blocked {
             self.output = Output::Idle;
         }
@@ -58,7 +81,8 @@ impl Connection {
     /// Packets pass again after so long. Has the peer send at once what it sent in vain, if anything.
     /// A trial finds out first whether there is.
     pub fn hurry_peer(&self, dark_for: Duration, gate: &Gate) {
-        let is_on_trial = matches!(&self.cipher, Cipher::Session(it, _) if it.is_on_trial());
+        let is_on_trial = matches!(&self.cipher, Cipher::Session(it, _) if it.is_on_trial())
+            || self.streaming().is_some_and(Streaming::is_on_trial);
         if let Some(route) = &self.route
             && !is_on_trial
             && let Ok(unread) = unread_bytes(self.socket.descriptor())
@@ -94,7 +118,7 @@ impl Connection {
             && !self.is_suspect
             && self.outbox.is_empty()
             && self.route.as_ref().is_some_and(|route| route.tcp().can_be_restored())
-            && matches!(&self.cipher, Cipher::Session(_, decryptor) if decryptor.state().is_some())
+            && matches!(&self.cipher, Cipher::Session(_, decryptor) if decryptor.state().2.is_empty())
     }
 
     /// All input that the kernel holds. `None` if that is too much, or the connection has ended.
@@ -110,27 +134,33 @@ impl Connection {
     /// Logs the session, which must be [quiet](Self::is_quiet).
     pub fn rest(&mut self, memo: Vec<u8>, unread: Vec<u8>) {
         assert!(self.is_quiet(), "a session with output or half a frame cannot rest");
-        let (Cipher::Session(sender, decryptor), Some(route), Some(peer)) =
-            (&mut self.cipher, &mut self.route, self.peer)
+        let Some(template) = self.saved(Default::default(), memo) else { return };
+        let (Cipher::Session(sender, decryptor), Some(route)) = (&mut self.cipher, &mut self.route)
         else {
             return;
         };
-        let Some((receiving, received)) = decryptor.state() else { return };
+        let (receiving, received, _) = decryptor.state();
         sender.rest(|sending, sent| {
-            let saved = Saved {
-                peer,
-                inbound: self.inbound,
-                tcp: route.tcp(),
-                keys: [sending, receiving],
-                our_init: self.our_init.clone(),
-                features: self.features.le_flags().to_vec(),
-                memo,
-            };
+            let saved = Saved { keys: [sending, receiving], ..template };
             route.rest(saved, [sent, received], (self.socket.offsets(), unread))
         });
     }
 
+    pub(super) fn saved(&self, keys: [Keys; 2], memo: Vec<u8>) -> Option<Saved> {
+        Some(Saved {
+            peer: self.peer?,
+            inbound: self.inbound,
+            tcp: self.route.as_ref()?.tcp(),
+            keys,
+            our_init: self.our_init.clone(),
+            features: self.features.le_flags().to_vec(),
+            memo,
+        })
+    }
+
+    /// Logs that no successor may carry the session on as it was last logged.
     pub fn stir(&mut self) {
         self.cipher.sender().map(Sender::stir);
+        self.withdraw();
     }
 }

@@ -8,6 +8,7 @@ mod reading;
 mod resuming;
 mod spreading;
 mod stalls;
+mod streams;
 mod upkeep;
 mod uplink;
 mod writing;
@@ -56,6 +57,7 @@ pub struct Endpoint {
     subscription: Subscription,
     floating: Option<Floating>,
     resuming: Option<resuming::Resuming>,
+    streams: streams::Streams,
     state: GateState,
     passages: Passages,
     passages_seen: u64,
@@ -111,6 +113,7 @@ impl Endpoint {
             gate,
             resuming: floating.as_ref().and_then(resuming::Resuming::of),
             floating,
+            streams: Default::default(),
             state: GateState::Parked,
             passages: Passages::default(),
             passages_seen: 0,
@@ -218,6 +221,10 @@ impl Endpoint {
         if let Some(connection) = self.connections.get_mut(conn)
             && connection.phase == Phase::Live
         {
+            assert!(
+                connection.streaming().is_none(),
+                "a stream's messages are in their turn's record"
+            );
             connection.outbox.push_message(message);
             self.plan_flush(conn);
         }
@@ -240,7 +247,7 @@ impl Endpoint {
     fn idle_time(&self, read: bool) -> Duration {
         let can_read = read && !(self.turns.is_empty() && self.arrivals.is_empty());
         let can_rest = self.resuming.as_ref().is_some_and(resuming::Resuming::has_work);
-        if can_read || can_rest || !self.events.is_empty() {
+        if can_read || can_rest || self.streams.has_work() || !self.events.is_empty() {
             return Duration::ZERO;
         }
         let opening = [self.accept_at, self.plan.next_due()].into_iter().flatten();

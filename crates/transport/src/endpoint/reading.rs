@@ -104,7 +104,9 @@ impl Endpoint {
     /// Decrypts and delivers `input`. Returns the size of the offers of HTLCs that it completed.
     pub(super) fn take_in(&mut self, conn: ConnId, mut input: &[u8]) -> Result<usize, Ended> {
         let mut offered_bytes = 0;
-        self.connections[conn].stir();
+        if !self.must_advance(conn) {
+            self.connections[conn].stir();
+        }
         while let Some(message) = self.connections[conn].decrypt(&mut input)? {
             if message.starts_with(&UPDATE_ADD_HTLC) {
                 offered_bytes += message.len();
@@ -140,7 +142,7 @@ impl Endpoint {
                 if connection.vitals.pong_bytes > PONG_BYTES_PER_SWEEP {
                     return Err(Ended::Violation("it asked for too many pongs"));
                 }
-                connection.push_control(pong);
+                connection.push_message(pong);
                 self.plan_flush(conn);
             }
             Disposal::Ignore => {}

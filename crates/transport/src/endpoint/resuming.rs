@@ -12,7 +12,7 @@ use lightning::types::features::InitFeatures;
 
 use super::Endpoint;
 use crate::connection::{Connection, Ended, Phase};
-use crate::floating::{Floating, Heirloom, Ruling, Stage, Trial, Verdict};
+use crate::floating::{Floating, Heirloom, Legacy, Ruling, Stage, Trial, Verdict};
 use crate::{ConnId, Event};
 
 /// Present only if sessions are resumed.
@@ -71,20 +71,25 @@ impl Endpoint {
         let mut connection = Connection::resumed(restored, address, &heirloom);
         connection.set_kept(true);
         let conn = self.insert(connection).ok_or("its socket cannot be watched")?;
-        let Heirloom { saved, rest, .. } = heirloom;
+        let Heirloom { saved, legacy, .. } = heirloom;
+        let (notes, unread) = match &legacy {
+            Legacy::Rest(rest) => (Vec::new(), &rest.unread[..]),
+            Legacy::Stream(stream) => (stream.notes.clone(), &[][..]),
+        };
         let (peer, inbound, memo) = (saved.peer, saved.inbound, saved.memo);
         let features = InitFeatures::from_le_bytes(saved.features);
         self.live.insert(peer, conn);
-        self.events.push(Event::Resumed { conn, peer, features, address, inbound, memo });
+        self.events.push(Event::Resumed { conn, peer, features, address, inbound, memo, notes });
         self.report_if_outdated(conn);
-        if !rest.unread.is_empty()
-            && let Err(why) = self.take_in(conn, &rest.unread)
+        self.plan_flush(conn);
+        if !unread.is_empty()
+            && let Err(why) = self.take_in(conn, unread)
         {
             let text = why.to_string();
             self.end(conn, why);
             return Err(text);
         }
-        Ok(Trial::new(subject, conn, (verdicts.clone(), self.waker())))
+        Ok(Trial::new((subject, legacy.unacknowledged()), conn, (verdicts.clone(), self.waker())))
     }
 
     pub(super) fn heed_verdicts(&mut self) {
@@ -117,6 +122,7 @@ impl Endpoint {
                 connection.is_suspect = false;
             }
             Verdict::Whole => connection.find_whole(),
+            Verdict::Slow if connection.streaming().is_some() && !self.plan.can_dial(&peer) => {}
             // Each of several takeovers in a row would otherwise start the wait afresh.
             Verdict::Slow if !self.plan.can_dial(&peer) => {
                 connection.is_suspect = true;
@@ -131,8 +137,8 @@ impl Endpoint {
         true
     }
 
-    /// Ends the rest of each of these sessions. Call it before logging a change to one of a peer's
-    /// channels, or a successor could resume without sending what follows from that change.
+    /// Ends the rest of each of these sessions, or has the turn [advance](Self::advance) its stream.
+    /// Call it before logging a change to one of a peer's channels, or a successor could resume without sending what follows from that change.
     pub fn stir(&mut self, conns: impl Iterator<Item = ConnId>) {
         if self.resuming.is_some() {
             conns.for_each(|conn| self.stir_one(conn));
@@ -140,15 +146,19 @@ impl Endpoint {
     }
 
     pub(super) fn stir_one(&mut self, conn: ConnId) {
-        if let Some(connection) = self.connections.get_mut(conn) {
-            connection.stir();
-            self.may_rest(conn);
+        let Some(connection) = self.connections.get_mut(conn) else { return };
+        match connection.streaming_mut() {
+            Some(streaming) => streaming.has_effects = true,
+            None => connection.stir(),
         }
+        self.must_advance(conn);
+        self.may_rest(conn);
     }
 
     /// Has the next [`rest`](Self::rest) look at `conn`.
     pub(super) fn may_rest(&mut self, conn: ConnId) {
-        if let Some(resuming) = &mut self.resuming
+        if !self.may_advance(conn)
+            && let Some(resuming) = &mut self.resuming
             && self.connections[conn].is_quiet()
             && !self.connections[conn].is_resting()
         {
@@ -190,7 +200,10 @@ impl Endpoint {
             resuming.floating.hurry_log();
         }
         if stage == Stage::Gone && before != stage {
-            for connection in self.connections.values().filter(|it| it.kept && !it.is_resting()) {
+            let is_offered = |it: &Connection| {
+                it.is_resting() || it.streaming().is_some_and(|it| it.is_offered())
+            };
+            for connection in self.connections.values().filter(|it| it.kept && !is_offered(it)) {
                 let (address, is_quiet) = (connection.address, connection.is_quiet());
                 tracing::debug!(%address, is_quiet, "a session is not at rest for the handover");
             }

@@ -88,7 +88,7 @@ impl Endpoint {
         let vitals = &mut connection.vitals;
         if vitals.stall.is_none() && vitals.probed.is_none_or(|at| at.elapsed() >= PROBES_APART) {
             vitals.probed = Some(Instant::now());
-            connection.push_control(control::large_ping());
+            connection.push_message(control::large_ping());
             self.plan_flush(conn);
         }
     }

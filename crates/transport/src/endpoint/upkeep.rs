@@ -121,6 +121,7 @@ impl Endpoint {
             self.end(surplus.conn, Ended::Crowded);
         }
         self.count_entered();
+        self.measure_streams();
         self.sweep.remaining = self.connections.keys().collect();
         self.sweep.flood = Flood::default();
         self.sweep.ticks_left = TICKS_PER_SWEEP;
@@ -174,10 +175,11 @@ impl Endpoint {
         }
         if vitals.silent_for > limits.silence && !vitals.pinged {
             vitals.pinged = true;
-            connection.push_control(control::ping());
+            connection.push_message(control::ping());
             self.plan_flush(conn);
         }
         self.may_rest(conn);
+        self.review_stream(conn);
         Ok(())
     }
 }

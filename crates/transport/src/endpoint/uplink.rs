@@ -37,7 +37,7 @@ impl Endpoint {
                     let patience = ANSWER_WITHIN + 2 * round_trip + extra;
                     connection.vitals.silent_for = (2 * silence).saturating_sub(patience);
                     connection.vitals.pinged = true;
-                    connection.push_control(control::ping());
+                    connection.push_message(control::ping());
                     self.plan_flush(conn);
                 }
                 Some(_) if !connection.is_connecting() => {}

@@ -16,6 +16,7 @@ const BACKED_UP_BYTES: usize = 64 << 10;
 
 impl Endpoint {
     pub(super) fn plan_flush(&mut self, conn: ConnId) {
+        self.may_advance(conn);
         let connection = &mut self.connections[conn];
         match connection.output {
             Output::Idle => {

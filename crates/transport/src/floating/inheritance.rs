@@ -1,4 +1,4 @@
-//! The sessions that rested when the predecessor ended, on their way to the workers.
+//! The sessions that were offered when the predecessor ended, on their way to the workers.
 
 use std::io;
 use std::net::SocketAddrV4;
@@ -9,10 +9,13 @@ use picket_log::Gate;
 use picket_sabotage::sabotaged;
 
 use super::keeper::Notice;
+use super::repair::Clock;
 use super::routes::{Entry, Rest, Route, RouteId, Saved};
+use super::streams::Stream;
 use super::trials::{Subject, Trial};
-use super::{Floating, LoggedRoute, Resting, repair};
+use super::{Floating, LoggedRoute, repair};
 use crate::control::Offer;
+use crate::noise::KeyUses;
 use crate::socket::{GatedSocket, Offsets};
 
 pub(crate) struct Heirloom {
@@ -20,23 +23,57 @@ pub(crate) struct Heirloom {
     route: Route,
     offsets: Offsets,
     pub saved: Box<Saved>,
-    pub rest: Rest,
+    pub legacy: Legacy,
+}
+
+/// What the log has of a session.
+pub(crate) enum Legacy {
+    Rest(Rest),
+    Stream(Box<Stream>),
+}
+
+impl Legacy {
+    pub fn uses(&self) -> [KeyUses; 2] {
+        match self {
+            Self::Rest(rest) => rest.uses,
+            Self::Stream(stream) => stream.place.uses,
+        }
+    }
+
+    fn clock(&self) -> Clock {
+        match self {
+            Self::Rest(rest) => rest.clock,
+            Self::Stream(stream) => stream.place.clock,
+        }
+    }
+
+    /// For a stream, the output that the predecessor may have sent, and the peer may lack.
+    pub fn unacknowledged(&self) -> Option<&[u8]> {
+        let Self::Stream(stream) = self else { return None };
+        stream.split_output().map(|(cleared, _)| cleared)
+    }
 }
 
 /// A session's entry in the log and its socket, under this epoch.
 pub(crate) struct Restored {
     pub route: LoggedRoute,
-    pub resting: Resting,
     pub socket: GatedSocket,
     pub subject: Subject,
 }
 
 impl Heirloom {
     pub(super) fn of(id: RouteId, entry: &Entry) -> Option<Self> {
-        let Entry { route, offsets, saved, rest, .. } = entry.clone();
-        let mut offsets = offsets?;
+        let Entry { route, offsets, saved, rest, stream, .. } = entry.clone();
+        let (mut offsets, legacy) = match stream {
+            Some(stream) => {
+                stream.split_output()?;
+                let sent = stream.cleared_until();
+                (Offsets { sent, ..stream.place.offsets }, Legacy::Stream(stream))
+            }
+            None => (offsets?, Legacy::Rest(rest?)),
+        };
         offsets.sent = offsets.sent.wrapping_sub(sabotaged("resume_a_byte_early").into());
-        Some(Self { id, route, offsets, saved: saved?, rest: rest? })
+        Some(Self { id, route, offsets, saved: saved?, legacy })
     }
 
     pub fn remote(&self) -> SocketAddrV4 {
@@ -55,11 +92,11 @@ impl Floating {
     /// On an error the session has ended, in the log too, and its peer will be reset.
     pub(crate) fn restore(
         &self,
-        Heirloom { id, route, offsets, saved, rest }: &Heirloom,
+        Heirloom { id, route, offsets, saved, legacy }: &Heirloom,
         offer: &Offer,
         gate: &Gate,
     ) -> io::Result<Restored> {
-        let (logged, resting) = LoggedRoute::inherit(self, (*id, *route), (saved, *offsets, rest));
+        let logged = LoggedRoute::inherit(self, (*id, *route), (saved, *offsets, legacy.clock()));
         if !offer.honours(&saved.our_init) {
             return Err(io::Error::other(
                 "the peer was offered a feature that this instance lacks",
@@ -68,10 +105,11 @@ impl Floating {
         let local = SocketAddrV4::new(self.0.shared.packets.local(*route), route.local_port);
         let (tcp, timestamps) = (logged.tcp, logged.timestamps);
         let socket = GatedSocket::restore((route.inner, route.remote), *offsets, gate, |socket| {
-            repair::restore(socket, (local, route.remote), *offsets, (tcp, timestamps))
+            let streams = (*offsets, legacy.unacknowledged().unwrap_or_default());
+            repair::restore(socket, (local, route.remote), streams, (tcp, timestamps))
         })?;
         let subject = Subject { route: logged.route, offsets: *offsets, tcp, timestamps };
-        Ok(Restored { route: logged, resting, socket, subject })
+        Ok(Restored { route: logged, socket, subject })
     }
 
     /// Of so many `inherited` sessions, these have a socket. The address is claimed once all have

@@ -1,17 +1,18 @@
 //! One connection's entry in the log, for as long as the connection lasts.
 
+use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use picket_log::{Pass, Position};
 
 use super::Floating;
 use super::keeper::Notice;
-use super::repair::{Negotiated, Timestamps};
+use super::repair::{Clock, Negotiated, Timestamps};
 use super::routes::{Record, Rest, Route, RouteId, Saved};
 use crate::backoff::doublings;
 use crate::noise::KeyUses;
 use crate::socket::Offsets;
-use crate::tunnel::Voucher;
+use crate::tunnel::{Hold, Start, Voucher};
 
 /// A stateful firewall passes only segments within about a window of the last that it saw, so the
 /// logged sequence numbers are kept this near to the true ones.
@@ -63,25 +64,52 @@ impl LoggedRoute {
         }
     }
 
-    /// The entry of a session that rested when the predecessor ended.
+    /// The entry of a session that was offered when the predecessor ended.
     pub(super) fn inherit(
         floating: &Floating,
         (id, route): (RouteId, Route),
-        (saved, offsets, rest): (&Saved, Offsets, &Rest),
-    ) -> (Self, Resting) {
-        let this = Self {
+        (saved, offsets, clock): (&Saved, Offsets, Clock),
+    ) -> Self {
+        Self {
             floating: floating.clone(),
             id,
             position: Position::default(),
             route,
             tcp: saved.tcp,
-            timestamps: Timestamps::starting_at(rest.clock),
+            timestamps: Timestamps::starting_at(clock),
             offsets,
             saved: Some(saved.clone()),
             closed_by_peer: false,
             voucher: None,
-        };
-        (this, Resting(floating.clone(), id))
+        }
+    }
+
+    /// For a session that was inherited at rest.
+    pub fn resting(&self) -> Resting {
+        Resting(self.floating.clone(), self.id)
+    }
+
+    pub fn id(&self) -> RouteId {
+        self.id
+    }
+
+    pub fn clock(&self) -> Clock {
+        self.timestamps.clock()
+    }
+
+    /// Has the tunnel, which it must be behind, acknowledge nothing past these `offsets` for now.
+    pub fn hold(&self, Offsets { sent, received }: Offsets, is_inherited: bool) -> Hold {
+        let (shared, Route { local_port, remote, .. }) = (&self.floating.0.shared, self.route);
+        let tunnel = &shared.tunnelled.as_ref().expect("it has an inner address").carrier.tunnel;
+        let inherited_at = is_inherited.then(|| self.timestamps.first());
+        let start =
+            Start { sent, received, window_scale: self.tcp.our_window_scale(), inherited_at };
+        tunnel.hold(SocketAddrV4::new(shared.packets.local(self.route), local_port), remote, start)
+    }
+
+    /// Logs that its stream is not to be carried on.
+    pub fn withdraw(&self) -> Position {
+        self.floating.record(Record::Stirred(self.id))
     }
 
     /// Where the entry begins in the log.
@@ -140,7 +168,7 @@ impl LoggedRoute {
         self.offsets = Offsets { received, ..offsets };
         let rest = Rest { uses, clock: self.timestamps.clock(), unread };
         self.floating.record(Record::Rested(self.id, self.offsets, rest));
-        Resting(self.floating.clone(), self.id)
+        self.resting()
     }
 
     /// The peer's end is known to be gone, so there is nothing to reset.

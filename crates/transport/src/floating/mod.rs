@@ -4,15 +4,18 @@
 //! [tunnel](crate::tunnel), or one for each entry, and the network never sees it.
 //!
 //! The active logs each connection's [`Routes`], and its successor takes over the address. A
-//! session that the log shows at rest is resumed, and its peer sees only a pause.
+//! session that the log shows at rest, or whose stream it has, is resumed, and its peer sees only a
+//! pause.
 //!
 //! Any other connection is reset. Many peers refuse a second connection from a node id while they
 //! still hold the first, and a host that loses power never closes that first one. So the successor
 //! sends a bare ACK on it. The peer answers with its true sequence numbers, our kernel knows no such
 //! connection and resets it, and the peer is free.
 
+mod advances;
 mod arp;
 mod device;
+mod evidence;
 mod inheritance;
 mod keeper;
 mod leaving;
@@ -21,6 +24,7 @@ mod packets;
 mod paths;
 mod repair;
 mod routes;
+mod streams;
 pub(crate) mod tracking;
 mod trials;
 mod tunnelled;
@@ -38,18 +42,21 @@ use mio::Waker;
 use parking_lot::{Mutex, RwLock};
 use picket_log::{Epoch, Gate, Position};
 
+pub use self::advances::{Advances, Bequest};
 use self::arp::Arp;
 use self::device::Device;
 pub(crate) use self::device::strip;
-pub(crate) use self::inheritance::{Heirloom, Restored};
+pub(crate) use self::inheritance::{Heirloom, Legacy, Restored};
 use self::keeper::{Keeper, Notice};
 pub(crate) use self::leaving::Stage;
 pub(crate) use self::logged::{LoggedRoute, Resting};
 use self::packets::Packets;
 pub(crate) use self::paths::{Passage, Passages};
 pub(crate) use self::routes::Saved;
-pub use self::routes::{BadRecord, Routes};
+pub use self::routes::{BadRecord, Offered, Routes};
 use self::routes::{Record, Route, RouteId};
+pub use self::streams::Note;
+pub(crate) use self::streams::{Advance, Piece, Place, Stream};
 pub(crate) use self::trials::{Ruling, Trial, Verdict};
 pub use self::tunnelled::Carrier;
 use self::tunnelled::Tunnelled;
@@ -179,8 +186,8 @@ impl FloatingAddress {
         log.append(&taken_over.encode());
         routes.change(taken_over);
 
-        let (mut heirlooms, mut inherited, mut forgotten) =
-            (Vec::new(), Unanswered::default(), Vec::new());
+        let (mut heirlooms, mut inherited, mut forgotten, mut unfit) =
+            (Vec::new(), Unanswered::default(), Vec::new(), Vec::new());
         for (id, entry) in routes.iter() {
             let is_ours = |inner| self.packets.addresses().contains(&inner);
             match Heirloom::of(id, entry) {
@@ -188,7 +195,10 @@ impl FloatingAddress {
                 _ if !entry.route.inner.map_or(tunnelled.is_none(), is_ours) => forgotten.push(id),
                 Some(heirloom) => heirlooms.push(heirloom),
                 // Of two connections between the same addresses and ports, the peer can hold only the later.
-                None => forgotten.extend(inherited.insert(entry.route, id)),
+                None => {
+                    unfit.extend(entry.is_open.then_some(id));
+                    forgotten.extend(inherited.insert(entry.route, id));
+                }
             }
         }
         tracing::info!(were_open, at_rest = heirlooms.len(), "inherited the peers' connections");
@@ -215,6 +225,9 @@ impl FloatingAddress {
             stage: RwLock::default(),
             settled: Mutex::default(),
         });
+        for id in unfit {
+            shared.record(&mut shared.routes.lock(), Record::Ended(id));
+        }
         if !forgotten.is_empty() {
             // Ahead of any change to a channel, since some of them may be at rest.
             shared.record(&mut shared.routes.lock(), Record::Forgotten(forgotten));

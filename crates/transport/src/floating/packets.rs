@@ -1,4 +1,4 @@
-//! The packets that no ordinary socket can send: bare TCP segments, and ICMP.
+//! The packets that no ordinary socket can send: TCP segments of our own making, and ICMP.
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddrV4};
@@ -58,7 +58,7 @@ impl Packets {
 
     /// Resets the peer's end, if `sequence` is the next byte that it expects.
     pub fn reset(&self, _pass: Pass<'_>, route: Route, sequence: u32) -> io::Result<()> {
-        self.send(route, self.segment(route, sequence).rst())
+        self.send(route, self.segment(route, sequence).rst(), &[])
     }
 
     /// Has a peer that sent during the outage send again at once. Its wait has doubled at each
@@ -98,14 +98,26 @@ impl Packets {
 
     pub fn acknowledge(
         &self,
-        _pass: Pass<'_>,
+        pass: Pass<'_>,
         route: Route,
         (sequence, received): (u32, u32),
         timestamp: Option<u32>,
     ) -> io::Result<()> {
+        self.resend(pass, route, (sequence, received), timestamp, &[])
+    }
+
+    /// Sends `data`, which must be what the log has for the place that begins at `sequence`.
+    pub fn resend(
+        &self,
+        _pass: Pass<'_>,
+        route: Route,
+        (sequence, received): (u32, u32),
+        timestamp: Option<u32>,
+        data: &[u8],
+    ) -> io::Result<()> {
         let options = timestamp.map(|now| TcpOptionElement::Timestamp(now, 0));
         let segment = self.segment(route, sequence).ack(received);
-        self.send(route, segment.options(options.as_slice()).map_err(io::Error::other)?)
+        self.send(route, segment.options(options.as_slice()).map_err(io::Error::other)?, data)
     }
 
     fn segment(&self, route: Route, sequence: u32) -> PacketBuilderStep<TcpHeader> {
@@ -117,9 +129,14 @@ impl Packets {
         ip.tcp(route.local_port, route.remote.port(), sequence, WINDOW)
     }
 
-    fn send(&self, route: Route, segment: PacketBuilderStep<TcpHeader>) -> io::Result<()> {
+    fn send(
+        &self,
+        route: Route,
+        segment: PacketBuilderStep<TcpHeader>,
+        data: &[u8],
+    ) -> io::Result<()> {
         let mut packet = Vec::new();
-        segment.write(&mut packet, &[]).map_err(io::Error::other)?;
+        segment.write(&mut packet, data).map_err(io::Error::other)?;
         self.send_to(route.remote, &packet)
     }
 

@@ -1,6 +1,6 @@
 //! Reading a TCP connection's state from the kernel, and giving it to another (`TCP_REPAIR`).
 
-use std::io;
+use std::io::{self, Write};
 use std::net::SocketAddrV4;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::time::{Duration, Instant};
@@ -9,8 +9,9 @@ use libc::c_int;
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, Socket};
 
-use crate::socket::{Offsets, unread_bytes};
+use crate::socket::{Offsets, set_send_room, unread_bytes};
 use crate::tcp_options::{get, set};
+use crate::tunnel::MTU;
 
 // From <linux/tcp.h>.
 const REPAIR_ON: c_int = 1;
@@ -32,6 +33,9 @@ const LARGEST_MSS: u16 = 32_767;
 /// No window is logged. These serve until the first segment each way.
 const SEND_WINDOW_BYTES: u32 = 14_600;
 const RECEIVE_WINDOW_BYTES: u32 = 65_535;
+/// A new socket takes this much output. For more it gets a buffer of a fixed size, at least the second.
+const USUAL_QUEUE_BYTES: usize = 8 << 10;
+const QUEUE_ROOM_BYTES: usize = 1 << 20;
 
 /// What the two kernels agreed on, and how far apart they are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,7 +52,7 @@ pub(crate) struct Negotiated {
 ///
 /// A peer drops segments whose timestamp is behind the last that it saw (RFC 7323). Hosts' clocks
 /// play no part: a session is logged at least once a minute, and its successor leaps well past that.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Clock(u16);
 
 /// A connection's TCP timestamp at a known moment.
@@ -63,8 +67,22 @@ impl Clock {
 }
 
 impl Timestamps {
+    /// Up to four minutes after `clock`, so that two successors of one log can tell their echoes apart.
     pub fn starting_at(clock: Clock) -> Self {
-        Self(u32::from(clock.0) << 16, Instant::now())
+        let extra_ms = 2 * rand::random_range(0..1 << 17);
+        Self((u32::from(clock.0) << 16).wrapping_add(extra_ms), Instant::now())
+    }
+
+    pub fn first(self) -> u32 {
+        self.0
+    }
+
+    /// Whether this instance may have sent `timestamp`. Zero stands for none.
+    pub fn includes(self, timestamp: u32) -> bool {
+        /// The kernel's clock may tick a little sooner.
+        const SLACK_MS: u32 = 50;
+        timestamp != 0
+            && timestamp.wrapping_sub(self.0) <= self.now().wrapping_sub(self.0) + SLACK_MS
     }
 
     pub fn now(self) -> u32 {
@@ -79,6 +97,19 @@ impl Timestamps {
 impl Negotiated {
     pub fn has_timestamps(self) -> bool {
         self.options & HAS_TIMESTAMPS != 0
+    }
+
+    pub fn our_window_scale(self) -> u8 {
+        if self.options & HAS_WINDOW_SCALE != 0 { self.window_scales >> 4 } else { 0 }
+    }
+
+    /// How much data fits one of our segments behind the tunnel.
+    pub fn segment_bytes(self) -> usize {
+        const HEADER_BYTES: usize = 40;
+        const TIMESTAMP_BYTES: usize = 12;
+        /// The least that Linux accepts.
+        const LEAST_MSS: usize = 48;
+        usize::from(self.mss).clamp(LEAST_MSS, MTU - HEADER_BYTES) - TIMESTAMP_BYTES
     }
 
     pub fn round_trip(self) -> Duration {
@@ -125,16 +156,17 @@ fn read_offsets(socket: BorrowedFd) -> io::Result<Offsets> {
 }
 
 /// Makes a new `socket` our end of a connection. It sends nothing, and `local` need not be on this
-/// host yet.
+/// host yet. The kernel takes the `unacknowledged` bytes, which end at the `offsets`, as sent.
 pub(crate) fn restore(
     socket: &Socket,
     (local, remote): (SocketAddrV4, SocketAddrV4),
-    offsets: Offsets,
+    (offsets, unacknowledged): (Offsets, &[u8]),
     (tcp, timestamps): (Negotiated, Timestamps),
 ) -> io::Result<()> {
     let fd = socket.as_fd();
     set(fd, libc::TCP_REPAIR, &REPAIR_ON)?;
-    for (queue, sequence) in [(SEND_QUEUE, offsets.sent), (RECEIVE_QUEUE, offsets.received)] {
+    let first = offsets.sent.wrapping_sub(unacknowledged.len() as u32);
+    for (queue, sequence) in [(SEND_QUEUE, first), (RECEIVE_QUEUE, offsets.received)] {
         set(fd, libc::TCP_REPAIR_QUEUE, &queue)?;
         set(fd, libc::TCP_QUEUE_SEQ, &sequence)?;
     }
@@ -162,6 +194,11 @@ pub(crate) fn restore(
     let window =
         [next.wrapping_sub(1), SEND_WINDOW_BYTES, SEND_WINDOW_BYTES, RECEIVE_WINDOW_BYTES, next];
     set(fd, libc::TCP_REPAIR_WINDOW, &window)?;
+    if unacknowledged.len() > USUAL_QUEUE_BYTES {
+        set_send_room(socket, QUEUE_ROOM_BYTES.max(2 * unacknowledged.len()))?;
+    }
+    set(fd, libc::TCP_REPAIR_QUEUE, &SEND_QUEUE)?;
+    Write::write_all(&mut &*socket, unacknowledged)?;
     leave_repair_mode(fd)
 }
 

@@ -9,6 +9,7 @@ use picket_log::Epoch;
 use serde::{Deserialize, Serialize};
 
 use super::repair::{Clock, Negotiated};
+use super::streams::{Advance, Stream};
 use crate::noise::{KeyUses, Keys};
 use crate::socket::Offsets;
 
@@ -64,6 +65,9 @@ pub(super) struct Entry {
     pub is_open: bool,
     pub saved: Option<Box<Saved>>,
     pub rest: Option<Rest>,
+    /// In place of a rest. The images of level 4 store it beside the entry.
+    #[serde(skip)]
+    pub stream: Option<Box<Stream>>,
 }
 
 /// Stored by variant position: add new variants only at the end.
@@ -92,7 +96,13 @@ pub(super) enum Record {
     OpenedInTunnel(RouteId, Ipv4Addr, Route, Offsets),
     /// A part of a checkpoint in which some connection has an inner address.
     ImageInTunnel(Epoch, Vec<(RouteId, Option<Ipv4Addr>, Entry)>),
+    /// Of level 4, and within a turn's own record. With `None`, no successor may carry the session on.
+    Advanced(Vec<(RouteId, Option<Advance>)>),
+    /// A part of a checkpoint in which some connection has a stream.
+    ImageWithStreams(Epoch, Vec<WithStream>),
 }
+
+type WithStream = (RouteId, Option<Ipv4Addr>, Entry, Option<Box<Stream>>);
 
 /// The connections made from the floating address, as the log has them.
 #[derive(Clone, Debug, Default)]
@@ -103,6 +113,19 @@ pub struct Routes {
     unused: RouteId,
     /// The epoch that last kept this list.
     epoch: Option<Epoch>,
+}
+
+/// A session that the log offers to a successor.
+#[derive(Clone, Copy, Debug)]
+pub struct Offered {
+    /// Our inner address if it has one, our port, and the peer's address.
+    pub ends: (Option<Ipv4Addr>, u16, SocketAddrV4),
+    /// The TCP sequence number after its logged output.
+    pub sent: u32,
+    /// The one after its logged input.
+    pub received: u32,
+    /// Whether each of its turns is logged, and its ACKs wait for that. Otherwise it is at rest.
+    pub is_stream: bool,
 }
 
 /// A record that [`Routes::apply`] cannot read.
@@ -131,11 +154,29 @@ impl Record {
 
 impl Entry {
     fn new(route: Route, offsets: Option<Offsets>) -> Self {
-        Self { route, offsets, is_open: true, saved: None, rest: None }
+        Self { route, offsets, is_open: true, saved: None, rest: None, stream: None }
     }
 
     fn end(&mut self) {
-        (self.is_open, self.saved, self.rest) = (false, None, None);
+        (self.is_open, self.saved) = (false, None);
+        self.withdraw();
+    }
+
+    fn withdraw(&mut self) {
+        (self.rest, self.stream) = (None, None);
+    }
+
+    fn advance(&mut self, advance: Option<Advance>) {
+        let Some(mut advance) = advance else { return self.withdraw() };
+        (self.saved, self.rest) = (advance.saved.take().or(self.saved.take()), None);
+        let (place, unacknowledged) =
+            (advance.place, advance.output.0 + advance.output.1.len() as u32);
+        // A reset needs a number that the peer has passed.
+        self.offsets = Some(Offsets {
+            sent: place.offsets.sent.wrapping_sub(unacknowledged),
+            ..place.offsets
+        });
+        self.stream.get_or_insert_with(|| Stream::at(place).into()).advance(advance);
     }
 }
 
@@ -159,13 +200,14 @@ impl Routes {
         self.entries.is_empty()
     }
 
-    /// Each session that a successor would resume: our inner address if it has one, our port, the
-    /// peer's address, and the TCP sequence numbers after its logged output and its logged input.
-    pub fn resting(&self) -> impl Iterator<Item = (Option<Ipv4Addr>, u16, SocketAddrV4, [u32; 2])> {
-        let resting = self.entries.values().filter(|entry| entry.rest.is_some());
-        resting.filter_map(|Entry { route, offsets, .. }| {
-            let Offsets { sent, received } = (*offsets)?;
-            Some((route.inner, route.local_port, route.remote, [sent, received]))
+    /// Each session that a successor would resume.
+    pub fn offered(&self) -> impl Iterator<Item = Offered> {
+        self.entries.values().filter_map(|Entry { route, offsets, rest, stream, .. }| {
+            let of_rest = offsets.filter(|_| rest.is_some());
+            let Offsets { sent, received } =
+                stream.as_ref().map(|it| it.place.offsets).or(of_rest)?;
+            let ends = (route.inner, route.local_port, route.remote);
+            Some(Offered { ends, sent, received, is_stream: stream.is_some() })
         })
     }
 
@@ -201,6 +243,13 @@ impl Routes {
                 };
                 self.change(Record::Image(epoch, entries.into_iter().map(whole).collect()));
             }
+            Record::ImageWithStreams(epoch, entries) => {
+                let whole = |(id, inner, entry, stream)| (id, inner, Entry { stream, ..entry });
+                self.change(Record::ImageInTunnel(epoch, entries.into_iter().map(whole).collect()));
+            }
+            Record::Advanced(steps) => {
+                steps.into_iter().for_each(|(id, step)| self.edit(id, |entry| entry.advance(step)));
+            }
             Record::Moved(id, offsets) => {
                 self.edit(id, |entry| (entry.offsets, entry.rest) = (Some(offsets), None));
             }
@@ -210,13 +259,14 @@ impl Routes {
             Record::Rested(id, offsets, rest) => {
                 self.edit(id, |entry| (entry.offsets, entry.rest) = (Some(offsets), Some(rest)));
             }
-            Record::Stirred(id) => self.edit(id, |entry| entry.rest = None),
+            Record::Stirred(id) => self.edit(id, Entry::withdraw),
             Record::Ended(id) => self.edit(id, Entry::end),
             Record::TakenOver { epoch, resumes } => {
                 self.epoch = Some(epoch);
                 for entry in self.entries.values_mut() {
-                    match &mut entry.rest {
-                        Some(rest) if resumes => rest.clock = rest.clock.for_successor(),
+                    match (&mut entry.rest, &mut entry.stream) {
+                        (Some(rest), _) if resumes => rest.clock = rest.clock.for_successor(),
+                        (_, Some(stream)) if resumes => stream.take_over(),
                         _ => entry.end(),
                     }
                 }
@@ -245,9 +295,16 @@ impl Routes {
         let part: Vec<_> = entries.by_ref().take(count).collect();
         let epoch = self.epoch.expect("only the holder of an epoch makes images");
         let with_inner = |(id, entry): (_, Entry)| (id, entry.route.inner, entry);
-        let image = match part.iter().any(|(_, entry)| entry.route.inner.is_some()) {
-            true => Record::ImageInTunnel(epoch, part.into_iter().map(with_inner).collect()),
-            false => Record::Image(epoch, part),
+        let with_stream = |(id, mut entry): (_, Entry)| {
+            let stream = entry.stream.take();
+            (id, entry.route.inner, entry, stream)
+        };
+        let image = if part.iter().any(|(_, entry)| entry.stream.is_some()) {
+            Record::ImageWithStreams(epoch, part.into_iter().map(with_stream).collect())
+        } else if part.iter().any(|(_, entry)| entry.route.inner.is_some()) {
+            Record::ImageInTunnel(epoch, part.into_iter().map(with_inner).collect())
+        } else {
+            Record::Image(epoch, part)
         };
         (image, entries.next().map(|(id, _)| id))
     }

@@ -6,6 +6,8 @@
 //! *The peer's stream* is whole if it ends where the log says, or once the peer sends the missing
 //! bytes again. It never will if the predecessor's kernel acknowledged them, and no segment tells
 //! that apart from a slow retransmission. After a stall it is the likelier, so nobody waits to see.
+//!
+//! A logged [stream](super::streams) has lost no input, and its [`Evidence`] judges its output.
 
 use std::collections::HashMap;
 use std::io::{self, Read};
@@ -15,12 +17,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::Sender;
-use etherparse::{Ipv4HeaderSlice, TcpHeaderSlice};
+use etherparse::{Ipv4HeaderSlice, TcpHeaderSlice, TcpOptionElement};
 use mio::Waker;
 use nix::poll::{PollFd, PollFlags, poll};
 use picket_log::{Gate, GateState};
 use socket2::Socket;
 
+use super::evidence::{Evidence, Report};
 use super::packets::sniffer;
 use super::repair::{Negotiated, Timestamps};
 use super::routes::Route;
@@ -28,7 +31,7 @@ use super::{Passage, Shared};
 use crate::ConnId;
 use crate::backoff::doublings;
 use crate::socket::Offsets;
-use crate::tunnel::COPY_MARK;
+use crate::tunnel::{COPY_MARK, is_after};
 
 /// Linux answers a stray segment at most twice a second.
 const PROBE_AGAIN_AFTER: Duration = Duration::from_millis(550);
@@ -39,6 +42,8 @@ const SLOW_AFTER: Duration = Duration::from_millis(300);
 const SLOW_AFTER_ROUND_TRIPS: u32 = 4;
 /// The time to send again bytes that a peer has shown to be missing.
 const LOST_AFTER: Duration = Duration::from_secs(6);
+/// A stream's peer has only to be heard, which a few lost packets do not delay this long.
+const STREAM_SLOW_AFTER: Duration = Duration::from_secs(5);
 /// A peer that answers no probe would get no reset either, so waiting for it delays nothing.
 const UNHEARD_AFTER: Duration = Duration::from_secs(20);
 /// A segment that acknowledges something further off than this is not of this connection.
@@ -89,6 +94,8 @@ pub(crate) struct Trial {
     is_input_whole: bool,
     is_hurried: bool,
     is_slow: bool,
+    /// For a stream.
+    evidence: Option<Evidence>,
 }
 
 /// What matters in a segment from the peer.
@@ -97,6 +104,9 @@ struct Segment {
     sequence: u32,
     data_bytes: u32,
     acknowledged: u32,
+    /// The end of its furthest SACK block, and the timestamp that it echoes.
+    selected: Option<u32>,
+    echo: Option<u32>,
     /// A relay kept it, so the peer may have received more since.
     is_copy: bool,
 }
@@ -108,7 +118,12 @@ impl Subject {
 }
 
 impl Trial {
-    pub fn new(subject: Subject, conn: ConnId, worker: (Sender<Ruling>, Arc<Waker>)) -> Self {
+    /// A stream comes with the logged output that its peer may lack.
+    pub fn new(
+        (subject, unacknowledged): (Subject, Option<&[u8]>),
+        conn: ConnId,
+        worker: (Sender<Ruling>, Arc<Waker>),
+    ) -> Self {
         let [may_send, is_input_whole, is_hurried, is_slow] = [false; 4];
         Self {
             subject,
@@ -120,6 +135,7 @@ impl Trial {
             is_input_whole,
             is_hurried,
             is_slow,
+            evidence: unacknowledged.map(|it| Evidence::new(it.to_vec(), subject.offsets.sent)),
         }
     }
 
@@ -129,6 +145,9 @@ impl Trial {
         let beyond = segment.acknowledged.wrapping_sub(sent) as i32;
         if beyond.unsigned_abs() > PLAUSIBLE_BYTES {
             return None;
+        }
+        if self.evidence.is_some() {
+            return self.hear_stream(segment, now);
         }
         let before = received.wrapping_sub(segment.sequence);
         self.is_input_whole |= before == 0 || before < segment.data_bytes;
@@ -149,10 +168,26 @@ impl Trial {
         (self.may_send && self.is_input_whole).then_some(Verdict::Whole)
     }
 
+    fn hear_stream(&mut self, segment: Segment, now: Instant) -> Option<Verdict> {
+        let Subject { tcp, timestamps, .. } = self.subject;
+        let is_answer = match tcp.has_timestamps() {
+            true => segment.echo.is_some_and(|echo| timestamps.includes(echo)),
+            false => self.probed.is_some_and(|(first, _)| now >= first + tcp.round_trip() / 2),
+        };
+        let Segment { acknowledged, selected, is_copy, .. } = segment;
+        let report = Report { acknowledged, selected, is_fresh: is_answer && !is_copy };
+        let verdict = self.evidence.as_mut()?.handle_report(report);
+        if verdict == Some(Verdict::Whole) {
+            self.tell(Verdict::MaySend);
+        }
+        verdict
+    }
+
     /// Returns the last verdict, if time has run out.
     fn review(&mut self, now: Instant, follows_stall: bool) -> Option<Verdict> {
         let waited = now - self.probed?.0;
-        let patience = SLOW_AFTER + SLOW_AFTER_ROUND_TRIPS * self.subject.tcp.round_trip();
+        let least = if self.evidence.is_some() { STREAM_SLOW_AFTER } else { SLOW_AFTER };
+        let patience = least + SLOW_AFTER_ROUND_TRIPS * self.subject.tcp.round_trip();
         // The predecessor's last keepalive may have used up the answer to the first probe.
         let unheard = if self.may_send { Duration::ZERO } else { PROBE_AGAIN_AFTER };
         if waited > patience + unheard {
@@ -243,8 +278,17 @@ impl Court {
     fn probe(&mut self, route: &Route) {
         let Some(trial) = self.trials.get_mut(route) else { return };
         let (offsets, timestamp) = (trial.subject.offsets, trial.subject.timestamp());
-        if let Some(pass) = self.gate.enter() {
-            _ = self.shared.packets.provoke(pass, *route, Some(offsets), timestamp);
+        trial.evidence.iter_mut().for_each(Evidence::begin_round);
+        // Data is answered too, and so saves two packets for each peer in the first round.
+        if !resend(trial, &self.shared, &self.gate) || trial.probed.is_some() {
+            // A peer echoes only the timestamp of a segment that is in its window.
+            if let Some(pass) = self.gate.enter().filter(|_| trial.evidence.is_some()) {
+                let Offsets { sent, received } = offsets;
+                _ = self.shared.packets.acknowledge(pass, *route, (sent, received), timestamp);
+            }
+            if let Some(pass) = self.gate.enter() {
+                _ = self.shared.packets.provoke(pass, *route, Some(offsets), timestamp);
+            }
         }
         let now = Instant::now();
         trial.probed = Some((trial.probed.map_or(now, |(first, _)| first), now));
@@ -268,6 +312,9 @@ impl Court {
             let Some((route, segment)) = parse(&packet[..length], self.inner) else { continue };
             let Some(trial) = self.trials.get_mut(&route) else { continue };
             let Some(last) = trial.hear(segment, Instant::now()) else {
+                if trial.probed.is_some() {
+                    resend(trial, &self.shared, &self.gate);
+                }
                 if trial.may_send && self.shared.follows_stall {
                     trial.find_slow();
                 }
@@ -282,16 +329,48 @@ impl Court {
                 _ = self.shared.packets.reset(pass, route, segment.acknowledged);
             }
             trial.tell(last);
-            self.trials.remove(&route);
+            let has_sent_more = trial.evidence.is_some()
+                && last == Verdict::Whole
+                && is_after(segment.sequence, trial.subject.offsets.received);
+            if let Some(trial) = self.trials.remove(&route).filter(|_| has_sent_more) {
+                self.hurry(trial.subject);
+            }
         }
     }
+}
+
+/// Sends what is due of a stream's logged output, and says whether anything was.
+fn resend(trial: &mut Trial, shared: &Shared, gate: &Gate) -> bool {
+    let (Some(evidence), subject) = (&mut trial.evidence, trial.subject) else { return false };
+    let (mut sequence, output) = evidence.poll_output();
+    for data in output.chunks(subject.tcp.segment_bytes()) {
+        if let Some(pass) = gate.enter() {
+            let numbers = (sequence, subject.offsets.received);
+            _ = shared.packets.resend(pass, subject.route, numbers, subject.timestamp(), data);
+        }
+        sequence = sequence.wrapping_add(data.len() as u32);
+    }
+    !output.is_empty()
 }
 
 fn parse(packet: &[u8], inner: Option<Ipv4Addr>) -> Option<(Route, Segment)> {
     let ip = Ipv4HeaderSlice::from_slice(packet).ok()?;
     let tcp = TcpHeaderSlice::from_slice(&packet[ip.slice().len()..]).ok()?;
     let remote = SocketAddrV4::new(ip.source_addr(), tcp.source_port());
+    let (mut selected, mut echo) = (None, None);
+    for option in tcp.options_iterator().flatten() {
+        match option {
+            TcpOptionElement::Timestamp(_, ours) => echo = Some(ours),
+            TcpOptionElement::SelectiveAcknowledgement(first, others) => {
+                let ends = others.into_iter().flatten().chain([first]).map(|(_, end)| end);
+                selected = ends.reduce(|one, other| if is_after(one, other) { one } else { other });
+            }
+            _ => {}
+        }
+    }
     let segment = Segment {
+        selected,
+        echo,
         sequence: tcp.sequence_number(),
         data_bytes: u32::from(ip.payload_len().ok()?).checked_sub(tcp.slice().len() as u32)?,
         acknowledged: tcp.acknowledgment_number(),

@@ -32,13 +32,13 @@ impl Session {
             [0, 1].map(|way| RotatingKey { keys: keys[way], uses: uses[way] });
         Self {
             encryptor: Encryptor(sending),
-            decryptor: Decryptor { key: receiving, body_bytes: None, partial: Vec::new() },
+            decryptor: Decryptor { key: receiving, frame: Frame::default() },
         }
     }
 }
 
 /// One direction's secrets, which change every 500 messages.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Keys {
     chaining_key: Key,
     key: Key,
@@ -80,38 +80,57 @@ impl Encryptor {
 /// Turns a byte stream, cut anywhere, into messages. It holds no buffer between frames.
 pub struct Decryptor {
     key: RotatingKey,
-    /// The sealed length of the body, once its header has been read.
-    body_bytes: Option<usize>,
-    partial: Vec<u8>,
+    frame: Frame,
+}
+
+/// What has come of a frame that is not whole yet.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Frame {
+    /// The sealed length of the body, once the header has been read.
+    pub body_bytes: Option<u32>,
+    /// Of the header, or else of the body.
+    #[serde(with = "serde_bytes")]
+    pub bytes: Vec<u8>,
+}
+
+impl Frame {
+    pub fn is_empty(&self) -> bool {
+        self.body_bytes.is_none() && self.bytes.is_empty()
+    }
 }
 
 impl Decryptor {
-    /// `None` in the middle of a frame.
-    pub(crate) fn state(&self) -> Option<(Keys, KeyUses)> {
-        let is_between_frames = self.body_bytes.is_none() && self.partial.is_empty();
-        is_between_frames.then_some((self.key.keys, self.key.uses))
+    pub(crate) fn state(&self) -> (Keys, KeyUses, &Frame) {
+        (self.key.keys, self.key.uses, &self.frame)
+    }
+
+    /// Goes on in the middle of `frame`.
+    pub(crate) fn within(self, frame: Frame) -> Self {
+        Self { frame, ..self }
     }
 
     /// Consumes `input` up to the end of the next message and returns it. Returns `None` after
     /// taking all of `input` if the message is not complete yet.
     pub fn decrypt(&mut self, input: &mut &[u8]) -> Result<Option<Vec<u8>>, Error> {
+        let Frame { body_bytes, bytes } = &mut self.frame;
         loop {
-            let wanted = self.body_bytes.unwrap_or(HEADER_BYTES);
-            let (taken, rest) = input.split_at(input.len().min(wanted - self.partial.len()));
-            self.partial.extend_from_slice(taken);
+            let wanted = body_bytes.map_or(HEADER_BYTES, |bytes| bytes as usize);
+            let (taken, rest) = input.split_at(input.len().min(wanted - bytes.len()));
+            bytes.extend_from_slice(taken);
             *input = rest;
-            if self.partial.len() < wanted {
+            if bytes.len() < wanted {
                 return Ok(None);
             }
 
             let (key, counter) = self.key.next_use();
-            let text = primitives::open(&key, counter, &[], &mut self.partial)?;
-            if self.body_bytes.take().is_some() {
-                self.partial.truncate(wanted - TAG_BYTES);
-                return Ok(Some(std::mem::take(&mut self.partial)));
+            let text = primitives::open(&key, counter, &[], bytes)?;
+            if body_bytes.take().is_some() {
+                bytes.truncate(wanted - TAG_BYTES);
+                return Ok(Some(std::mem::take(bytes)));
             }
-            self.body_bytes = Some(usize::from(u16::from_be_bytes([text[0], text[1]])) + TAG_BYTES);
-            self.partial.clear();
+            *body_bytes =
+                Some(u32::from(u16::from_be_bytes([text[0], text[1]])) + TAG_BYTES as u32);
+            bytes.clear();
         }
     }
 }

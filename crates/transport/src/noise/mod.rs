@@ -21,7 +21,7 @@ mod handshake;
 mod primitives;
 
 pub use framing::{Decryptor, Encryptor, MAX_MESSAGE_BYTES, Session};
-pub(crate) use framing::{KeyUses, Keys};
+pub(crate) use framing::{Frame, KeyUses, Keys};
 pub use handshake::{ACT_ONE_BYTES, ACT_THREE_BYTES, ACT_TWO_BYTES, Initiator, Responder};
 pub use primitives::KeyPair;
 

@@ -13,6 +13,8 @@ use picket_log::priority::Mutex;
 use picket_log::{Callback, Epoch, Gate, GateState, Time};
 
 use super::aliases::{self, Aliases};
+use super::holding::{Hold, Holding};
+use super::holds::Start;
 use super::last_leg::LastLeg;
 use super::packets::{self, Ends, Way};
 use super::receipts::Receipts;
@@ -61,6 +63,8 @@ pub struct Tunnel {
 struct Shared {
     udp: UdpSocket,
     device: OnceLock<Tun>,
+    /// It is there before the device is.
+    holding: OnceLock<Arc<Holding>>,
     /// Where peers call.
     port: u16,
     channel_peers: ChannelPeers,
@@ -110,8 +114,9 @@ impl Tunnel {
             gate: None,
             listeners: Vec::new(),
         });
-        let (udp, (device, channel_peers)) = (open_udp((own, 0).into())?, Default::default());
-        let shared = Arc::new(Shared { udp, device, port, channel_peers, state });
+        let (udp, (device, holding, channel_peers)) =
+            (open_udp((own, 0).into())?, Default::default());
+        let shared = Arc::new(Shared { udp, device, holding, port, channel_peers, state });
         let pumped = shared.clone();
         Ok(Self { shared, _pump: Pump::start("tunnel", move || pumped.turn())? })
     }
@@ -124,7 +129,8 @@ impl Tunnel {
     /// Begins to carry packets, through `gate`.
     pub fn open(&self, epoch: Epoch, gate: Gate) -> io::Result<()> {
         assert!(
-            self.shared.device.set(routing::open_device()?).is_ok(),
+            self.shared.holding.set(Holding::new(gate.clone())?).is_ok()
+                && self.shared.device.set(routing::open_device()?).is_ok(),
             "an instance has one epoch"
         );
         self.restore_routes()?;
@@ -187,6 +193,11 @@ impl Tunnel {
         self.shared.channel_peers.vouch(ours, theirs)
     }
 
+    /// Holds back the ACKs of that connection, from its `start`. The tunnel must be open.
+    pub(crate) fn hold(&self, ours: SocketAddrV4, theirs: SocketAddrV4, start: Start) -> Hold {
+        self.shared.holding.wait().hold(ours, theirs, start)
+    }
+
     /// Says that this host has only now got the inner addresses, and could answer nothing before.
     pub(crate) fn note_claimed(&self) {
         let mut state = self.shared.state.lock();
@@ -217,7 +228,8 @@ impl Shared {
     fn turn(&self) {
         if !self.carry() {
             let device = self.device.get().map(|device| device.file.as_fd());
-            wait_for_any(device.into_iter().chain([self.udp.as_fd()]));
+            let bell = self.device.get().map(|_| self.holding.wait().bell());
+            wait_for_any(device.into_iter().chain(bell).chain([self.udp.as_fd()]));
         }
     }
 
@@ -276,7 +288,7 @@ impl Shared {
         let inner = state.paths[host % state.paths.len()].inner;
         let (ends, _) = packets::ends(&packet, Way::Inbound)?;
         packets::mark_as_copy(&mut packet);
-        self.channel_peers.has(inner, ends).then(|| state.take_input(packet, inner))?
+        self.channel_peers.has(inner, ends).then(|| self.take_input(state, packet, inner))?
     }
 
     fn with_alias(&self, state: &mut State, host: usize, packet: &[u8]) -> Option<Vec<u8>> {
@@ -323,7 +335,16 @@ impl Shared {
             may_pass &= !(tcp.rst() && state.links.may_draw_false_resets(now));
             may_pass |= state.early_host(ends) == Some(host);
         }
-        may_pass.then(|| state.take_input(packet, state.paths[path].inner))?
+        let inner = state.paths[path].inner;
+        may_pass.then(|| self.take_input(state, packet, inner))?
+    }
+
+    fn take_input(&self, state: &mut State, mut packet: Vec<u8>, inner: Ipv4Addr) -> Option<()> {
+        if let Some(holding) = self.holding.get() {
+            holding.handle_input(inner, &mut packet);
+        }
+        packets::translate(&mut packet, Way::Inbound, inner)?;
+        (state.inbound.len() < MOST_PACKETS).then(|| state.inbound.push_back(packet))
     }
 
     /// Says whether more is ready.
@@ -337,6 +358,9 @@ impl Shared {
             true
         });
         state.is_behind = has_more;
+        for mut ack in self.holding.wait().poll_acks() {
+            self.take_output(state, &mut ack, now);
+        }
         let mut outbound = std::mem::take(&mut state.outbound);
         for (path, waiting) in outbound.iter_mut().enumerate() {
             if state.paths.get(path).is_some_and(|it| it.state == PathState::Carrying) {
@@ -349,6 +373,7 @@ impl Shared {
     }
 
     fn take_output(&self, state: &mut State, packet: &mut [u8], now: Time) -> Option<()> {
+        self.holding.wait().handle_output(packet).then_some(())?;
         let inner = *packets::our_end(packet, Way::Outbound)?.ip();
         let path = state.paths.iter().position(|path| path.inner == inner)?;
         let early = packets::ends(packet, Way::Outbound).and_then(|it| state.early_host(it.0));
@@ -398,11 +423,6 @@ impl Shared {
 impl State {
     fn early_host(&self, ends: Ends) -> Option<usize> {
         self.early_calls.get(&ends).copied().filter(|&host| self.links.takes_early_calls(host))
-    }
-
-    fn take_input(&mut self, mut packet: Vec<u8>, inner: Ipv4Addr) -> Option<()> {
-        packets::translate(&mut packet, Way::Inbound, inner)?;
-        (self.inbound.len() < MOST_PACKETS).then(|| self.inbound.push_back(packet))
     }
 
     /// Gives input to the kernel, and says whether more is ready.

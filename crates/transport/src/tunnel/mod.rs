@@ -10,6 +10,8 @@
 mod active;
 mod address;
 mod aliases;
+mod holding;
+mod holds;
 mod knock;
 mod last_leg;
 mod packets;
@@ -18,6 +20,7 @@ mod recent;
 mod relay;
 mod routing;
 mod seal;
+mod segment;
 mod senders;
 mod waiting;
 
@@ -29,19 +32,21 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
 
 use nix::poll::{PollFd, PollFlags, poll};
-use nix::sys::socket::{setsockopt, sockopt};
 pub use picket_entry::PathState;
-use socket2::{Domain, Protocol, SockRef, Socket, Type};
+use socket2::{Domain, Protocol, Socket, Type};
 
 pub use self::active::{Access, Path, Tunnel, inner_addresses};
 pub use self::address::{Announcement, accept_packets_for};
+pub(crate) use self::holding::Hold;
+pub(crate) use self::holds::Start;
+pub(crate) use self::packets::is_after;
 pub use self::relay::{GRANTED_FOR, Relay, RelayOptions};
 pub use self::seal::Key;
 pub use self::senders::Voucher;
-use crate::socket::make_room;
+use crate::socket::{make_room, set_send_room};
 
 /// A datagram is at most 100 bytes longer, which fits the 1,460 of the narrowest common cloud.
-const MTU: usize = 1_280;
+pub(crate) const MTU: usize = 1_280;
 /// The time to live that marks a packet as a relay's [copy](recent), which shows nothing of the present.
 pub(crate) const COPY_MARK: u8 = 1;
 /// Of one kind, before the other kinds have their turn.
@@ -62,11 +67,9 @@ fn open_raw(protocol: Protocol) -> io::Result<Socket> {
     Ok(socket)
 }
 
-/// For a packet to every peer at once. In a user namespace only the lesser request is allowed.
+/// For a packet to every peer at once.
 fn make_room_to_send(socket: &impl AsFd) -> io::Result<()> {
-    const BYTES: usize = 16 << 20;
-    setsockopt(socket, sockopt::SndBufForce, &BYTES)
-        .or_else(|_| SockRef::from(socket).set_send_buffer_size(BYTES))
+    set_send_room(socket, 16 << 20)
 }
 
 fn cannot_listen(address: SocketAddr) -> impl Fn(io::Error) -> io::Error {

@@ -10,10 +10,13 @@ use bitcoin::constants::ChainHash;
 use bitcoin::secp256k1::{PublicKey, SecretKey};
 use crossbeam_channel::{Receiver, Sender, TryRecvError, bounded, unbounded};
 use lightning::types::features::InitFeatures;
+use parking_lot::Mutex;
 use picket_log::{Gate, Gatekeeper, Held, Position};
-use picket_transport::floating::Floating;
+use picket_transport::floating::{Bequest, Floating, Note, RouteLog};
 use picket_transport::noise::{Initiator, KeyPair, Responder, Session};
 use picket_transport::{ConnId, Endpoint, Event, Limits, Options, Prepared, Waker, endpoints};
+
+use crate::hosts::MemoryLog;
 
 /// How long a test waits for something that must happen.
 pub const PATIENCE: Duration = Duration::from_secs(20);
@@ -31,6 +34,8 @@ pub struct Node {
     pub keeper: Gatekeeper,
     pub events: Receiver<Event>,
     pub floating: Option<Floating>,
+    /// What the workers bequeath with each stream. With `None` they withdraw it.
+    pub notes: Arc<Mutex<Option<Vec<Note>>>>,
     workers: Vec<(Sender<Task>, Arc<Waker>, JoinHandle<()>)>,
 }
 
@@ -84,6 +89,18 @@ impl Node {
         keeper: Gatekeeper,
         floating: Option<Floating>,
     ) -> Self {
+        Self::logging(options, workers, keeper, floating, None)
+    }
+
+    /// Its workers put their turns in the log of `streams`, if there is one.
+    pub fn logging(
+        options: Options,
+        workers: usize,
+        keeper: Gatekeeper,
+        floating: Option<Floating>,
+        streams: Option<MemoryLog>,
+    ) -> Self {
+        let notes = Arc::new(Mutex::new(Some(Vec::new())));
         let (id, address) = (KeyPair::new(options.node_secret).public(), options.listen);
         let (report, events) = unbounded();
         let open = |each: Prepared| each.open(keeper.gate(), floating.clone()).unwrap();
@@ -91,10 +108,12 @@ impl Node {
         let start = |endpoint: Endpoint| {
             let (tasks, inbox) = unbounded();
             let (waker, report) = (endpoint.waker(), report.clone());
-            (tasks, waker, std::thread::spawn(move || work(endpoint, &inbox, &report)))
+            let turns =
+                streams.clone().map(|log| Turns { log, notes: notes.clone(), logged: Position(0) });
+            (tasks, waker, std::thread::spawn(move || work(endpoint, &inbox, &report, turns)))
         };
         let workers = opened.into_iter().map(start).collect();
-        Self { id, address, keeper, events, floating, workers }
+        Self { id, address, keeper, events, floating, notes, workers }
     }
 
     /// Has the worker that owns `peer` run `task`, which may also turn its reading off.
@@ -120,8 +139,12 @@ impl Node {
     }
 
     pub fn send(&self, peer: &Peer, conn: ConnId, position: u64, message: &[u8]) {
-        let held = Held::new(Position(position), message.to_vec());
-        self.on(&peer.id, move |endpoint| endpoint.send(conn, held));
+        let mut message = message.to_vec();
+        self.on(&peer.id, move |endpoint| {
+            if !endpoint.place(conn, &mut message) {
+                endpoint.send(conn, Held::new(Position(position), message));
+            }
+        });
     }
 
     /// Queues `count` messages of 60,000 bytes at once.
@@ -179,8 +202,34 @@ impl Drop for Node {
     }
 }
 
-fn work(mut endpoint: Endpoint, tasks: &Receiver<Task>, report: &Sender<Event>) {
+/// A worker's part in logging streams.
+struct Turns {
+    log: MemoryLog,
+    notes: Arc<Mutex<Option<Vec<Note>>>>,
+    logged: Position,
+}
+
+impl Turns {
+    fn finish(&mut self, endpoint: &mut Endpoint) {
+        endpoint.begin_streams();
+        let advances = endpoint.advance(|peer| {
+            Some(Bequest { memo: peer.serialize().to_vec(), notes: self.notes.lock().clone()? })
+        });
+        if let Some(record) = advances.encode() {
+            self.logged = advances.log(|| self.log.append(&record));
+        }
+        endpoint.release(self.logged);
+    }
+}
+
+fn work(
+    mut endpoint: Endpoint,
+    tasks: &Receiver<Task>,
+    report: &Sender<Event>,
+    mut turns: Option<Turns>,
+) {
     let (mut events, mut read) = (Vec::new(), true);
+    assert!(turns.is_none() || endpoint.log_streams());
     endpoint.resume(&mut events);
     events.drain(..).for_each(|event| drop(report.send(event)));
     loop {
@@ -190,6 +239,7 @@ fn work(mut endpoint: Endpoint, tasks: &Receiver<Task>, report: &Sender<Event>) 
             Err(TryRecvError::Empty) => endpoint.poll(PATIENCE, read, &mut events),
         }
         events.drain(..).for_each(|event| drop(report.send(event)));
+        turns.iter_mut().for_each(|turns| turns.finish(&mut endpoint));
         endpoint.rest(|peer| Some(peer.serialize().to_vec()));
     }
 }

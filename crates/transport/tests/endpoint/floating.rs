@@ -212,7 +212,7 @@ fn sessions_return_to_a_host_whose_firewall_has_seen_them_before() {
                 peer.receive().unwrap();
             }
             node.floating.as_ref().unwrap().leave();
-            wait_until("the session rests", || log.replay().resting().count() == 1);
+            wait_until("the session rests", || log.replay().offered().count() == 1);
             node.keeper.park();
             wait_until("the address is gone", || !host_has(ADDRESS));
             log.so_far()

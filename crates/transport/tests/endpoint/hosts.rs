@@ -44,6 +44,10 @@ impl MemoryLog {
         Position(self.0.lock().len() as u64)
     }
 
+    pub fn bytes(&self) -> usize {
+        self.0.lock().iter().map(Vec::len).sum()
+    }
+
     /// The tail when it was last hurried.
     pub fn hurried(&self) -> Position {
         *self.1.lock()

@@ -13,5 +13,6 @@ mod protocol;
 mod reconnect;
 mod resuming;
 mod stalls;
+mod streams;
 mod tunnel;
 mod uplink;

@@ -37,7 +37,7 @@ fn resting() -> (MemoryLog, Node, Peer, ConnId) {
 
 fn wait_for_rest(node: &Node, log: &MemoryLog, peer: &Peer) {
     node.on(&peer.id, |_| ());
-    wait_until("the session rests", || log.replay().resting().count() == 1);
+    wait_until("the session rests", || log.replay().offered().count() == 1);
 }
 
 fn expect_resumed(node: &Node, peer: &Peer) -> ConnId {
@@ -155,7 +155,7 @@ fn neither_a_message_nor_a_pong_leaves_until_the_end_of_the_rest_is_committed() 
                 node.send(&peer, conn, 0, &NOTE)
             }
             expect_silence(&peer.stream);
-            assert_eq!(log.replay().resting().count(), 0);
+            assert_eq!(log.replay().offered().count(), 0);
             node.keeper.commit(log.tail());
             assert_eq!(peer.receive().unwrap(), answer);
         }
@@ -224,7 +224,7 @@ fn a_peer_whose_input_was_acknowledged_and_never_logged_is_reset() {
         let second = lead(Start::of(2), &committed);
         let conn = expect_resumed(&second, &peer);
         peer.send(&NOTE).unwrap();
-        wait_until("it is not to be passed on", || committed.replay().resting().count() == 0);
+        wait_until("it is not to be passed on", || committed.replay().offered().count() == 0);
         second.expect_nothing();
         second.expect_disconnected(&peer, conn, true);
         expect_reset(&peer);
@@ -384,7 +384,7 @@ fn expect_nothing_resumed(start: Start, log: &MemoryLog, peer: &Peer) {
     unplug(1);
     let log = log.so_far();
     let second = lead(start, &log);
-    assert_eq!(log.replay().resting().count(), 0);
+    assert_eq!(log.replay().offered().count(), 0);
     expect_reset(peer);
     second.expect_nothing();
     expect_counted(&second, 0, 1);
@@ -398,15 +398,15 @@ fn a_session_does_not_rest_in_the_middle_of_a_frame_or_once_it_has_ended() {
         let (last, others) = frame.split_last().unwrap();
         for byte in others {
             peer.stream.write_all(&[*byte]).unwrap();
-            wait_until("it is stirred", || log.replay().resting().count() == 0);
+            wait_until("it is stirred", || log.replay().offered().count() == 0);
             std::thread::sleep(QUIET / 20);
-            assert_eq!(log.replay().resting().count(), 0);
+            assert_eq!(log.replay().offered().count(), 0);
         }
         peer.stream.write_all(&[*last]).unwrap();
         node.expect_note(&peer, conn);
         wait_for_rest(&node, &log, &peer);
         node.on(&peer.id, move |endpoint| endpoint.close(conn));
-        assert_eq!(log.replay().resting().count(), 0);
+        assert_eq!(log.replay().offered().count(), 0);
     });
 }
 
@@ -446,7 +446,7 @@ fn a_log_trimmed_to_a_checkpoint_resumes_every_session() {
         talk(&first, peer, *conn);
         first.floating.as_ref().unwrap().append_image();
         talk(&first, peer, *conn);
-        wait_until("all rest", || log.replay().resting().count() == 150);
+        wait_until("all rest", || log.replay().offered().count() == 150);
         unplug(1);
         let second = lead(Start::of(2), &log.between(mark, log.tail()));
         expect_counted(&second, 150, 0);

@@ -135,3 +135,42 @@ fn a_relay_that_passes_on_a_superseded_instances_packets_is_caught() {
 fn with_no_switch_on_a_frozen_relay_passes_none_on() {
     isolated(|| assert_eq!(superseded_after_frozen_relays(""), Some(0.0)));
 }
+
+#[test]
+fn an_ack_that_does_not_wait_for_its_commit_is_caught() {
+    let slow = "hosts = { entry = 'routed', sync_ms = 60 }";
+    caught("ack_before_commit", slow, Measure::UncommittedMessages, "before they had committed");
+}
+
+/// Four hubs have a payment under way at nearly every moment, and cannot be dialled.
+#[test]
+fn busy_connections_outlast_every_kind_of_takeover() {
+    const BUSY: &str = "duration_s = 22
+        hosts = { entry = 'routed', move_s = 1 }
+        phases = [{ until_s = 22, rate_per_s = 60 }]
+        faults = [{ at_s = 3, target = 'active', action = 'kill', for_s = 0.5 },
+            { at_s = 8, target = 'active', action = 'handover' },
+            { at_s = 13, target = 'active', action = 'freeze', for_s = 1 },
+            { at_s = 18, target = 'active_host', action = 'power_loss', for_s = 2 }]
+        [[peers]]
+        class = 'hub'
+        count = 4
+        channels = 8
+        capacity_sat = { fixed = 50_000_000 }
+        node_share = { fixed = 0.5 }
+        rtt_ms = 30
+        send_weight = 1
+        receive_weight = 1
+        non_dialable_share = 1
+        redial_s = { fixed = 0.5 }
+        silence_timeout_s = 60";
+    isolated(|| {
+        let report = run(&small(BUSY), &Options::default());
+        println!("{report}");
+        let mut safety = report.measured.iter().filter(|(measure, _)| measure.is_safety());
+        assert!(safety.all(|(_, value)| *value == Some(0.0)));
+        assert_eq!(report.measured[&Measure::ConnectionsEndedShare], Some(0.0));
+        assert_eq!(report.measured[&Measure::FailedByNode], Some(0.0));
+        assert!(report.measured[&Measure::Takeovers] >= Some(4.0));
+    });
+}

@@ -233,7 +233,7 @@ impl View {
     }
 
     pub(crate) fn resting_sessions(&self) -> usize {
-        self.catch_up(Instant::now()).0.replica.routes.resting().count()
+        self.catch_up(Instant::now()).0.replica.routes.offered().count()
     }
 
     pub(crate) fn committed_channels(&self) -> Result<Vec<CommittedChannel>> {

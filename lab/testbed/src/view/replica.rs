@@ -97,11 +97,11 @@ impl Replica {
 
     /// The sessions that a successor would carry on.
     pub(super) fn offered(&self) -> impl Iterator<Item = Offer> {
-        self.routes.resting().map(|(inner, port, peer, [sent, received])| Offer {
-            ports: (inner, port, peer),
-            sent,
-            received,
-            holds_acks: false,
+        self.routes.offered().map(|it| Offer {
+            ports: it.ends,
+            sent: it.sent,
+            received: it.received,
+            holds_acks: it.is_stream,
         })
     }
 

@@ -1,0 +1,155 @@
+//! What a connection holds in mid-exchange, for a successor that carries its stream on.
+//!
+//! A channel logs nothing for an update until it is signed. Where each turn of a connection is logged,
+//! such updates are its *notes*, as the peer sent them. So are messages that wait in line, output that
+//! is kept back, and preimages that have gone ahead. A successor takes them in ahead of new input.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use picket_channel::{Channel, ChannelKey, HtlcId, Message, NodeId};
+use picket_sabotage::sabotaged;
+use serde::{Deserialize, Serialize};
+
+use super::Shard;
+
+/// A [`Note`] as it is stored.
+pub type Written = Arc<[u8]>;
+
+/// From level 4. Add new variants only at the end.
+#[derive(Serialize, Deserialize)]
+enum Note {
+    /// A message that has had no logged effect, and when it came.
+    Heard(u64, #[serde(with = "serde_bytes")] Vec<u8>),
+    /// A message that follows from logged events, and has not been sent.
+    Kept(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// The peer has this HTLC's preimage, and would take a second for a breach.
+    Revealed(ChannelKey, HtlcId),
+}
+
+impl Note {
+    fn write(&self) -> Written {
+        postcard::to_stdvec(self).expect("writing to memory succeeds").into()
+    }
+}
+
+/// A peer's message, with its note if it may need one.
+pub(super) struct Heard {
+    pub message: Message,
+    pub note: Option<Written>,
+}
+
+/// The notes of the updates that each channel's peer has yet to sign.
+#[derive(Default)]
+pub(super) struct Unsigned(HashMap<ChannelKey, Updates>);
+
+#[derive(Default)]
+struct Updates {
+    of_htlcs: Vec<Written>,
+    feerate: Option<Written>,
+}
+
+/// What a message would add to [`Unsigned`].
+pub(super) enum Update {
+    Htlc(Written),
+    Feerate(Written),
+}
+
+impl Heard {
+    pub fn update(&mut self) -> Option<Update> {
+        match self.message {
+            Message::AddHtlc(_) | Message::RemoveHtlc { .. } => self.note.take().map(Update::Htlc),
+            Message::UpdateFee(_) => self.note.take().map(Update::Feerate),
+            _ => None,
+        }
+    }
+}
+
+impl Unsigned {
+    /// The channel has been given a message, and has taken it as this `update` if there is one.
+    pub fn follow(&mut self, channel: &Channel, update: Option<Update>) {
+        if channel.unsigned_by_peer() == 0 || !channel.is_live() {
+            return self.forget(channel.key());
+        }
+        let updates = self.0.entry(channel.key()).or_default();
+        match update {
+            Some(Update::Htlc(note)) => updates.of_htlcs.push(note),
+            Some(Update::Feerate(note)) => updates.feerate = Some(note),
+            None => {}
+        }
+    }
+
+    pub fn forget(&mut self, key: ChannelKey) {
+        self.0.remove(&key);
+    }
+
+    fn of(&self, key: ChannelKey) -> impl Iterator<Item = &Written> {
+        self.0.get(&key).into_iter().flat_map(|it| it.of_htlcs.iter().chain(&it.feerate))
+    }
+}
+
+impl Shard {
+    /// Says that each turn's output is logged with it from now on, so that connections need notes.
+    pub fn log_streams(&mut self) {
+        self.logs_streams = true;
+    }
+
+    pub(super) fn hear(&self, message: Message, bytes: &[u8]) -> Heard {
+        use Message::*;
+        let may_wait = matches!(
+            message,
+            AddHtlc(_) | RemoveHtlc { .. } | UpdateFee(_) | CommitmentSigned(_) | RevokeAndAck(_)
+        );
+        let note = || Note::Heard(self.now.unix_ms, bytes.to_vec()).write();
+        Heard { message, note: (may_wait && self.logs_streams).then(note) }
+    }
+
+    /// Adds a channel's notes, in the order in which to take them in. `None` if it lacks some.
+    pub(super) fn write_notes(&self, key: ChannelKey, notes: &mut Vec<Written>) -> Option<()> {
+        let channel = &self.state.links[&key].channel;
+        let revealed = channel.revealed().filter(|_| !sabotaged("forget_revealed"));
+        notes.extend(revealed.map(|id| Note::Revealed(key, id).write()));
+        notes.extend(self.scheduler.kept(key).iter().map(|it| Note::Kept(it.clone()).write()));
+        if channel.is_live() && channel.unsigned_by_peer() > 0 {
+            let before = notes.len();
+            notes.extend(self.unsigned.of(key).cloned());
+            (notes.len() - before == channel.unsigned_by_peer()).then_some(())?;
+        }
+        for heard in self.unread.get(&key).into_iter().flat_map(|unread| unread.messages()) {
+            notes.push(heard.note.clone()?);
+        }
+        Some(())
+    }
+
+    /// `None` if a note cannot be read.
+    pub(super) fn take_in_notes(&mut self, peer: NodeId, notes: &[Written]) -> Option<()> {
+        for written in notes {
+            match postcard::from_bytes(written).ok()? {
+                Note::Revealed(key, id) => {
+                    self.state.links.get_mut(&key)?.channel.note_revealed(id)
+                }
+                Note::Kept(bytes) => self.send_all(peer, [bytes]),
+                Note::Heard(unix_ms, bytes) => {
+                    let (message, now) = (picket_channel::decode(&bytes).ok()?, self.now);
+                    // Its hold time counts from when it came.
+                    if let Message::AddHtlc(_) = message {
+                        self.now.unix_ms = unix_ms;
+                    }
+                    if self.session(peer).is_some() {
+                        self.dispatch(peer, Heard { message, note: Some(written.clone()) });
+                    }
+                    self.now = now;
+                }
+            }
+        }
+        Some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn notes_have_their_golden_bytes() {
+        picket_golden::check::<super::Note>(include_str!("../../golden/notes.txt"));
+    }
+}

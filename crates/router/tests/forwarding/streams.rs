@@ -1,0 +1,76 @@
+//! Takeovers that keep connections in mid-exchange. A peer of the fixture panics at any broken rule.
+
+use picket_channel::Msat;
+use picket_router::{Backlog, Store};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+
+use crate::assert_each_ended_once;
+use crate::fixture::*;
+
+fn with_two_payments() -> Fixture {
+    let mut node = Fixture::new();
+    node.logs_streams = true;
+    [2, 3].into_iter().for_each(|number| node.pay(Payment::new(number)));
+    node
+}
+
+#[test]
+fn a_takeover_at_any_message_boundary_keeps_every_connection() {
+    let after = |steps| Some(with_two_payments()).map(|mut it| ((0..steps).all(|_| it.step()), it));
+    let mut tried = 0;
+    for (_, mut node) in (0..).map_while(after).take_while(|(has_stepped, _)| *has_stepped) {
+        // The second finds only what the first has passed on.
+        assert_eq!([(); 2].map(|()| node.take_over_resuming()), [[true; 2]; 2]);
+        node.settle();
+        assert!(node.is_connected(PAYER) && node.is_connected(RECEIVER));
+        assert_each_ended_once(&node);
+        tried += 1;
+    }
+    assert!(tried > 40, "only {tried} boundaries");
+}
+
+/// Half of the seeds have a backlog, so that signatures wait unread. No time passes, so channels
+/// also use up their allowance and keep revocations back.
+#[test]
+fn takeovers_at_random_moments_end_no_connection_and_lose_nothing() {
+    const PAYMENTS: u8 = 90;
+    let seeds = std::env::var("SEEDS").map_or(12, |count| count.parse().unwrap());
+    let mut kinds_of_note = [0; 3];
+    for seed in 0..seeds {
+        let rng = &mut ChaCha20Rng::seed_from_u64(seed);
+        let in_line = Backlog { from_htlcs: 0, htlcs_per_turn: 1, ..Backlog::default() };
+        let mut node = Fixture::with(if seed % 2 == 0 { Backlog::default() } else { in_line });
+        node.logs_streams = true;
+        let takeover_every = [20, 150, 1_500][seed as usize % 3];
+        for number in 0..PAYMENTS {
+            node.pay(Payment { amount: Msat(1_000_000), ..Payment::new(number) });
+            node.turn(PAYER, |shard| {
+                shard.set_store(Store { is_congested: rng.random_ratio(1, 3), ..Store::default() });
+            });
+            for _ in 0..rng.random_range(0..80) {
+                node.step_at_random(rng);
+                let notes =
+                    Vec::from_iter(node.peers.iter().flat_map(|it| &it.notes).map(|it| it[0]));
+                // Little is kept back, so that is seldom left to chance.
+                if rng.random_ratio(1, if notes.contains(&1) { 10 } else { takeover_every }) {
+                    notes.into_iter().for_each(|kind| kinds_of_note[usize::from(kind)] += 1);
+                    assert_eq!(node.take_over_resuming(), [true; 2], "seed {seed}");
+                }
+            }
+        }
+        node.turn(PAYER, |shard| shard.set_store(Store::default()));
+        node.wait(20);
+        assert!(node.is_connected(PAYER) && node.is_connected(RECEIVER), "seed {seed}");
+        assert_eq!(node.refusals(), [], "seed {seed}");
+        assert_eq!(node.peers[RECEIVER].received.len(), PAYMENTS.into(), "seed {seed}");
+        assert_eq!(node.peers[PAYER].outcomes.len(), PAYMENTS.into(), "seed {seed}");
+        assert!(node.peers.iter().all(|peer| peer.notes.is_empty()), "seed {seed}");
+    }
+    assert!(!kinds_of_note.contains(&0), "successors got {kinds_of_note:?} notes of each kind");
+}
+
+also_with_lifted_limits!(
+    a_takeover_at_any_message_boundary_keeps_every_connection,
+    takeovers_at_random_moments_end_no_connection_and_lose_nothing,
+);

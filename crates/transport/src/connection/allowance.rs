@@ -1,0 +1,40 @@
+//! How much a peer may add to the log with input that changes no channel.
+//!
+//! Beyond it the session is offered to no successor for a while, which costs only that peer.
+
+use std::time::Instant;
+
+/// It fits a channel's every slot, offered at once.
+const MOST_BYTES: usize = 1 << 20;
+const BYTES_PER_SECOND: f64 = 16_384.0;
+/// An update that is signed pays for its note, and for the frame that it came in.
+const BYTES_PER_EFFECT: usize = 4 << 10;
+/// What any record of a session takes, and what its keys and features add.
+const PLACE_BYTES: usize = 40;
+const SAVED_BYTES: usize = 300;
+
+pub(super) struct Allowance {
+    bytes: usize,
+    earned_at: Instant,
+}
+
+impl Allowance {
+    pub fn new(now: Instant) -> Self {
+        Self { bytes: MOST_BYTES, earned_at: now }
+    }
+
+    /// For the time since the last call, and for so many `effects` on channels.
+    pub fn earn(&mut self, now: Instant, effects: usize) {
+        let waited = now - std::mem::replace(&mut self.earned_at, now);
+        let earned =
+            (waited.as_secs_f64() * BYTES_PER_SECOND) as usize + effects * BYTES_PER_EFFECT;
+        self.bytes = MOST_BYTES.min(self.bytes + earned);
+    }
+
+    /// For a record with so many `bytes` of the peer's making. `None` if too little is left.
+    pub fn spend(&mut self, bytes: usize, has_saved: bool) -> Option<()> {
+        let saved_bytes = if has_saved { SAVED_BYTES } else { 0 };
+        self.bytes = self.bytes.checked_sub(bytes + PLACE_BYTES + saved_bytes)?;
+        Some(())
+    }
+}

@@ -1,0 +1,317 @@
+//! A session whose every turn is logged: what it may send and acknowledge, and what it tells the log.
+//!
+//! Messages get their place in the stream only as their turn's record is made, and leave once that has
+//! committed. So no place gets two contents, whichever record is the last that a successor finds.
+
+use std::io;
+use std::time::Instant;
+
+use picket_log::{Gate, Held, Position};
+use picket_sabotage::sabotaged;
+
+use super::allowance::Allowance;
+use super::{Cipher, Connection, Ended, Phase};
+use crate::floating::{Advance, Bequest, Note, Piece, Place, Saved, Stream};
+use crate::noise::{Encryptor, Frame, KeyUses};
+use crate::outbox::Flushed;
+use crate::socket::{Offsets, unread_bytes};
+use crate::tunnel::Hold;
+
+/// Gossip, onion messages and pongs beyond this in one turn are logged only by their length. A takeover
+/// then ends the session if the peer has yet to receive them.
+const MOST_CHATTER_BYTES: usize = 2 << 10;
+/// While more output than this is logged, the log is told each second how much the peer has.
+const IDLE_OUTPUT_BYTES: usize = 4 << 10;
+
+pub struct Streaming {
+    encryptor: Encryptor,
+    hold: Hold,
+    /// The sequence number after the last byte that has a place.
+    placed_until: u32,
+    unplaced: Vec<Vec<u8>>,
+    /// They have their places, and wait for their record to be appended.
+    unlogged: Vec<u8>,
+    proof: Proof,
+    /// What the log has, while it offers the session to a successor.
+    offered: Option<Offered>,
+    /// Where its last record ends.
+    position: Position,
+    allowance: Allowance,
+    /// Whether a channel of its peer has changed in this turn.
+    pub has_effects: bool,
+}
+
+/// Whether the peer has confirmed that an inherited log is the latest. Output waits for that.
+#[derive(Clone, Copy)]
+enum Proof {
+    /// With the first byte that waits.
+    Awaited(u32),
+    /// Until the log has it too, a successor would not know that those bytes have left.
+    Heard,
+    Logged(Position),
+}
+
+struct Offered {
+    saved: Saved,
+    place: Place,
+    frame_bytes: usize,
+    output_bytes: usize,
+    notes: Vec<Note>,
+}
+
+/// What a turn tells the log of one session.
+pub enum Step {
+    Nothing,
+    Withdraw,
+    Advance(Advance),
+}
+
+impl Streaming {
+    fn new(encryptor: Encryptor, hold: Hold, placed_until: u32) -> Self {
+        Self {
+            encryptor,
+            hold,
+            placed_until,
+            unplaced: Vec::new(),
+            unlogged: Vec::new(),
+            proof: Proof::Logged(Position::default()),
+            offered: None,
+            position: Position::default(),
+            allowance: Allowance::new(Instant::now()),
+            has_effects: false,
+        }
+    }
+
+    pub(super) fn inherited(
+        encryptor: Encryptor,
+        hold: Hold,
+        (saved, stream): (&Saved, &Stream),
+    ) -> Self {
+        let Stream { place, frame, output, notes } = stream;
+        let offered = Offered {
+            saved: saved.clone(),
+            place: *place,
+            frame_bytes: frame.bytes.len(),
+            output_bytes: output.len(),
+            notes: notes.clone(),
+        };
+        let is_trusted = sabotaged("resume_untried");
+        let proof = if is_trusted { Proof::Heard } else { Proof::Awaited(stream.cleared_until()) };
+        Self { proof, offered: Some(offered), ..Self::new(encryptor, hold, place.offsets.sent) }
+    }
+
+    pub(super) fn push(&mut self, message: Vec<u8>) {
+        self.unplaced.push(message);
+    }
+
+    pub(super) fn is_on_trial(&self) -> bool {
+        matches!(self.proof, Proof::Awaited(_))
+    }
+
+    pub(super) fn pass_trial(&mut self) {
+        if self.is_on_trial() {
+            self.proof = Proof::Heard;
+        }
+    }
+
+    /// Why no output may leave, whatever it waits for itself.
+    pub(super) fn wait(&self, gate: &Gate) -> Option<Flushed> {
+        let Proof::Logged(position) = self.proof else { return Some(Flushed::Blocked) };
+        gate.release(Held::new(position, ())).err().map(|_| Flushed::Held(position))
+    }
+
+    /// Whether it has something for the next turn that no input or message of the worker's announces.
+    pub fn has_news(&self) -> bool {
+        !self.unplaced.is_empty() || matches!(self.proof, Proof::Heard)
+    }
+
+    /// Whether a turn with nothing else to do could offer it again, or free some of the log.
+    pub fn is_worth_review(&self) -> bool {
+        self.offered.as_ref().is_none_or(|it| it.output_bytes > IDLE_OUTPUT_BYTES)
+    }
+
+    pub fn is_offered(&self) -> bool {
+        self.offered.is_some()
+    }
+
+    /// What a checkpoint takes for it, roughly.
+    pub fn logged_bytes(&self) -> usize {
+        self.offered.as_ref().map_or(0, |it| it.frame_bytes + it.output_bytes + size_of(&it.notes))
+    }
+
+    /// Returns how many of the bytes are chatter.
+    fn place(&mut self) -> Result<usize, Ended> {
+        let mut chatter_bytes = 0;
+        for message in std::mem::take(&mut self.unplaced) {
+            self.encryptor.encrypt(&message, &mut self.unlogged)?;
+            chatter_bytes += if is_chatter(&message) { message.len() } else { 0 };
+        }
+        self.placed_until = self.placed_until.wrapping_add(self.unlogged.len() as u32);
+        Ok(chatter_bytes)
+    }
+}
+
+/// Pings, pongs, and all from gossip's types up.
+fn is_chatter(message: &[u8]) -> bool {
+    matches!(message, [0, 18 | 19, ..] | [1..=u8::MAX, ..])
+}
+
+fn size_of(notes: &[Note]) -> usize {
+    notes.iter().map(|note| note.len()).sum()
+}
+
+impl Connection {
+    pub fn streaming(&self) -> Option<&Streaming> {
+        if let Cipher::Stream(streaming, _) = &self.cipher { Some(streaming) } else { None }
+    }
+
+    pub fn streaming_mut(&mut self) -> Option<&mut Streaming> {
+        if let Cipher::Stream(streaming, _) = &mut self.cipher { Some(streaming) } else { None }
+    }
+
+    /// Whether it is behind the tunnel, and at a point from which its turns could be logged.
+    pub fn could_stream(&self) -> bool {
+        self.socket.inner().is_some() && self.is_quiet() && self.has_spoken_both_ways()
+    }
+
+    /// Has its turns logged from now on, unless the kernel may have acknowledged input that has not
+    /// been read. The present turn must then [advance](Self::advance) it.
+    pub fn begin_streaming(&mut self) -> io::Result<bool> {
+        let (offsets, Some(route)) = (self.socket.offsets(), &self.route) else { return Ok(false) };
+        // In this order, or input could be acknowledged in between.
+        let hold = route.hold(offsets, false);
+        if unread_bytes(self.socket.descriptor())? > 0 {
+            return Ok(false);
+        }
+        self.stir();
+        let Cipher::Session(sender, decryptor) =
+            std::mem::replace(&mut self.cipher, Cipher::Handshake(Box::default()))
+        else {
+            unreachable!("a quiet connection has a session")
+        };
+        let (encryptor, stirred) = sender.retire();
+        let streaming =
+            Streaming { position: stirred, ..Streaming::new(encryptor, hold, offsets.sent) };
+        self.cipher = Cipher::Stream(Box::new(streaming), decryptor);
+        Ok(true)
+    }
+
+    /// Gives the turn's messages their places, and says what its record must hold. With no `bequest`,
+    /// or one that takes more than `room` bytes, no successor may carry the session on.
+    pub fn advance(&mut self, bequest: Option<Bequest>, room: usize) -> Result<Step, Ended> {
+        let Some(streaming) = self.streaming_mut() else { return Ok(Step::Nothing) };
+        let chatter_bytes = streaming.place()?;
+        let was_offered = streaming.is_offered();
+        let bequest = bequest.filter(|_| self.phase == Phase::Live && self.kept);
+        let step = bequest.and_then(|bequest| self.offer(bequest, chatter_bytes, room));
+        let streaming = self.streaming_mut().expect("it was just seen");
+        streaming.has_effects = false;
+        Ok(step.unwrap_or_else(|| {
+            streaming.offered = None;
+            if was_offered { Step::Withdraw } else { Step::Nothing }
+        }))
+    }
+
+    fn offer(
+        &mut self,
+        Bequest { memo, notes }: Bequest,
+        chatter: usize,
+        room: usize,
+    ) -> Option<Step> {
+        let Cipher::Stream(streaming, decryptor) = &self.cipher else { return None };
+        let ((sending, sent), (receiving, received, frame)) =
+            (streaming.encryptor.state(), decryptor.state());
+        let saved = self.saved([sending, receiving], memo)?;
+        let place = self.place(streaming, [sent, received])?;
+        let old = streaming.offered.as_ref();
+        if old.is_some() && sabotaged("send_while_resting") {
+            return Some(Step::Nothing);
+        }
+
+        let is_same_frame =
+            |it: &&Offered| (it.saved.keys[1], it.place.uses[1]) == (receiving, received);
+        let kept_frame = old.filter(is_same_frame).map_or(0, |it| it.frame_bytes);
+        let new_frame = Frame { bytes: frame.bytes[kept_frame..].to_vec(), ..*frame };
+        let pieces = Piece::between(old.map_or(&[], |it| &it.notes), &notes);
+        let room = room.checked_sub(frame.bytes.len() + size_of(&notes))?;
+        let room = if chatter > MOST_CHATTER_BYTES && !streaming.is_on_trial() { 0 } else { room };
+        let (kept_output, output) = self.output_to_log(streaming, room)?;
+
+        let saved_anew = old.is_none_or(|it| it.saved != saved).then(|| Box::new(saved.clone()));
+        let is_same = |it: &Offered| it.place == place && it.output_bytes == kept_output;
+        if old.is_some_and(is_same) && saved_anew.is_none() && pieces.is_none() {
+            return Some(Step::Nothing);
+        }
+        let input_bytes = pieces.iter().flatten().map(Piece::new_bytes).sum::<usize>();
+        let cost = input_bytes + new_frame.bytes.len() + chatter.min(output.len());
+        let ended_notes = old.map_or(0, |it| it.notes.len().saturating_sub(notes.len()));
+        let (frame_bytes, output_bytes) = (frame.bytes.len(), kept_output + output.len());
+        let advance = Advance {
+            saved: saved_anew,
+            place,
+            frame: (kept_frame as u32, new_frame),
+            output: (kept_output as u32, output.to_vec().into()),
+            notes: pieces,
+        };
+
+        let streaming = self.streaming_mut()?;
+        streaming
+            .allowance
+            .earn(Instant::now(), if streaming.has_effects { 1 + ended_notes } else { 0 });
+        streaming.allowance.spend(cost, advance.saved.is_some())?;
+        streaming.offered = Some(Offered { saved, place, frame_bytes, output_bytes, notes });
+        Some(Step::Advance(advance))
+    }
+
+    fn place(&self, streaming: &Streaming, uses: [KeyUses; 2]) -> Option<Place> {
+        let offsets = Offsets { sent: streaming.placed_until, ..self.socket.offsets() };
+        let unproven_from =
+            if let Proof::Awaited(first) = streaming.proof { Some(first) } else { None };
+        Some(Place { offsets, uses, clock: self.route.as_ref()?.clock(), unproven_from })
+    }
+
+    /// How much of the logged output stays, and what is added, so that both fit the `room`.
+    fn output_to_log<'a>(
+        &self,
+        streaming: &'a Streaming,
+        room: usize,
+    ) -> Option<(usize, &'a [u8])> {
+        let (new, logged) = (&streaming.unlogged, streaming.offered.as_ref());
+        let kept = match logged.map_or(0, |it| it.output_bytes) {
+            0 => 0,
+            logged => {
+                let acknowledged = self.socket.first_unacknowledged().ok()?;
+                logged.min(streaming.placed_until.wrapping_sub(acknowledged) as usize - new.len())
+            }
+        };
+        let Some(room) = room.checked_sub(new.len()) else { return Some((0, &[])) };
+        Some((kept.min(room), new))
+    }
+
+    /// The turn's record, if it has one, ends at `position`. Its output and its ACK wait for that.
+    pub fn release(&mut self, position: Position) {
+        let Cipher::Stream(streaming, _) = &mut self.cipher else { return };
+        let position = streaming.position.max(position);
+        streaming.position = position;
+        streaming.hold.allow(position, self.socket.offsets().received);
+        if let Proof::Heard = streaming.proof {
+            streaming.proof = Proof::Logged(position);
+            self.unblock();
+        }
+        let Some(streaming) = self.streaming_mut().filter(|it| !it.unlogged.is_empty()) else {
+            return;
+        };
+        let sealed = Held::new(position, std::mem::take(&mut streaming.unlogged));
+        self.outbox.push_sealed(sealed);
+    }
+
+    /// Logs at once that no successor may carry it on.
+    pub(super) fn withdraw(&mut self) {
+        if let (Cipher::Stream(streaming, _), Some(route)) = (&mut self.cipher, &self.route)
+            && streaming.offered.take().is_some()
+        {
+            streaming.position = route.withdraw();
+            streaming.hold.allow(streaming.position, self.socket.offsets().received);
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! The part that sessions behind the tunnel have in each turn's record, from level 4.
+//!
+//! A turn [places](Endpoint::place) its messages, has the endpoint [advance](Endpoint::advance) its
+//! streams, appends that with its own record, and then [releases](Endpoint::release) them.
+
+use std::collections::HashSet;
+
+use bitcoin::secp256k1::PublicKey;
+use picket_log::Position;
+
+use super::Endpoint;
+use crate::ConnId;
+use crate::connection::{Phase, Step};
+use crate::floating::{Advances, Bequest};
+
+/// The log keeps at most this much of one session's output, notes and half a frame.
+const SESSION_BYTES: usize = 2 << 20;
+/// While all sessions together have more than the first, each gets the second.
+const ALL_BYTES: usize = 32 << 20;
+const SESSION_BYTES_IF_SHORT: usize = 16 << 10;
+
+#[derive(Default)]
+pub(super) struct Streams {
+    /// Whether sessions may become streams. An inherited one is a stream in any case.
+    is_on: bool,
+    /// Those with something for the next record, or that may become streams.
+    moved: HashSet<ConnId>,
+    /// Those of the present turn.
+    advanced: Vec<ConnId>,
+    /// What the log keeps for them. Those that have ended count until the next sweep.
+    logged_bytes: usize,
+}
+
+impl Streams {
+    pub fn has_work(&self) -> bool {
+        !self.moved.is_empty()
+    }
+}
+
+impl Endpoint {
+    /// Logs every turn of kept peers' sessions from now on, if they are behind the tunnel and may be
+    /// resumed, and says whether they are. It needs level 4.
+    pub fn log_streams(&mut self) -> bool {
+        self.streams.is_on =
+            self.floating.as_ref().is_some_and(|it| it.is_tunnelled() && it.resumes());
+        self.streams.is_on
+    }
+
+    /// Has the next turn look at `conn`, if it is a stream or could become one. Says whether it is
+    /// of that kind, and so never rests.
+    pub(super) fn may_advance(&mut self, conn: ConnId) -> bool {
+        let connection = &self.connections[conn];
+        let is_due = match connection.streaming() {
+            Some(streaming) => streaming.has_news(),
+            None if self.streams.is_on && connection.socket.inner().is_some() => {
+                connection.could_stream()
+            }
+            None => return false,
+        };
+        self.streams.moved.extend(is_due.then_some(conn));
+        true
+    }
+
+    /// Has the present turn log `conn`, if it is a stream. Says whether it is.
+    pub(super) fn must_advance(&mut self, conn: ConnId) -> bool {
+        let is_stream = self.connections[conn].streaming().is_some();
+        self.streams.moved.extend(is_stream.then_some(conn));
+        is_stream
+    }
+
+    pub(super) fn review_stream(&mut self, conn: ConnId) {
+        if self.connections[conn].streaming().is_some_and(|it| it.is_worth_review()) {
+            self.must_advance(conn);
+        }
+    }
+
+    pub(super) fn measure_streams(&mut self) {
+        let streams = self.connections.values().filter_map(|it| it.streaming());
+        self.streams.logged_bytes = streams.map(|it| it.logged_bytes()).sum();
+    }
+
+    /// Makes streams of the sessions that can be. Call it before a turn's messages are placed.
+    pub fn begin_streams(&mut self) {
+        self.streams.moved.retain(|&conn| {
+            self.connections.get_mut(conn).is_some_and(|connection| {
+                connection.streaming().is_some()
+                    || connection.could_stream() && connection.begin_streaming().unwrap_or(false)
+            })
+        });
+    }
+
+    /// Takes a message of the present turn if it is for a stream, and says whether it was. Others
+    /// are [sent](Self::send) once the turn's record has been appended.
+    pub fn place(&mut self, conn: ConnId, message: &mut Vec<u8>) -> bool {
+        let is_stream = self.connections.contains_key(conn) && self.must_advance(conn);
+        if is_stream && self.connections[conn].phase == Phase::Live {
+            self.connections[conn].push_message(std::mem::take(message));
+        }
+        is_stream
+    }
+
+    /// What the turn's record must hold for its streams. Call it when every event has been handled,
+    /// and the turn's connections have been [stirred](Self::stir).
+    ///
+    /// `bequest` says what a successor must be told of a peer, if one could carry its session on.
+    pub fn advance(&mut self, bequest: impl Fn(&PublicKey) -> Option<Bequest>) -> Advances {
+        let (mut steps, mut has_output) = (Vec::new(), false);
+        let share = ALL_BYTES / self.shared.workers.len();
+        for conn in Vec::from_iter(self.streams.moved.drain()) {
+            let Some(connection) = self.connections.get_mut(conn) else { continue };
+            let Some(before) = connection.streaming().map(|it| it.logged_bytes()) else { continue };
+            let is_short = self.streams.logged_bytes > share;
+            let room = if is_short { SESSION_BYTES_IF_SHORT } else { SESSION_BYTES };
+            let advance =
+                match connection.advance(connection.peer.as_ref().and_then(&bequest), room) {
+                    Ok(Step::Nothing) => None,
+                    Ok(Step::Withdraw) => Some(None),
+                    Ok(Step::Advance(advance)) => Some(Some(advance)),
+                    Err(why) => {
+                        self.end(conn, why);
+                        continue;
+                    }
+                };
+            let after = connection.streaming().map_or(0, |it| it.logged_bytes());
+            self.streams.logged_bytes = (self.streams.logged_bytes + after).saturating_sub(before);
+            has_output |= advance.is_some() && !connection.outbox.is_empty();
+            steps.extend(connection.route.as_ref().map(|route| route.id()).zip(advance));
+            self.streams.advanced.push(conn);
+        }
+        Advances::new(self.floating.as_ref(), steps, has_output)
+    }
+
+    /// The worker's latest record, which holds those advances, ends at `position`.
+    pub fn release(&mut self, position: Position) {
+        while let Some(conn) = self.streams.advanced.pop() {
+            let connection = &mut self.connections[conn];
+            connection.release(position);
+            if !connection.outbox.is_empty() {
+                self.plan_flush(conn);
+            }
+        }
+    }
+}

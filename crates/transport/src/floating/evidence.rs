@@ -1,0 +1,112 @@
+//! Whether an inherited [stream](super::streams) stands where the log says, and what its peer lacks.
+//!
+//! Logged bytes may go again at once, since each place gets the content that it had. New bytes would
+//! reuse a nonce if the log were old. They wait until the peer, in answer to this instance,
+//! acknowledges exactly the logged end and reports nothing beyond it.
+
+use std::ops::Range;
+
+use picket_sabotage::sabotaged;
+
+use super::trials::Verdict;
+use crate::tunnel::is_after;
+
+/// So much goes beyond the peer's last ACK. Our kernel has it all too, but waits a second to begin.
+const WINDOW_BYTES: usize = 64 << 10;
+
+/// What a peer's segment says of our stream.
+#[derive(Clone, Copy)]
+pub(super) struct Report {
+    pub acknowledged: u32,
+    /// The end of its furthest SACK block.
+    pub selected: Option<u32>,
+    /// Whether the peer sent it after it had heard from this instance.
+    pub is_fresh: bool,
+}
+
+pub(super) struct Evidence {
+    /// The logged output that the peer may lack, and the sequence number after it.
+    output: Vec<u8>,
+    end: u32,
+    /// How much of it the peer has acknowledged, and how much has gone in this round.
+    acknowledged: usize,
+    resent: usize,
+}
+
+impl Evidence {
+    pub fn new(output: Vec<u8>, end: u32) -> Self {
+        Self { output, end, acknowledged: 0, resent: 0 }
+    }
+
+    /// Returns the verdict, if this settles it.
+    pub fn handle_report(&mut self, report: Report) -> Option<Verdict> {
+        let Report { acknowledged, selected, is_fresh } = report;
+        if is_after(acknowledged, self.end) || selected.is_some_and(|end| is_after(end, self.end)) {
+            return Some(Verdict::Broken);
+        }
+        let lacking = self.end.wrapping_sub(acknowledged) as usize;
+        let Some(had) = self.output.len().checked_sub(lacking) else {
+            // Output that was not logged may still be on its way to the peer.
+            return is_fresh.then_some(Verdict::Broken);
+        };
+        self.acknowledged = self.acknowledged.max(had);
+        (lacking == 0 && (is_fresh || sabotaged("trust_old_acks"))).then_some(Verdict::Whole)
+    }
+
+    /// What has gone so far may be lost.
+    pub fn begin_round(&mut self) {
+        self.resent = 0;
+    }
+
+    /// The bytes to send now, and the sequence number of the first.
+    pub fn poll_output(&mut self) -> (u32, &[u8]) {
+        let Range { start, end } = self.resent.max(self.acknowledged)
+            ..self.output.len().min(self.acknowledged + WINDOW_BYTES);
+        self.resent = end;
+        (self.end.wrapping_sub((self.output.len() - start) as u32), &self.output[start..end])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn verdict(acknowledged: u32, selected: Option<u32>, is_fresh: bool) -> Option<Verdict> {
+        Evidence::new(vec![0; 10], 4).handle_report(Report { acknowledged, selected, is_fresh })
+    }
+
+    #[test]
+    fn only_a_fresh_ack_of_exactly_the_end_lets_new_bytes_go() {
+        assert_eq!(verdict(4, None, true), Some(Verdict::Whole));
+        assert_eq!(verdict(4, Some(4), true), Some(Verdict::Whole));
+        assert_eq!([verdict(4, None, false), verdict(u32::MAX - 5, None, true)], [None; 2]);
+    }
+
+    #[test]
+    fn a_peer_that_has_more_than_the_log_or_lacks_what_it_cannot_give_is_given_up() {
+        let broken =
+            [verdict(5, None, false), verdict(4, Some(9), true), verdict(2, Some(5), true)];
+        assert_eq!(broken, [Some(Verdict::Broken); 3]);
+        let early = [false, true].map(|is_fresh| verdict(u32::MAX - 6, None, is_fresh));
+        assert_eq!(early, [None, Some(Verdict::Broken)]);
+    }
+
+    #[test]
+    fn output_goes_a_window_at_a_time_and_again_from_the_last_ack() {
+        let mut evidence = Evidence::new(vec![0; 100_000], 100_000);
+        let mut poll = |ack: Option<u32>| {
+            match ack {
+                Some(acknowledged) => {
+                    evidence.handle_report(Report { acknowledged, selected: None, is_fresh: true });
+                }
+                None => evidence.begin_round(),
+            }
+            let (sequence, bytes) = evidence.poll_output();
+            (sequence, bytes.len())
+        };
+        let polled = [None, Some(1_000), Some(1_000), Some(90_000), None].map(&mut poll);
+        let expected =
+            [(0, 65_536), (65_536, 1_000), (66_536, 0), (90_000, 10_000), (90_000, 10_000)];
+        assert_eq!(polled, expected);
+    }
+}

@@ -1,0 +1,194 @@
+//! What the log holds of a session behind the tunnel, from level 4: enough to carry it on from any turn.
+//!
+//! The record of each turn says how far the turn has read, what of that is kept only in memory, and
+//! which bytes it sends. So whichever record is the last to commit, the session agrees with the
+//! channels. Output is logged as it goes on the wire, and so no successor makes any of it anew.
+
+use std::sync::Arc;
+
+use picket_sabotage::sabotaged;
+use serde::{Deserialize, Serialize};
+
+use super::repair::Clock;
+use super::routes::Saved;
+use crate::noise::{Frame, KeyUses};
+use crate::socket::Offsets;
+
+/// Something that a worker knows of a session, and that no other record has.
+pub type Note = Arc<[u8]>;
+
+/// Where both directions stand.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Place {
+    /// The ends of the logged output and input.
+    pub offsets: Offsets,
+    /// Of each of [`Saved::keys`].
+    pub uses: [KeyUses; 2],
+    pub clock: Clock,
+    /// Output from here on was logged by a successor whose peer had yet to confirm the log. On an old
+    /// log its places are taken, so it leaves only once a later record has cleared this.
+    pub unproven_from: Option<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Stream {
+    pub place: Place,
+    /// The input since the last whole message.
+    pub frame: Frame,
+    /// The end of the output, which the peer may lack.
+    #[serde(with = "serde_bytes")]
+    pub output: Vec<u8>,
+    pub notes: Vec<Note>,
+}
+
+/// One turn's change to a [`Stream`].
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Advance {
+    /// If it has changed, or the session was not offered.
+    pub saved: Option<Box<Saved>>,
+    pub place: Place,
+    /// How much of the logged frame comes before these bytes.
+    pub frame: (u32, Frame),
+    /// How much of the end of the logged output comes before these.
+    pub output: (u32, serde_bytes::ByteBuf),
+    /// All notes, if any has changed.
+    pub notes: Option<Vec<Piece>>,
+}
+
+/// Stored by variant position: add new variants only at the end.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Piece {
+    /// So many of the logged notes, from this index on.
+    Old {
+        from: u32,
+        count: u32,
+    },
+    New(#[serde(with = "serde_bytes")] Vec<u8>),
+}
+
+impl Piece {
+    /// What makes `new` of `old`, unless they are the same. Notes that stay mostly keep their order.
+    pub fn between(old: &[Note], new: &[Note]) -> Option<Vec<Self>> {
+        let (mut pieces, mut next) = (Vec::new(), 0);
+        if old == new {
+            return None;
+        }
+        for note in new {
+            let Some(index) = (next..old.len()).chain(0..next).find(|&at| old[at] == *note) else {
+                pieces.push(Self::New(note.to_vec()));
+                continue;
+            };
+            match pieces.last_mut() {
+                Some(Self::Old { count, .. }) if index == next => *count += 1,
+                _ => pieces.push(Self::Old { from: index as u32, count: 1 }),
+            }
+            next = index + 1;
+        }
+        Some(pieces)
+    }
+
+    pub fn new_bytes(&self) -> usize {
+        if let Self::New(note) = self { note.len() } else { 0 }
+    }
+}
+
+impl Stream {
+    pub(super) fn at(place: Place) -> Self {
+        Self { place, frame: Frame::default(), output: Vec::new(), notes: Vec::new() }
+    }
+
+    pub(super) fn advance(&mut self, Advance { place, frame, output, notes, .. }: Advance) {
+        self.place = place;
+        self.frame.bytes.truncate(frame.0 as usize);
+        self.frame.bytes.extend(frame.1.bytes);
+        self.frame.body_bytes = frame.1.body_bytes;
+        self.output.drain(..self.output.len().saturating_sub(output.0 as usize));
+        self.output.extend_from_slice(&output.1);
+        // A burst must not keep its memory.
+        self.output.shrink_to(2 * self.output.len());
+        self.frame.bytes.shrink_to(2 * self.frame.bytes.len());
+        let Some(pieces) = notes else { return };
+        let old = std::mem::take(&mut self.notes);
+        for piece in pieces {
+            match piece {
+                Piece::Old { from, count } => {
+                    self.notes.extend(old.iter().skip(from as usize).take(count as usize).cloned());
+                }
+                Piece::New(note) => self.notes.push(note.into()),
+            }
+        }
+    }
+
+    pub(super) fn take_over(&mut self) {
+        let place = &mut self.place;
+        place.clock = place.clock.for_successor();
+        if sabotaged("launder_unproven_output") {
+            place.unproven_from = None;
+        }
+        place.unproven_from.get_or_insert(place.offsets.sent);
+    }
+
+    /// The first byte that no instance has sent, as far as the log knows.
+    pub fn cleared_until(&self) -> u32 {
+        self.place.unproven_from.unwrap_or(self.place.offsets.sent)
+    }
+
+    /// The output before that, which may go again at once, and the output from there on. `None` if
+    /// the log lacks some of the latter.
+    pub fn split_output(&self) -> Option<(&[u8], &[u8])> {
+        let unproven = self.place.offsets.sent.wrapping_sub(self.cleared_until());
+        Some(self.output.split_at(self.output.len().checked_sub(unproven as usize)?))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::seq::SliceRandom;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    fn place(sent: u32, unproven_from: Option<u32>) -> Place {
+        let (offsets, uses) = (Offsets { sent, received: 0 }, Default::default());
+        Place { offsets, uses, clock: Clock::default(), unproven_from }
+    }
+
+    fn advance(place: Place, kept: u32, output: &[u8], notes: Option<Vec<Piece>>) -> Advance {
+        let (frame, output) = (Default::default(), (kept, output.to_vec().into()));
+        Advance { saved: None, place, frame, output, notes }
+    }
+
+    #[test]
+    fn any_list_of_notes_follows_from_any_other_and_none_is_logged_twice() {
+        let (rng, mut stream) =
+            (&mut rand_chacha::ChaCha20Rng::seed_from_u64(1), Stream::at(place(0, None)));
+        for _ in 0..2_000 {
+            let mut notes =
+                Vec::from_iter(stream.notes.iter().filter(|_| rng.random_bool(0.8)).cloned());
+            for _ in 0..rng.random_range(0..4) {
+                notes.insert(rng.random_range(0..=notes.len()), [rng.random_range(0..40)].into());
+            }
+            if rng.random_bool(0.1) {
+                notes.shuffle(rng);
+            }
+            let pieces = Piece::between(&stream.notes, &notes);
+            let unknown = notes.iter().filter(|note| !stream.notes.contains(note)).count();
+            assert_eq!(pieces.iter().flatten().map(Piece::new_bytes).sum::<usize>(), unknown);
+            stream.advance(advance(place(0, None), 0, &[], pieces));
+            assert_eq!(stream.notes, notes);
+        }
+    }
+
+    #[test]
+    fn what_an_unproven_successor_logs_stays_unproven_through_later_takeovers() {
+        let mut stream = Stream::at(place(0, None));
+        stream.advance(advance(place(4, None), 0, b"sent", None));
+        stream.take_over();
+        assert_eq!(stream.split_output(), Some((&b"sent"[..], &b""[..])));
+        stream.advance(advance(place(7, Some(4)), 2, b"new", None));
+        stream.take_over();
+        assert_eq!(stream.split_output(), Some((&b"nt"[..], &b"new"[..])));
+        stream.advance(advance(place(9, Some(4)), 0, b"", None));
+        assert_eq!(stream.split_output(), None);
+    }
+}

@@ -1,0 +1,92 @@
+//! The [holds](super::holds) as the workers and the tunnel's thread share them.
+
+use std::io;
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Arc;
+
+use nix::sys::eventfd::{EfdFlags, EventFd};
+use picket_log::priority::Mutex;
+use picket_log::{Gate, Position, Subscription};
+
+use super::holds::{Holds, Key, Start};
+
+/// Workers take this lock, and not the tunnel's.
+pub(super) struct Holding {
+    holds: Mutex<Holds>,
+    gate: Gate,
+    subscription: Subscription,
+    /// Rung by a commit for which an ACK waits.
+    bell: Arc<EventFd>,
+}
+
+/// A connection's ACKs are held for as long as this lasts, and until its last record has committed.
+pub struct Hold {
+    holding: Arc<Holding>,
+    name: (Key, u64),
+    position: Position,
+}
+
+impl Holding {
+    pub fn new(gate: Gate) -> io::Result<Arc<Self>> {
+        let flags = EfdFlags::EFD_NONBLOCK | EfdFlags::EFD_CLOEXEC;
+        let bell = Arc::new(EventFd::from_flags(flags)?);
+        let rung = bell.clone();
+        let subscription = gate.subscribe(Arc::new(move || _ = rung.write(1)));
+        Ok(Arc::new(Self { holds: Mutex::default(), gate, subscription, bell }))
+    }
+
+    pub fn hold(self: &Arc<Self>, ours: SocketAddrV4, theirs: SocketAddrV4, start: Start) -> Hold {
+        let key = (*ours.ip(), (ours.port(), theirs));
+        let name = (key, self.holds.lock().begin(key, start));
+        Hold { holding: self.clone(), name, position: Position::default() }
+    }
+
+    /// Readable when there may be [ACKs to send](Self::poll_acks).
+    pub fn bell(&self) -> BorrowedFd<'_> {
+        self.bell.as_fd()
+    }
+
+    /// As [`Holds::handle_output`].
+    pub fn handle_output(&self, packet: &mut [u8]) -> bool {
+        let (leaves, next) = self.holds.lock().handle_output(packet, self.gate.committed());
+        self.ring_at(next);
+        leaves
+    }
+
+    /// As [`Holds::handle_input`].
+    pub fn handle_input(&self, inner: Ipv4Addr, packet: &mut [u8]) {
+        self.holds.lock().handle_input(inner, packet);
+    }
+
+    /// As [`Holds::poll_acks`].
+    pub fn poll_acks(&self) -> Vec<Vec<u8>> {
+        if self.bell.read().is_err() {
+            return Vec::new();
+        }
+        let (acks, next) = self.holds.lock().poll_acks(self.gate.committed());
+        self.ring_at(next);
+        acks
+    }
+
+    fn ring_at(&self, position: Option<Position>) {
+        position.into_iter().for_each(|position| self.subscription.wake_at(position));
+    }
+}
+
+impl Hold {
+    /// Once `position` has committed, the input before `received` may be acknowledged.
+    pub fn allow(&mut self, position: Position, received: u32) {
+        self.position = position;
+        let Holding { holds, gate, .. } = &*self.holding;
+        let next = holds.lock().allow(self.name, (position, received), gate.committed());
+        self.holding.ring_at(next);
+    }
+}
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        let next = self.holding.holds.lock().end(self.name, self.position);
+        self.holding.ring_at(next);
+    }
+}

@@ -1,0 +1,374 @@
+//! Sessions behind the tunnel whose every turn is logged. A peer of the fixture panics at a frame with
+//! a wrong nonce, and is behind a stateful firewall.
+
+use std::io::{ErrorKind, Write};
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::os::fd::AsRawFd;
+use std::sync::Arc;
+use std::thread::sleep;
+use std::time::Duration;
+
+use bitcoin::secp256k1::SecretKey;
+use nix::sched::{CloneFlags, unshare};
+use picket_entry::{Layout, Request};
+use picket_log::{Epoch, Gate, HolderId, Position};
+use picket_testbed::isolated;
+use picket_transport::floating::{Carrier, FloatingAddress, Inherited, Note, Succession};
+use picket_transport::tunnel::{Access, Key, Relay, RelayOptions, Tunnel, inner_addresses};
+use picket_transport::{ConnId, Event, Limits, Options};
+
+use crate::filter::nft;
+use crate::fixture::*;
+use crate::hosts::*;
+
+const SECRET: [u8; 32] = [7; 32];
+const RELAY: SocketAddrV4 = SocketAddrV4::new(ADDRESS, 9742);
+const PING: [u8; 6] = [0, 18, 0, 1, 0, 0];
+const PONG: [u8; 5] = [0, 19, 0, 1, 0];
+const ALL: Position = Position(u64::MAX - 1);
+
+/// A message of a channel's kind, which is logged however large it is.
+fn update(size: usize, fill: u8) -> Vec<u8> {
+    [&[0, 201][..], &vec![fill; size]].concat()
+}
+
+/// Runs `start` on a new host of the network, whose threads stay there.
+fn on_new_host<T: Send>(number: u8, start: impl FnOnce() -> T + Send) -> T {
+    let outside = nix::unistd::gettid();
+    let enter = || {
+        unshare(CloneFlags::CLONE_NEWNET).unwrap();
+        make_interface(number, outside);
+        ip("link set lo up");
+        start()
+    };
+    let started = std::thread::scope(|scope| scope.spawn(enter).join().unwrap());
+    plug_in(number);
+    started
+}
+
+/// One relay, on a host of its own, and the instances in turn.
+struct Cluster {
+    relay: Relay,
+    log: MemoryLog,
+    node: Node,
+    number: u8,
+    logs_streams: bool,
+}
+
+impl Cluster {
+    /// With one peer, whose session is offered.
+    fn start(logs_streams: bool) -> (Self, Peer, ConnId) {
+        make_network();
+        let options = RelayOptions {
+            secret: SECRET,
+            host: 0,
+            hosts: Box::new(|| [1, 2, 3].map(|number| Ipv4Addr::new(192, 0, 2, number).into())),
+            listen: RELAY,
+            outer: ADDRESS,
+            ports: vec![9735],
+            routed: Some(SocketAddrV4::new(ADDRESS, 9735)),
+            cut_off_after: PATIENCE,
+            filter: None,
+        };
+        let relay = on_new_host(ADDRESS.octets()[3], || Relay::start(options).unwrap());
+        let log = MemoryLog::default();
+        let mut node = start_instance(&relay, 1, &log, logs_streams);
+        node.keeper.commit(Position(2));
+        wait_until("the relay asks for the address", || relay.request() != Request::Withdraw);
+        wait_until("the node listens", || node.floating.as_ref().unwrap().is_claimed());
+        let (peer, conn) = node.connect_kept();
+        wait_until("it is offered", || log.replay().offered().count() == 1);
+        (Self { relay, log, node, number: 1, logs_streams }, peer, conn)
+    }
+
+    /// Once the worker has dealt with all that it has read or been given.
+    fn commit(&mut self, peer: &Peer) -> MemoryLog {
+        self.node.on(&peer.id, |_| ());
+        self.node.on(&peer.id, |_| ());
+        let committed = self.log.so_far();
+        self.node.keeper.commit(committed.tail());
+        committed
+    }
+
+    fn lose_host(&self) {
+        unplug(self.number);
+    }
+
+    /// The next host takes over from `log`, and each of its records commits at once.
+    fn succeed(&mut self, log: MemoryLog, peer: &Peer) -> (ConnId, Vec<Note>) {
+        self.number += 1;
+        self.log = log;
+        self.node = start_instance(&self.relay, self.number, &self.log, self.logs_streams);
+        self.node.keeper.commit(ALL);
+        match self.node.next() {
+            Event::Resumed { conn, peer: id, notes, .. } if id == peer.id => (conn, notes),
+            other => panic!("expected a resumed session, got {other:?}"),
+        }
+    }
+
+    fn expect_counted(&self, resumed: u64, reset: u64) {
+        let counted = || self.node.floating.as_ref().unwrap().inherited();
+        wait_until("the sessions are counted", || counted() == Inherited { resumed, reset });
+    }
+
+    fn talk(&self, peer: &mut Peer, conn: ConnId) {
+        peer.send(&NOTE).unwrap();
+        self.node.expect_note(peer, conn);
+        self.node.send(peer, conn, 0, &NOTE);
+        assert_eq!(peer.receive().unwrap(), NOTE);
+    }
+}
+
+/// Each host holds the epoch of its number.
+fn start_instance(relay: &Relay, number: u8, log: &MemoryLog, logs_streams: bool) -> Node {
+    let layout = Layout::Routed { is_translated: false };
+    on_new_host(number, || {
+        let ((gate, keeper), lease, holder) = (Gate::detached(), 5 * QUIET, HolderId::random());
+        let entry = picket_entry::Options { layout, own: 0, lease, lost_after: PATIENCE };
+        let tunnel = Tunnel::start(Ipv4Addr::new(192, 0, 2, number).into(), 9735, entry).unwrap();
+        let key = Key::new(holder, &SECRET, &relay.grant(holder, usize::from(number) - 1));
+        tunnel.set_access(0, Some(Access { relay: RELAY.into(), outer: ADDRESS, key }));
+        tunnel.open(Epoch(number.into()), gate.clone()).unwrap();
+        let succession = Succession {
+            epoch: Epoch(number.into()),
+            routes: log.replay(),
+            is_in_doubt: false,
+            follows_stall: false,
+            carrier: Some(Carrier { tunnel: Arc::new(tunnel), dial_ports: 9750..=9765, lease }),
+        };
+        let floating = FloatingAddress::behind_tunnel(&inner_addresses(layout), true).unwrap();
+        let floating = floating.claim(gate, succession, log.clone()).unwrap();
+        let options = Options {
+            node_secret: SecretKey::from_slice(&[7; 32]).unwrap(),
+            listen: (Ipv4Addr::new(192, 0, 2, number), 9735).into(),
+            ..options(2, Limits::default())
+        };
+        let mut node =
+            Node::logging(options, 2, keeper, Some(floating), logs_streams.then(|| log.clone()));
+        node.address = (ADDRESS, 9735).into();
+        node
+    })
+}
+
+/// What the peer's kernel still holds for want of an ACK.
+fn unacknowledged(peer: &Peer) -> usize {
+    nix::ioctl_read_bad!(ask, libc::TIOCOUTQ, libc::c_int);
+    let mut bytes = 0;
+    // SAFETY: the descriptor is open, and the kernel writes one `int`.
+    unsafe { ask(peer.stream.as_raw_fd(), &mut bytes) }.unwrap();
+    bytes as usize
+}
+
+fn wait_for_acks(peer: &Peer) {
+    wait_until("all is acknowledged", || unacknowledged(peer) == 0);
+}
+
+/// Drops the packets from the node that match `filter`, or those to it, until [`mend`].
+fn cut(hook: &str, filter: &str) {
+    let chain = format!("type filter hook {hook} priority -1; {filter} drop;");
+    nft(&format!("table ip cut {{ chain {hook} {{ {chain} }}; }}"));
+}
+
+fn mend() {
+    nft("delete table ip cut");
+}
+
+const FROM_NODE: &str = "tcp sport 9735";
+
+/// With not one byte before it.
+fn expect_reset(peer: &Peer) {
+    assert_eq!(peer.stream.peek(&mut [0]).unwrap_err().kind(), ErrorKind::ConnectionReset);
+}
+
+#[test]
+fn neither_an_ack_nor_an_answer_leaves_until_its_turn_has_committed() {
+    isolated(|| {
+        let (mut cluster, mut peer, conn) = Cluster::start(true);
+        cluster.commit(&peer);
+        wait_for_acks(&peer);
+        let frames = [peer.frame(&PING), peer.frame(&NOTE)].concat();
+        peer.stream.write_all(&frames).unwrap();
+        cluster.node.expect_note(&peer, conn);
+        expect_silence(&peer.stream);
+        assert_eq!(unacknowledged(&peer), frames.len());
+        cluster.commit(&peer);
+        assert_eq!(peer.receive().unwrap(), PONG);
+        wait_for_acks(&peer);
+    });
+}
+
+/// The peer cannot send again, so the relay's copy is all that the successor gets.
+fn takes_input_from_the_relay(logs_streams: bool) {
+    isolated(|| {
+        let (mut cluster, mut peer, _) = Cluster::start(logs_streams);
+        let committed = cluster.commit(&peer);
+        cluster.lose_host();
+        nft("table ip cut { chain out { type filter hook output priority -1; \
+             tcp flags & psh == psh limit rate 1/hour burst 1 packets accept; tcp flags & psh == psh drop; }; }");
+        peer.send(&NOTE).unwrap();
+        let (conn, _) = cluster.succeed(committed, &peer);
+        cluster.node.expect_note(&peer, conn);
+        mend();
+        cluster.talk(&mut peer, conn);
+        cluster.expect_counted(1, 0);
+    });
+}
+
+#[test]
+fn a_relay_gives_a_successor_what_came_during_the_takeover() {
+    takes_input_from_the_relay(true);
+}
+
+#[test]
+fn so_it_does_for_a_session_at_rest() {
+    takes_input_from_the_relay(false);
+}
+
+#[test]
+fn input_that_was_read_and_never_committed_comes_again() {
+    isolated(|| {
+        let (mut cluster, mut peer, conn) = Cluster::start(true);
+        let committed = cluster.commit(&peer);
+        peer.send(&NOTE).unwrap();
+        cluster.node.expect_note(&peer, conn);
+        cluster.node.send(&peer, conn, 0, b"an answer that must not have left");
+        sleep(QUIET);
+        cluster.lose_host();
+        let (conn, _) = cluster.succeed(committed, &peer);
+        cluster.node.expect_note(&peer, conn);
+        cluster.talk(&mut peer, conn);
+        cluster.expect_counted(1, 0);
+    });
+}
+
+fn sends_output_that_committed_and_never_arrived(sizes: &[usize]) {
+    isolated(|| {
+        let (mut cluster, mut peer, conn) = Cluster::start(true);
+        cut("input", FROM_NODE);
+        sizes.iter().for_each(|&size| cluster.node.send(&peer, conn, 0, &update(size, 1)));
+        let committed = cluster.commit(&peer);
+        cluster.lose_host();
+        mend();
+        let (conn, _) = cluster.succeed(committed, &peer);
+        cluster.node.send(&peer, conn, 0, &NOTE);
+        sizes.iter().for_each(|&size| assert_eq!(peer.receive().unwrap(), update(size, 1)));
+        assert_eq!(peer.receive().unwrap(), NOTE);
+        cluster.expect_counted(1, 0);
+    });
+}
+
+#[test]
+fn a_successor_sends_a_message_that_committed_and_never_arrived() {
+    sends_output_that_committed_and_never_arrived(&[9]);
+}
+
+#[test]
+fn so_it_does_with_several_windows_of_them() {
+    sends_output_that_committed_and_never_arrived(&[60_000; 3]);
+}
+
+#[test]
+fn half_a_frame_is_acknowledged_and_passed_on_with_the_notes_through_a_checkpoint() {
+    isolated(|| {
+        let (mut cluster, mut peer, conn) = Cluster::start(true);
+        cluster.node.keeper.commit(ALL);
+        // Keys change after 500 messages.
+        (0..510).for_each(|_| cluster.talk(&mut peer, conn));
+        let (message, mark) = (update(60_000, 2), cluster.log.tail());
+        let frame = peer.frame(&message);
+        let notes = Vec::from_iter([&b"first"[..], b"second", b"third"].map(Note::from));
+        for (part, notes) in [(&frame[..7], &notes[..2]), (&frame[7..40_000], &notes[1..])] {
+            *cluster.node.notes.lock() = Some(notes.to_vec());
+            peer.stream.write_all(part).unwrap();
+            wait_for_acks(&peer);
+            cluster.node.floating.as_ref().unwrap().append_image();
+        }
+        peer.stream.write_all(&frame[40_000..50_000]).unwrap();
+        wait_for_acks(&peer);
+        cluster.lose_host();
+        let (conn, passed_on) =
+            cluster.succeed(cluster.log.between(mark, cluster.log.tail()), &peer);
+        assert_eq!(passed_on, notes[1..]);
+        peer.stream.write_all(&frame[50_000..]).unwrap();
+        assert_eq!(cluster.node.next(), Event::Message { conn, peer: peer.id, bytes: message });
+        cluster.talk(&mut peer, conn);
+        assert_eq!(dropped_by_firewall(), 0);
+    });
+}
+
+/// Its first successor is never heard, and logs output that it cannot send.
+fn twice_from(cluster: &mut Cluster, log: MemoryLog, peer: &Peer) -> ConnId {
+    cluster.lose_host();
+    cut("input", FROM_NODE);
+    let (conn, _) = cluster.succeed(log, peer);
+    cluster.node.send(peer, conn, 0, &update(4, 3));
+    let committed = cluster.commit(peer);
+    cluster.lose_host();
+    mend();
+    cluster.succeed(committed, peer).0
+}
+
+#[test]
+fn what_a_successor_could_not_send_yet_is_sent_by_the_next() {
+    isolated(|| {
+        let (mut cluster, mut peer, _) = Cluster::start(true);
+        let committed = cluster.commit(&peer);
+        let conn = twice_from(&mut cluster, committed, &peer);
+        assert_eq!(peer.receive().unwrap(), update(4, 3));
+        cluster.talk(&mut peer, conn);
+    });
+}
+
+#[test]
+fn an_old_log_sends_nothing_new_even_through_a_second_takeover() {
+    isolated(|| {
+        let (mut cluster, mut peer, conn) = Cluster::start(true);
+        let old = cluster.commit(&peer);
+        // It is shorter than what the old log's successor makes, so the peer would take the rest.
+        cluster.node.send(&peer, conn, 0, &NOTE);
+        cluster.commit(&peer);
+        assert_eq!(peer.receive().unwrap(), NOTE);
+        let conn = twice_from(&mut cluster, old, &peer);
+        expect_reset(&peer);
+        cluster.node.expect_disconnected(&peer, conn, true);
+        cluster.expect_counted(0, 1);
+    });
+}
+
+#[test]
+fn a_session_is_withdrawn_while_its_worker_says_so_and_its_input_is_still_acknowledged() {
+    isolated(|| {
+        let (mut cluster, mut peer, conn) = Cluster::start(true);
+        cluster.node.keeper.commit(ALL);
+        for (notes, offered) in [(None, 0), (Some(Vec::new()), 1)] {
+            *cluster.node.notes.lock() = notes;
+            (0..2).for_each(|_| cluster.talk(&mut peer, conn));
+            wait_for_acks(&peer);
+            assert_eq!(cluster.log.replay().offered().count(), offered);
+        }
+        cluster.lose_host();
+        let (conn, _) = cluster.succeed(cluster.log.so_far(), &peer);
+        cluster.talk(&mut peer, conn);
+    });
+}
+
+#[test]
+fn neither_junk_from_a_peer_nor_gossip_to_it_fills_the_log() {
+    isolated(|| {
+        let (mut cluster, mut peer, conn) = Cluster::start(true);
+        cluster.node.keeper.commit(ALL);
+        let started = std::time::Instant::now();
+        for _ in 0..60 {
+            let frame = peer.frame(&update(60_000, 4));
+            for part in [&frame[..59_000], &frame[59_000..]] {
+                peer.stream.write_all(part).unwrap();
+                wait_for_acks(&peer);
+            }
+            assert!(matches!(cluster.node.next(), Event::Message { .. }));
+            cluster.node.send(&peer, conn, 0, &[1; 60_000]);
+            assert_eq!(peer.receive().unwrap().len(), 60_000);
+        }
+        let earned = started.elapsed() + Duration::from_secs(2);
+        assert!(cluster.log.bytes() < (1 << 20) + 16_384 * earned.as_secs() as usize);
+    });
+}
