@@ -8,7 +8,7 @@ use picket_log::Pass;
 use socket2::{Domain, Protocol, Socket, Type};
 
 use super::routes::Route;
-use crate::backoff::{TIME_TO_LIVE, WINDOW, too_large, unreachable};
+use crate::backoff::{WINDOW, too_large, unreachable};
 use crate::socket::Offsets;
 
 /// Room for a burst of ACKs while the next hop's hardware address is being resolved.
@@ -20,6 +20,8 @@ const BEHIND_BYTES: u32 = 4 << 10;
 pub struct Packets {
     addresses: Vec<Ipv4Addr>,
     ip: Socket,
+    /// The host's own, which the kernel's packets have.
+    time_to_live: u8,
 }
 
 impl Packets {
@@ -28,7 +30,7 @@ impl Packets {
         // and not the one in the packet, and all inner addresses lead to the one tunnel.
         let ip = raw_socket(addresses[0], libc::IPPROTO_RAW.into())?;
         ip.set_send_buffer_size(SEND_BUFFER_BYTES)?;
-        Ok(Self { addresses: addresses.to_vec(), ip })
+        Ok(Self { addresses: addresses.to_vec(), time_to_live: ip.ttl_v4()? as u8, ip })
     }
 
     pub fn addresses(&self) -> &[Ipv4Addr] {
@@ -124,7 +126,7 @@ impl Packets {
         let ip = PacketBuilder::ipv4(
             self.local(route).octets(),
             route.remote.ip().octets(),
-            TIME_TO_LIVE,
+            self.time_to_live,
         );
         ip.tcp(route.local_port, route.remote.port(), sequence, WINDOW)
     }
