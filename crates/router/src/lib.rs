@@ -33,7 +33,7 @@ mod stored;
 mod trust;
 mod uptime;
 
-pub use admission::{Intercepted, Interceptor, Losses, PeerLimits, PeerRules, Ruling};
+pub use admission::{Delays, Intercepted, Interceptor, Losses, PeerLimits, PeerRules, Ruling};
 pub use ceiling::{Ceiling, Funds, NoRoom};
 pub use directory::{Directory, ShardId};
 pub use features::features;

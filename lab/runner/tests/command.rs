@@ -65,6 +65,22 @@ fn a_takeover_is_measured_and_plotted() {
 }
 
 #[test]
+fn the_nodes_log_and_metrics_say_where_its_time_went() {
+    let cramped = SMALL.replace("silence_timeout_s", "max_htlcs = 1\nsilence_timeout_s");
+    let cramped = cramped.replace("seed = 2", "seed = 2\nfloating_address = true");
+    let (_, report, page) =
+        run(&format!("{cramped}[[faults]]\nat_s = 2\ntarget = 'active'\naction = 'handover'"));
+    let mut phases = report["faults"][0]["phases"].as_array().unwrap().iter();
+    let resumed = phases.find(|it| it["name"] == "session resumed").expect("it is logged");
+    assert!(
+        resumed["p50_s"].as_f64() > Some(0.0)
+            && resumed["p50_s"].as_f64() <= resumed["last_s"].as_f64()
+    );
+    assert!(report["run"]["time_spent"]["held_up"]["slots"]["seconds"].as_f64() > Some(0.0));
+    assert!(page.contains("The limit `slots` held up"));
+}
+
+#[test]
 fn round_trips_on_packets_show_in_waits_and_not_in_the_time_through_the_node() {
     let far = SMALL.replace("rtt_ms = 40", "rtt_ms = 400").replace("rtt_ms = 2", "rtt_ms = 300");
     let far = far.replace("seed = 2", "seed = 2\nfloating_address = true");

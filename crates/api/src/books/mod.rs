@@ -13,13 +13,13 @@ use std::sync::Arc;
 
 use picket_chain::{Purse, Worth};
 use picket_history::{Action, Answer, Books, Entry, Failed, WriteOff};
-use picket_router::{Directory, HtlcEvent, HtlcStep, Limit, Losses};
+use picket_router::{Delays, Directory, HtlcEvent, HtlcStep, Limit, Losses};
 use tokio::sync::broadcast;
 
 pub use self::page::TransactionPage;
 pub(crate) use self::service::Bookkeeper;
 use crate::Failure;
-use crate::proto::picket::Refusals;
+use crate::proto::picket::{HeldUp, Refusals};
 
 /// The active instance's records. As with [`Node`](crate::Node), answers have been committed.
 pub trait Accounts: Send + Sync {
@@ -97,6 +97,13 @@ impl Observed {
             reason,
             limit: self.event.limit,
         })
+    }
+}
+
+impl HeldUp {
+    /// Names what `limit` has held up.
+    pub fn new(limit: Limit, Delays { forwards, waited }: Delays) -> Self {
+        Self { limit: names::name(limit), forwards, waited_us: waited.as_micros() as u64 }
     }
 }
 

@@ -230,4 +230,13 @@ fn add_activity(m: &mut Metrics, activity: &Activity) {
     }
     m.0.register("forwards_refused", "Forwards that a limit refused", forwards);
     m.0.register("refused_fees_msat", "The fees that those offered", fees);
+    let (forwards, seconds) =
+        (Family::<_, Counter>::default(), Family::<_, Counter<f64>>::default());
+    for held_up in &activity.held_up {
+        let limit = [("limit", held_up.limit.clone())];
+        forwards.get_or_create(&limit).inc_by(held_up.forwards);
+        seconds.get_or_create(&limit).inc_by(held_up.waited_us as f64 / 1e6);
+    }
+    m.0.register("forwards_held_up", "Forwards that went on after a limit held them up", forwards);
+    m.0.register("held_up_seconds", "Time that those waited", seconds);
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use bitcoin::Txid;
 use picket_api::model::Stage;
-use picket_api::proto::picket::{Activity, Refusals};
+use picket_api::proto::picket::{Activity, HeldUp, Refusals};
 use picket_channel::{ChannelKey, Msat};
 use picket_onchain::Standing;
 use picket_router::{Losses, NoRoom, Shard, own};
@@ -40,6 +40,7 @@ pub async fn measure(instance: &Instance, active: &Active) -> Activity {
     }
 
     activity.refusals = refusals(active).await;
+    activity.held_up = held_up(active).await;
     let unknown = active.workers.ask(own::HOME, |shard| shard.unknown_outcomes().len()).await;
 
     let inherited = active.floating.as_ref().map(Floating::inherited).unwrap_or_default();
@@ -154,6 +155,15 @@ async fn refusals(active: &Active) -> Vec<Refusals> {
     );
     all.sort_by_key(|it| Reverse((it.fee_msat, it.forwards)));
     all
+}
+
+async fn held_up(active: &Active) -> Vec<HeldUp> {
+    let mut totals = BTreeMap::<_, picket_router::Delays>::new();
+    let each = active.workers.ask_each(|shard| Vec::from_iter(shard.delays())).await;
+    for (limit, delays) in each.concat() {
+        totals.entry(limit).or_default().add(delays);
+    }
+    totals.into_iter().map(|(limit, delays)| HeldUp::new(limit, delays)).collect()
 }
 
 /// The channels that are not closed: how many surely count, and those that await our funding.

@@ -8,7 +8,7 @@ use picket_channel::{Channel, ChannelKey, Direction, HtlcId, IncomingHtlc, Msat,
 use picket_onchain::exposure::{Bands, Burden, Exposure, Lack, Shape};
 
 use super::verdict::Verdict;
-use super::{Admission, Context, DIRECTIONS, Limit, Wait};
+use super::{Admission, Context, DIRECTIONS, Delays, Limit, Wait};
 use crate::{Directory, Link};
 
 pub(super) struct Gauge {
@@ -28,6 +28,8 @@ pub(super) struct Gauge {
     dust_limit: Msat,
     /// The limits without the room that is kept for it.
     unkept: Option<Bands>,
+    /// For each that has gone on after a wait, what last held it up, and its time in the line.
+    delays: Vec<(Limit, Duration)>,
 }
 
 impl Gauge {
@@ -105,6 +107,11 @@ impl Gauge {
         is_due
     }
 
+    /// One that came at `since` goes on. This `limit` last held it up, if any did.
+    pub fn note_passed(&mut self, limit: Option<Limit>, since: Duration) {
+        self.delays.extend(limit.zip(Some(self.now.saturating_sub(since))));
+    }
+
     /// Tells the other channels what this one holds.
     pub fn publish(&self) {
         let (capacity, htlcs) = (self.exposure.capacity(), self.exposure.htlcs());
@@ -152,6 +159,7 @@ impl Admission {
             in_line: None,
             unfunded: 0,
             unkept: None,
+            delays: Vec::new(),
             dust_limit: channel.map(|it| it.dust_limit().into()).unwrap_or_default(),
         }
     }
@@ -161,6 +169,9 @@ impl Admission {
         self.paces.extend(gauge.wait.end().map(|pace| ((gauge.key, gauge.direction), pace)));
         gauge.publish();
         self.directory.burdens.lock().lane(gauge.direction).line_up(gauge.key, gauge.in_line);
+        for &(limit, waited) in &gauge.delays {
+            self.delays.entry(limit).or_default().add(Delays { forwards: 1, waited });
+        }
         if gauge.unfunded > 0 {
             self.unfunded = (self.unfunded(gauge.now) + gauge.unfunded, gauge.now);
         }

@@ -32,6 +32,8 @@ pub(super) struct Unrouted {
     pub hearing: Hearing,
     /// Until when the tip at the question is enough to collect it on. Parked time counts.
     pub tip_holds_until: Duration,
+    /// What held it up at its last try.
+    limit: Option<Limit>,
 }
 
 /// How an HTLC comes into the line.
@@ -80,6 +82,7 @@ impl Admission {
             is_admitted: origin == Origin::Asked,
             hearing: Hearing::default(),
             tip_holds_until: Duration::ZERO,
+            limit: None,
         };
         self.inward.entry(source.channel).or_default().0.push(htlc);
         self.note_changed(source.channel);
@@ -210,12 +213,16 @@ fn decide(
             verdict => verdict,
         };
         match verdict {
-            Verdict::Wait(_) => return None,
+            Verdict::Wait(limit) => {
+                it.limit = Some(limit);
+                return None;
+            }
             Verdict::Fail(_) if is_spared => return None,
             Verdict::Fail(Grounds(code, cause)) => return Some(Decision::Fail(code.into(), cause)),
             Verdict::Go => it.is_admitted = true,
         }
         if is_forward {
+            gauge.note_passed(it.limit, it.since);
             quota.take(now);
         }
     }

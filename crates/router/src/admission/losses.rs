@@ -17,6 +17,23 @@ pub struct Losses {
     last_at: Duration,
 }
 
+/// The forwards that went on after one limit had held them up.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Delays {
+    /// How many.
+    pub forwards: u64,
+    /// Their time in that limit's line, in all.
+    pub waited: Duration,
+}
+
+impl Delays {
+    /// Adds `more` to these.
+    pub fn add(&mut self, more: Self) {
+        self.forwards += more.forwards;
+        self.waited += more.waited;
+    }
+}
+
 impl Losses {
     pub(crate) fn one(fee: Msat, now: Duration) -> Self {
         Self { forwards: 1, fees: fee, last_at: now }

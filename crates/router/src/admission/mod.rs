@@ -41,7 +41,7 @@ pub(crate) use self::intake::Allowance;
 use self::intake::{Intake, LONG};
 pub use self::interceptor::{Intercepted, Interceptor, Ruling};
 pub(crate) use self::inward::{Decision, Origin};
-pub use self::losses::Losses;
+pub use self::losses::{Delays, Losses};
 pub(crate) use self::outward::Refused;
 use self::outward::Waiting;
 pub use self::peers::{PeerLimits, PeerRules};
@@ -107,6 +107,8 @@ pub(crate) struct Admission {
     interception: interceptor::Interception,
     /// What each limit has refused since the takeover.
     pub losses: BTreeMap<Limit, Losses>,
+    /// What each has only held up.
+    pub delays: BTreeMap<Limit, Delays>,
     pub intake: Intake,
     pub storage: Storage,
 }
@@ -129,6 +131,7 @@ impl Admission {
             inward,
             outward,
             awaiting: BTreeSet::new(),
+            delays: BTreeMap::new(),
             paces,
             changed,
             claimed,

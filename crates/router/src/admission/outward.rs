@@ -194,6 +194,7 @@ impl Round {
                 Verdict::Go => {
                     self.outcome.source_expiries.push(it.forward.source_expiry);
                     self.outcome.waited += self.gauge.now - it.since;
+                    self.gauge.note_passed(it.limit, it.since);
                 }
                 Verdict::Fail(grounds) => {
                     self.outcome.refused.push((it.leave(self.gauge.now), grounds))

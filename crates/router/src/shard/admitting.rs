@@ -28,6 +28,11 @@ impl Shard {
         channels.map(|it| reserve::for_channel(it, self.admission.claimed(it.key()), rate)).sum()
     }
 
+    /// What each limit has held up since the takeover.
+    pub fn delays(&self) -> impl Iterator<Item = (Limit, crate::Delays)> {
+        self.admission.delays.iter().map(|(limit, it)| (*limit, *it))
+    }
+
     /// What each limit has refused since the takeover, and whether it has done so lately.
     pub fn losses(&self) -> impl Iterator<Item = (Limit, Losses, bool)> {
         self.admission

@@ -68,6 +68,25 @@ fn forwards_that_waited_for_the_chain_also_wait_for_a_slot() {
 }
 
 #[test]
+fn the_wait_of_a_forward_that_goes_on_is_charged_to_its_limit() {
+    let cases = [
+        (with_one_slot(), 2, RECEIVER, Limit::Slots),
+        (with_room_for_two(), 3, PAYER, Limit::IncomingSmall),
+    ];
+    for (mut node, count, shard, limit) in cases {
+        node.peers[RECEIVER].holds = true;
+        (0..count).for_each(|half| node.pay(payment(half, 30_000)));
+        node.settle();
+        settle_slowly(&mut node, 1, 3);
+        node.wait(1);
+        let delays = node.shards[shard]
+            .delays()
+            .map(|(limit, it)| (limit, it.forwards, it.waited.as_secs()));
+        assert_eq!(Vec::from_iter(delays), [(limit, 1, 3)]);
+    }
+}
+
+#[test]
 fn a_wait_for_room_does_not_run_while_the_chain_is_away() {
     let mut node = with_room_for_two();
     node.wait(100);

@@ -101,7 +101,8 @@ impl Endpoint {
         for (conn, verdict) in verdicts {
             let is_resumed = self.heed(conn, verdict);
             match verdict {
-                Verdict::MaySend | Verdict::Slow => {}
+                Verdict::MaySend => floating.count_heard(),
+                Verdict::Slow => {}
                 _ if is_resumed => floating.count_resumed(),
                 _ => floating.count_reset(),
             }

@@ -117,6 +117,8 @@ impl Floating {
     pub(crate) fn put_on_trial(&self, inherited: usize, trials: Vec<Trial>) {
         let shared = &self.0.shared;
         shared.reset.fetch_add((inherited - trials.len()) as u64, SeqCst);
+        shared.phases.note(super::Phase::Restored, trials.len());
+        shared.phases.note(super::Phase::Reset, inherited - trials.len());
         shared.trials.lock().extend(trials.into_iter().filter(|_| !sabotaged("resume_untried")));
         shared.unrestored.fetch_sub(inherited, SeqCst);
         drop(self.0.notices.send(Notice::Changed));

@@ -22,6 +22,7 @@ mod leaving;
 mod logged;
 mod packets;
 mod paths;
+mod phases;
 mod repair;
 mod routes;
 mod streams;
@@ -52,6 +53,7 @@ pub(crate) use self::leaving::Stage;
 pub(crate) use self::logged::{LoggedRoute, Resting};
 use self::packets::Packets;
 pub(crate) use self::paths::{Passage, Passages};
+use self::phases::{Phase, Phases};
 pub(crate) use self::routes::Saved;
 pub use self::routes::{BadRecord, Offered, Routes};
 use self::routes::{Record, Route, RouteId};
@@ -134,6 +136,7 @@ struct Shared {
     trials: Mutex<Vec<Trial>>,
     resumed: AtomicU64,
     reset: AtomicU64,
+    phases: Phases,
 
     /// One bit for each standby that would not take the address over.
     standbys_elsewhere: AtomicUsize,
@@ -219,6 +222,7 @@ impl FloatingAddress {
             trials: Mutex::default(),
             resumed: AtomicU64::new(0),
             reset: AtomicU64::new((were_open - heirlooms.len()) as u64),
+            phases: Phases::begin(heirlooms.len()),
             heirlooms: Mutex::new(heirlooms),
             standbys_elsewhere: AtomicUsize::new(0),
             is_leaving: AtomicBool::new(false),
@@ -308,11 +312,17 @@ impl Floating {
         self.0.shared.log.hurry();
     }
 
+    pub(crate) fn count_heard(&self) {
+        self.0.shared.phases.note(Phase::Heard, 1);
+    }
+
     pub(crate) fn count_resumed(&self) {
+        self.0.shared.phases.note(Phase::Resumed, 1);
         self.0.shared.resumed.fetch_add(1, Ordering::SeqCst);
     }
 
     pub(crate) fn count_reset(&self) {
+        self.0.shared.phases.note(Phase::Reset, 1);
         self.0.shared.reset.fetch_add(1, Ordering::SeqCst);
     }
 

@@ -291,6 +291,9 @@ impl Court {
             }
         }
         let now = Instant::now();
+        if trial.probed.is_none() {
+            self.shared.phases.note(super::Phase::Probed, 1);
+        }
         trial.probed = Some((trial.probed.map_or(now, |(first, _)| first), now));
     }
 
