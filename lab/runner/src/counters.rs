@@ -9,6 +9,7 @@ use crate::units::Span;
 pub const ON_CPU: &str = "cpu";
 pub const IN_KERNEL: &str = "kernel";
 /// The node's own metrics. The last two have a label for each limit.
+pub const COMMITS: &str = "picket_commits_total";
 pub const COMMITTING: &str = "picket_commit_seconds_total";
 pub const HELD_UP: &str = "picket_forwards_held_up_total";
 pub const HELD_UP_FOR: &str = "picket_held_up_seconds_total";

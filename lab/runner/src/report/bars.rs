@@ -3,7 +3,6 @@
 use maud::{Markup, html};
 use strum::IntoEnumIterator;
 
-use super::figure;
 use super::phases::Phase;
 use super::waits::{Spending, Wait, Waits};
 use crate::Seconds;
@@ -40,7 +39,7 @@ pub fn phases(phases: &[Phase]) -> Markup {
             @for it in phases {
                 tr {
                     td { (it.name) @if it.logged { " (node's log)" } } td { (it.count) }
-                    @for time in [it.p50_s, it.p90_s, it.last_s] { td { (figure(time)) } }
+                    @for time in [it.p50_s, it.p90_s, it.last_s] { td { (seconds(time)) } }
                     td.track.scale {
                         (bar(it.p50_s, it.last_s, 2)) (bar(it.p50_s, it.p90_s, 8)) (bar(it.p50_s, it.p50_s, 16))
                     }
@@ -60,9 +59,9 @@ pub fn spending(spending: &Spending) -> Markup {
     let rows = groups.into_iter().map(|(name, waits)| (name.to_owned(), waits)).chain(slowest);
     html! {
         table.bars {
-            tr { th { "Payments" } th { "Wait (s)" } th.track { "Shares of that wait" } }
+            tr { th { "Payments" } th { "Whole wait (s)" } th.track { "Shares of that wait" } }
             @for (name, waits) in rows {
-                tr { td { (name) } td { (figure(Some(waits.values().sum()))) } td { (stack(waits)) } }
+                tr { td { (name) } td { (seconds(Some(waits.values().sum()))) } td { (stack(waits)) } }
             }
         }
         div.key { @for wait in Wait::iter() { span { b style=(color(wait)) {} (wait) } } }
@@ -75,12 +74,16 @@ fn stack(waits: &Waits) -> Markup {
     let whole: Seconds = waits.values().sum();
     html! {
         div.stack {
-            @for (wait, seconds) in waits {
-                div style={ (color(*wait)) ";width:" (100.0 * seconds / whole) "%" }
-                    title={ (wait) ": " (figure(Some(*seconds))) " s" } {}
+            @for (wait, time) in waits {
+                div style={ (color(*wait)) ";width:" (100.0 * time / whole) "%" }
+                    title={ (wait) ": " (seconds(Some(*time))) " s" } {}
             }
         }
     }
+}
+
+fn seconds(time: Option<Seconds>) -> String {
+    time.map_or("never".into(), |it| format!("{it:.3}"))
 }
 
 fn color(wait: Wait) -> String {

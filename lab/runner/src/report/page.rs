@@ -58,7 +58,7 @@ pub fn render(report: &Report) -> anyhow::Result<String> {
                     @if let Some(share) = fault.payments_on_ended_connections_share {
                         ", which carried " (format!("{:.0}", 100.0 * share)) "% of those payments"
                     }
-                    "."
+                    ". The slowest below are those to which it added most."
                 }
                 (bars::phases(&fault.phases))
                 (bars::spending(&fault.time_spent))

@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use super::figure;
 use crate::Seconds;
-use crate::counters::{COMMITTING, HELD_UP, HELD_UP_FOR, IN_KERNEL, ON_CPU};
+use crate::counters::{COMMITS, COMMITTING, HELD_UP, HELD_UP_FOR, IN_KERNEL, ON_CPU};
 use crate::record::{Payment, Record};
 use crate::units::Span;
 
@@ -52,8 +52,9 @@ pub struct Spending {
     /// The active's mean use of cores outside the kernel and in it.
     pub computing_cores: Option<f64>,
     pub kernel_cores: Option<f64>,
-    /// By its metrics, the mean number of its commits that waited for the store.
+    /// By its metrics, the mean number of its commits that waited for the store, and one's mean time.
     pub commits_waiting: Option<f64>,
+    pub commit_ms: Option<f64>,
     /// By its metrics, how many forwards each limit held up, and their seconds in all.
     pub held_up: BTreeMap<String, HeldUp>,
 }
@@ -112,16 +113,21 @@ impl Spending {
             computing_cores: rate(ON_CPU).zip(rate(IN_KERNEL)).map(|(all, kernel)| all - kernel),
             kernel_cores: rate(IN_KERNEL),
             commits_waiting: rate(COMMITTING),
+            commit_ms: rate(COMMITTING)
+                .zip(rate(COMMITS).filter(|it| *it > 0.0))
+                .map(|(time, count)| 1e3 * time / count),
             held_up: held_up(record, whole),
         }
     }
 
     /// The active's work, for a reader.
     pub fn work(&self) -> String {
-        let [computing, kernel, commits] =
-            [self.computing_cores, self.kernel_cores, self.commits_waiting].map(figure);
+        let [computing, kernel, commits, commit_ms] =
+            [self.computing_cores, self.kernel_cores, self.commits_waiting, self.commit_ms]
+                .map(figure);
         format!(
-            "The active used {computing} cores to compute and {kernel} in the kernel, with {commits} commits under way"
+            "The active used {computing} cores to compute and {kernel} in the kernel. On average \
+             {commits} commits were under way, and one took {commit_ms} ms."
         )
     }
 

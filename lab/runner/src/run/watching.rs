@@ -10,7 +10,7 @@ use picket_testbed::{Host, Service};
 use serde::Deserialize;
 
 use super::Clock;
-use crate::counters::{COMMITTING, Counters, HELD_UP, HELD_UP_FOR, IN_KERNEL, ON_CPU};
+use crate::counters::{COMMITS, COMMITTING, Counters, HELD_UP, HELD_UP_FOR, IN_KERNEL, ON_CPU};
 use crate::record::LoggedPhase;
 use crate::{Cluster, Seconds, Workload};
 
@@ -49,8 +49,9 @@ fn scrape(cluster: &Cluster, clock: Clock, ticks: impl Iterator<Item = Seconds>)
         let epoch = cluster.testbed.epoch();
         let Some(text) = cluster.watch(epoch.host, "metrics") else { continue };
         let (at, since) = (clock.now(), last_at.max(clock.seconds(epoch.committed_by)));
-        let is_wanted =
-            |line: &&str| [COMMITTING, HELD_UP, HELD_UP_FOR].iter().any(|it| line.starts_with(it));
+        let is_wanted = |line: &&str| {
+            [COMMITS, COMMITTING, HELD_UP, HELD_UP_FOR].iter().any(|it| line.starts_with(it))
+        };
         for (name, value) in text.lines().filter(is_wanted).filter_map(|it| it.rsplit_once(' ')) {
             let Ok(value) = value.parse::<f64>() else { continue };
             let before = last.insert(name.into(), (epoch.epoch, value));
