@@ -103,8 +103,10 @@ def repeat(build: tuple[str, ...], filters: list[str], args: argparse.Namespace)
         crowded = ["taskset", "--cpu-list", ",".join(map(str, cores)), *nextest]
         options = [f"--stress-count={count}", "--status-level=fail", "-E", " | ".join(filters)]
         done = subprocess.run([*crowded, *options], capture_output=True, text=True, check=False)
-        print(done.stderr if done.returncode else done.stderr.splitlines()[-1], flush=True)
-        return not done.returncode
+        # Nextest's status is that of the last round alone.
+        summary = re.search(rf"Summary .*iterations?: {count} passed$", done.stderr, re.MULTILINE)
+        print(summary[0] if summary else done.stderr, flush=True)
+        return bool(summary)
 
     with ThreadPoolExecutor(copies) as pool:
         return all(list(pool.map(run, range(copies))))
