@@ -49,7 +49,7 @@ pub use attribution::Hold;
 pub use blinded_path::BlindedPath;
 pub use blinding::{Blinding, Next, Toll};
 pub use channel::{
-    Answer, Awaited, Balances, Channel, CloseOrder, CloseTerms, Closure, Counters, Errand,
+    Answer, Awaited, Balances, Channel, CloseOrder, CloseTerms, Closure, Counters, Errand, Footing,
     LocalCommitment, Owed, Parts, Question, Signing, Unsound, Work, stored,
 };
 pub use effects::{Effects, Notice, Refusal, Violation};

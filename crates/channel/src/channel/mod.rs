@@ -41,6 +41,7 @@ pub use closing::Awaited;
 pub(crate) use closing::is_close_script;
 pub use errand::{Answer, Errand, Question};
 pub use imported::{Parts, Unsound};
+pub use rest::Footing;
 pub use signatures::Signing;
 pub(crate) use signatures::{sign_commitment, verify_commitment};
 pub use work::{Owed, Work};
@@ -139,7 +140,8 @@ struct Session {
     derivation: Option<Arc<Errand>>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+/// Stored by variant position in a [`Footing`]: add new variants only at the end.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 enum Link {
     #[default]
     Down,

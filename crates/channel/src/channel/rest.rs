@@ -1,17 +1,37 @@
 //! Carrying a channel on over a connection that outlives its instance, with no `channel_reestablish`.
 
+use bitcoin::Amount;
+use serde::{Deserialize, Serialize};
+
 use super::{Channel, Link, Session};
 use crate::HtlcId;
+
+/// How far a channel has come on its connection, where that is not simply open for payments. It is stored.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Footing {
+    link: Link,
+    owes_shutdown: bool,
+    peer_shutdown: bool,
+    may_repeat: bool,
+    closing_fee: Option<Amount>,
+    is_closing_fee_refused: bool,
+}
 
 impl Channel {
     /// Whether the channel's logged state is all that its connection depends on.
     pub fn is_at_rest(&self) -> bool {
-        self.is_closed()
-            || self.is_steady() && self.unsigned_by_peer() == 0 && self.session.revealed.is_empty()
+        let is_between_updates = self.unsigned_by_peer() == 0 && self.session.revealed.is_empty();
+        self.is_closed() || self.footing().is_none() && !self.has_offers() && is_between_updates
     }
 
-    /// The same, but for the [peer's updates](Self::unsigned_by_peer) and [our preimages](Self::revealed).
-    pub fn is_steady(&self) -> bool {
+    /// Whether it has HTLCs of ours that [`sign`](Self::sign) has yet to log.
+    pub fn has_offers(&self) -> bool {
+        !self.session.offers.is_empty()
+    }
+
+    /// What else its connection depends on, beside those, the [peer's updates](Self::unsigned_by_peer)
+    /// and [our preimages](Self::revealed).
+    pub fn footing(&self) -> Option<Footing> {
         // Every field is named, so that a new one cannot be overlooked.
         let Session {
             link,
@@ -20,13 +40,13 @@ impl Channel {
             removals: _,
             feerate: _,
             revealed: _,
-            offers,
+            offers: _,
             owes_shutdown,
             peer_shutdown,
             closing_fee,
-            // These only bear on a close, and a channel that is closing is not at rest.
-            may_repeat: _,
-            is_closing_fee_refused: _,
+            // These only bear on a close.
+            may_repeat,
+            is_closing_fee_refused,
             // These only delay a fee rate, and a successor counts afresh.
             held_ticks: _,
             held_at: _,
@@ -37,10 +57,36 @@ impl Channel {
             keyring: _,
             check: _,
             derivation: _,
-        } = &self.session;
+        } = self.session;
         let is_closing =
-            self.is_shutting_down() || *peer_shutdown || *owes_shutdown || closing_fee.is_some();
-        self.is_closed() || *link == Link::Up && !self.stopped && !is_closing && offers.is_empty()
+            self.is_shutting_down() || peer_shutdown || owes_shutdown || closing_fee.is_some();
+        let is_plain = match self.is_closed() {
+            true => link != Link::Recounting,
+            false => link == Link::Up && !self.stopped && !is_closing,
+        };
+        (!is_plain).then_some(Footing {
+            link,
+            owes_shutdown,
+            peer_shutdown,
+            may_repeat,
+            closing_fee,
+            is_closing_fee_refused,
+        })
+    }
+
+    /// Gives a channel that is [carried on](Self::carry_on) the footing that it had.
+    pub fn restore_footing(&mut self, footing: Footing) {
+        let Footing { link, owes_shutdown, peer_shutdown, may_repeat, .. } = footing;
+        let Footing { closing_fee, is_closing_fee_refused, .. } = footing;
+        self.session = Session {
+            link,
+            owes_shutdown,
+            peer_shutdown,
+            may_repeat,
+            closing_fee,
+            is_closing_fee_refused,
+            ..std::mem::take(&mut self.session)
+        };
     }
 
     /// How many updates the peer has sent since its last signature.
@@ -74,8 +120,8 @@ impl Channel {
         }
     }
 
-    /// Goes on with the connection on which the channel was last [steady](Self::is_steady). The
-    /// peer must get all that follows from its events, and the channel all that was read since them.
+    /// Goes on with the connection that the channel last had. The peer must get all that follows from
+    /// its events. Unless it was [at rest](Self::is_at_rest), it must then be given what else it had.
     pub fn carry_on(&mut self) {
         self.disconnected();
         if !self.is_closed() {

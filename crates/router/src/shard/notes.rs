@@ -2,12 +2,13 @@
 //!
 //! A channel logs nothing for an update until it is signed. Where each turn of a connection is logged,
 //! such updates are its *notes*, as the peer sent them. So are messages that wait in line, output that
-//! is kept back, and preimages that have gone ahead. A successor takes them in ahead of new input.
+//! is kept back, preimages that have gone ahead, and the steps of a close or a reconnection. A
+//! successor takes them in ahead of new input.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use picket_channel::{Channel, ChannelKey, HtlcId, Message, NodeId};
+use picket_channel::{Channel, ChannelKey, Footing, HtlcId, Message, NodeId};
 use picket_sabotage::sabotaged;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +26,8 @@ enum Note {
     Kept(#[serde(with = "serde_bytes")] Vec<u8>),
     /// The peer has this HTLC's preimage, and would take a second for a breach.
     Revealed(ChannelKey, HtlcId),
+    /// How far a channel has come in reestablishing or closing.
+    Footing(ChannelKey, Footing),
 }
 
 impl Note {
@@ -107,6 +110,8 @@ impl Shard {
     /// Adds a channel's notes, in the order in which to take them in. `None` if it lacks some.
     pub(super) fn write_notes(&self, key: ChannelKey, notes: &mut Vec<Written>) -> Option<()> {
         let channel = &self.state.links[&key].channel;
+        (!channel.has_offers()).then_some(())?;
+        notes.extend(channel.footing().map(|footing| Note::Footing(key, footing).write()));
         let revealed = channel.revealed().filter(|_| !sabotaged("forget_revealed"));
         notes.extend(revealed.map(|id| Note::Revealed(key, id).write()));
         notes.extend(self.scheduler.kept(key).iter().map(|it| Note::Kept(it.clone()).write()));
@@ -127,6 +132,9 @@ impl Shard {
             match postcard::from_bytes(written).ok()? {
                 Note::Revealed(key, id) => {
                     self.state.links.get_mut(&key)?.channel.note_revealed(id)
+                }
+                Note::Footing(key, footing) => {
+                    self.state.links.get_mut(&key)?.channel.restore_footing(footing);
                 }
                 Note::Kept(bytes) => self.send_all(peer, [bytes]),
                 Note::Heard(unix_ms, bytes) => {

@@ -75,10 +75,7 @@ impl Shard {
     /// [decided](Self::decide_turn).
     pub fn bequest(&self, peer: NodeId) -> Option<(Vec<u8>, Vec<Written>)> {
         let mut notes = Vec::new();
-        let memo = self.memo(peer, |key, is_set_aside| {
-            (is_set_aside || self.state.links[&key].channel.is_steady())
-                && self.write_notes(key, &mut notes).is_some()
-        });
+        let memo = self.memo(peer, |key, _| self.write_notes(key, &mut notes).is_some());
         Some((memo?, notes))
     }
 

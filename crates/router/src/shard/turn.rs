@@ -4,7 +4,6 @@ use std::mem;
 
 use picket_channel::{NodeId, Signing};
 use picket_history::Entry;
-use picket_sabotage::sabotaged;
 use picket_suspects::{Suspect, blame};
 
 use super::Shard;
@@ -59,7 +58,7 @@ impl Shard {
 
     /// Offers each message of the decided turn to `take`. The [`Output`] lacks those that it takes.
     pub fn offer_messages(&mut self, mut take: impl FnMut(Connection, &mut Vec<u8>) -> bool) {
-        if !self.is_halting() || sabotaged("log_output_of_a_halt") {
+        if !self.is_halting() {
             self.turn.output.messages.retain_mut(|(connection, bytes)| !take(*connection, bytes));
         }
     }

@@ -1,6 +1,6 @@
 //! Takeovers that keep connections in mid-exchange. A peer of the fixture panics at any broken rule.
 
-use picket_channel::Msat;
+use picket_channel::{Closure, Msat};
 use picket_router::{Backlog, Store};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -8,26 +8,79 @@ use rand_chacha::ChaCha20Rng;
 use crate::assert_each_ended_once;
 use crate::fixture::*;
 
-fn with_two_payments() -> Fixture {
-    let mut node = Fixture::new();
-    node.logs_streams = true;
+fn pay_twice(node: &mut Fixture) {
     [2, 3].into_iter().for_each(|number| node.pay(Payment::new(number)));
-    node
+}
+
+/// Each way for two takeovers to come at one message boundary of what `begin` starts, played to its end.
+/// The second successor finds only what the first has passed on.
+fn at_each_boundary(begin: fn(&mut Fixture)) -> Vec<Fixture> {
+    let after = |steps| {
+        let mut node = Fixture::new();
+        node.logs_streams = true;
+        begin(&mut node);
+        (0..steps).all(|_| node.step()).then_some(())?;
+        assert_eq!([(); 2].map(|()| node.take_over_resuming()), [[true; 2]; 2], "step {steps}");
+        node.settle();
+        assert!(node.is_connected(PAYER) && node.is_connected(RECEIVER), "step {steps}");
+        Some(node)
+    };
+    let ends = Vec::from_iter((0..).map_while(after));
+    assert!(ends.len() > 20, "only {} boundaries", ends.len());
+    ends
 }
 
 #[test]
 fn a_takeover_at_any_message_boundary_keeps_every_connection() {
-    let after = |steps| Some(with_two_payments()).map(|mut it| ((0..steps).all(|_| it.step()), it));
-    let mut tried = 0;
-    for (_, mut node) in (0..).map_while(after).take_while(|(has_stepped, _)| *has_stepped) {
-        // The second finds only what the first has passed on.
-        assert_eq!([(); 2].map(|()| node.take_over_resuming()), [[true; 2]; 2]);
-        node.settle();
-        assert!(node.is_connected(PAYER) && node.is_connected(RECEIVER));
-        assert_each_ended_once(&node);
-        tried += 1;
+    at_each_boundary(pay_twice).iter().for_each(assert_each_ended_once);
+}
+
+#[test]
+fn so_it_does_while_a_peer_reestablishes_and_repeats_its_updates() {
+    let ends = at_each_boundary(|node| {
+        pay_twice(node);
+        (0..4).for_each(|_| assert!(node.step()));
+        node.hang_up(PAYER);
+        node.connect(PAYER);
+    });
+    ends.iter().for_each(assert_each_ended_once);
+}
+
+#[test]
+fn so_it_does_while_a_channel_with_payments_closes_by_agreement() {
+    let ends = at_each_boundary(|node| {
+        pay_twice(node);
+        while node.peers[RECEIVER].received.len() < 2 {
+            assert!(node.step());
+        }
+        for index in [PAYER, RECEIVER] {
+            let key = node.key(index);
+            node.turn(index, |shard| shard.close(key));
+        }
+    });
+    for (node, index) in ends.iter().flat_map(|node| [(node, PAYER), (node, RECEIVER)]) {
+        assert!(matches!(node.channel(index).closure(), Some(Closure::Cooperative(_))));
+        assert_eq!((node.peers[PAYER].outcomes.len(), node.refusals()), (2, Vec::new()));
     }
-    assert!(tried > 40, "only {tried} boundaries");
+}
+
+#[test]
+fn a_turn_that_halts_offers_none_of_its_messages_to_the_log() {
+    let mut node = Fixture::new();
+    let old = node.log.clone();
+    pay_twice(&mut node);
+    node.settle();
+    node.log = old;
+    node.take_over();
+    node.connect(PAYER);
+    let (proof, id) = (node.take_raw(PAYER), node.channel(PAYER).peer());
+    let (opening, shard) = (node.open_channel(7), &mut node.shards[PAYER]);
+    shard.log_streams();
+    [opening, proof].iter().for_each(|message| shard.handle_message(id, message));
+    shard.decide_turn();
+    shard.offer_messages(|_, _| panic!("a successor would send it"));
+    let output = shard.log_turn(None, |_, _, _| ());
+    assert!(output.halt.is_some() && !output.messages.is_empty());
 }
 
 /// Half of the seeds have a backlog, so that signatures wait unread. No time passes, so channels

@@ -6,8 +6,6 @@
 
 use std::ops::Range;
 
-use picket_sabotage::sabotaged;
-
 use super::trials::Verdict;
 use crate::tunnel::is_after;
 
@@ -50,7 +48,7 @@ impl Evidence {
             return is_fresh.then_some(Verdict::Broken);
         };
         self.acknowledged = self.acknowledged.max(had);
-        (lacking == 0 && (is_fresh || sabotaged("trust_old_acks"))).then_some(Verdict::Whole)
+        (lacking == 0 && is_fresh).then_some(Verdict::Whole)
     }
 
     /// What has gone so far may be lost.

@@ -6,7 +6,6 @@
 
 use std::sync::Arc;
 
-use picket_sabotage::sabotaged;
 use serde::{Deserialize, Serialize};
 
 use super::repair::Clock;
@@ -122,9 +121,6 @@ impl Stream {
     pub(super) fn take_over(&mut self) {
         let place = &mut self.place;
         place.clock = place.clock.for_successor();
-        if sabotaged("launder_unproven_output") {
-            place.unproven_from = None;
-        }
         place.unproven_from.get_or_insert(place.offsets.sent);
     }
 
