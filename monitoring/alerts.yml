@@ -129,7 +129,7 @@ groups:
         annotations:
           summary: Fewer than two standbys are ready.
       - alert: PicketStoreDegraded
-        expr: sum(picket_store_voting) + sum(picket_sealed) < 3
+        expr: max(picket_store_hosts_voting) < 3
         for: 5m
         labels: { severity: warning }
         annotations:
@@ -143,7 +143,7 @@ groups:
       - alert: PicketStoreLinkDown
         expr: >-
           max(picket_store_unheard + picket_arbiters_cut_off) > 0
-          and sum(picket_store_voting) == 3 and max(picket_arbiters_voting) == max(picket_arbiters)
+          and max(picket_store_hosts_voting) == 3 and max(picket_arbiters_voting) == max(picket_arbiters)
         for: 5m
         labels: { severity: warning }
         annotations:

@@ -1,5 +1,7 @@
 //! This instance as all the API's handlers see it, and its picture of the cluster.
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -28,6 +30,8 @@ const ACTIVITY_IS_OLD_AFTER: Duration = Duration::from_secs(2);
 /// Each scrape must find the measurement that the one before it began.
 const ACTIVITY_COUNTS_FOR: Duration = Duration::from_secs(300);
 const PUBLIC_SURVEY_AGE: Duration = Duration::from_millis(100);
+const VOTERS_AGE: Duration = Duration::from_secs(2);
+const VOTERS_WITHIN: Duration = Duration::from_millis(25);
 const HOST_WITHIN: Duration = Duration::from_millis(900);
 /// A firewall may keep hosts from each other's health ports.
 const SEALED_WITHIN: Duration = Duration::from_millis(300);
@@ -51,6 +55,8 @@ pub struct Surveys {
     for_operators: Pooled<Vec<Host>>,
     for_anyone: Pooled<Vec<Host>>,
     own_store: Pooled<Option<picket_store::Report>>,
+    host_stores: Pooled<()>,
+    hosts_voting: AtomicU64,
     arbiters: Pooled<Vec<Option<picket_store::Report>>>,
 }
 
@@ -190,6 +196,20 @@ impl Instance {
         let this = self.clone();
         let ask = async move { this.store(this.config.host.into()).await };
         self.surveys.own_store.get(Duration::ZERO, ask).await
+    }
+
+    /// How many hosts' store members vote, whether or not their instances run. A silent host holds up no
+    /// caller: that gets the count from before.
+    pub async fn hosts_voting(self: &Arc<Self>) -> u64 {
+        let this = self.clone();
+        let count = async move {
+            let reports = join_all(HostId::ALL.map(|host| this.store(host.into()))).await;
+            let voting = reports.iter().flatten().filter(|it| it.is_healthy()).count();
+            this.surveys.hosts_voting.store(voting as u64, Relaxed);
+        };
+        _ = tokio::time::timeout(VOTERS_WITHIN, self.surveys.host_stores.get(VOTERS_AGE, count))
+            .await;
+        self.surveys.hosts_voting.load(Relaxed)
     }
 
     /// What each arbiter says, if it answers.

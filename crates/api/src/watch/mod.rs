@@ -99,11 +99,21 @@ fn health(verdict: &Verdict, passes: bool, remark: Option<String>) -> Response {
 
 async fn scrape(State(instance): Shared) -> Response {
     let verdict = instance.verdict();
-    let ((activity, _), store, arbiters) =
-        tokio::join!(instance.activity(&verdict), instance.own_store(), instance.arbiters());
+    let ((activity, _), store, hosts_voting, arbiters) = tokio::join!(
+        instance.activity(&verdict),
+        instance.own_store(),
+        instance.hosts_voting(),
+        instance.arbiters()
+    );
     let takeovers = instance.member.takeovers();
-    let text =
-        metrics::render(&verdict, store.as_ref(), &arbiters, takeovers.last(), activity.as_ref());
+    let text = metrics::render(
+        &verdict,
+        store.as_ref(),
+        hosts_voting,
+        &arbiters,
+        takeovers.last(),
+        activity.as_ref(),
+    );
     typed(METRICS_TYPE, text)
 }
 

@@ -277,3 +277,25 @@ fn an_active_that_is_starved_of_cpu_hands_over() {
         assert_eq!(picket(&scenario, "history").last().unwrap()["cause"], "unreachable");
     });
 }
+
+#[test]
+fn a_store_member_is_counted_by_whether_it_votes_and_not_by_its_instance() {
+    isolated(|| {
+        let scenario = Scenario::with_peers(2);
+        let [watcher, other] = scenario.testbed.active().others();
+        let stop = |target| {
+            let fault = Fault { for_s: None, ..Fault::new(target, Action::Freeze, 0.0) };
+            scenario.testbed.inject(&[fault])[0].id
+        };
+        let await_count = |count| {
+            let line = format!("\npicket_store_hosts_voting {count}");
+            scenario.eventually(&line, || get(watcher, "/metrics").contains(&line).then_some(()));
+        };
+        await_count(3);
+        stop(Target::Instance(other));
+        let member = stop(Target::Member(other));
+        await_count(2);
+        scenario.testbed.undo(member);
+        await_count(3);
+    });
+}
