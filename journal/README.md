@@ -127,6 +127,7 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [everyday-calls](everyday-calls.md) | What `lncli` needs each day, and closes to an address |
 | [psbt-funding](psbt-funding.md) | Funding channels from an outside wallet |
 | [calls-for-tools](calls-for-tools.md), [api-times](api-times.md) | Backups, blocks and keys by the API, and what reads cost |
+| [events-over-a-takeover](events-over-a-takeover.md) | How a reader of HTLC events misses none, with no cursor |
 | [api-names](api-names.md) | Further names in the API's certificate |
 | [shared-settings](shared-settings.md) | Tokens, default fees and channel limits in the log |
 | [own-payments](own-payments.md) | Invoices and payments that a takeover neither loses nor repeats |

@@ -1,6 +1,6 @@
 # edge 30: answers that are incomplete or placeholders
 
-Fixed where an answer read as a fact. Three gaps stay, and the manual or this file states them.
+Fixed where an answer read as a fact. Two gaps stay, and the manual or this file states them.
 
 **Found** by a model that read the manual and the journal.
 
@@ -33,8 +33,9 @@ were seen to fail without the fix.
 
 ## Left
 
+The events that `SubscribeHtlcEvents` missed at a takeover [are now carried over](../events-over-a-takeover.md).
+
 | What | Why it stays |
 |---|---|
-| `SubscribeHtlcEvents` does not repeat the events of a takeover | The call has no cursor, so the node cannot tell what a reader has missed, and a repeat would be counted twice. Events are not logged, since anybody can cause failures for free. The stream ends with an error, and `ForwardingHistory` has every settled forward |
 | Fees of sweeps from before the books began are missing | A fee needs the values of the outputs that were spent, and the node had forgotten those channels. The opening balance is net of these fees, so the books still add up |
 | The books' check covers only the sweeps of a revoked or unknown commitment | The node does not have that commitment's contents, so there is no second figure to compare its outputs with |

@@ -29,6 +29,7 @@ pub struct Replica {
     pub chain: picket_chain::State,
     pub addresses: picket_chain::Addresses,
     pub routes: picket_transport::floating::Routes,
+    pub untold: picket_router::Untold,
     history: Arc<Historian>,
     shared: Arc<shared::Keeper>,
     moving: Arc<crate::moving::Keeper>,
@@ -58,6 +59,7 @@ impl Replica {
             chain,
             addresses,
             routes,
+            untold: Default::default(),
             history,
             shared,
             moving,
@@ -177,6 +179,7 @@ impl Replica {
                             }
                         }
                         Item::Endpoints(bytes) => self.routes.apply(&bytes)?,
+                        Item::Events(note) => self.untold.apply(&note),
                         Item::Shared(image) => self.shared.apply(&image)?,
                         Item::Move(step) => self.moving.apply(step)?,
                         Item::Doubt => {

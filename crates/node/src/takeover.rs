@@ -118,6 +118,7 @@ impl Standing {
         let (directory, shares) =
             replica.router.resume(|key, watch| watchlist.set(key, watch), &mut rand::rng());
         owners.get_or_init(|| directory.clone());
+        instance.feed.take_over(replica.untold, &directory);
         let (workers, inboxes) = Workers::new(directory, endpoints.iter().map(Prepared::waker));
         let history = instance.history.clone();
         let screen = Arc::new(Screen::new(workers.clone()));

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use bitcoin::Amount;
 use bitcoin::secp256k1::PublicKey;
@@ -61,6 +62,8 @@ pub struct Directory {
     pub(crate) unreviewed: RwLock<HashSet<ChannelKey>>,
     /// The channel that each id has meant in a question to an interceptor.
     asked_as: Mutex<HashMap<ShortChannelId, ChannelKey>>,
+    /// Whether HTLC events are logged, since they have a reader.
+    pub logs_events: AtomicBool,
 }
 
 #[derive(Debug)]
@@ -201,6 +204,7 @@ impl Directory {
             closed_with: RwLock::default(),
             written_off: RwLock::default(),
             unreviewed: RwLock::default(),
+            logs_events: AtomicBool::new(false),
             asked_as: Mutex::default(),
         }
     }

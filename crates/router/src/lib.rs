@@ -31,6 +31,7 @@ mod stale;
 mod state;
 mod stored;
 mod trust;
+mod untold;
 mod uptime;
 
 pub use admission::{Delays, Intercepted, Interceptor, Losses, PeerLimits, PeerRules, Ruling};
@@ -54,4 +55,5 @@ pub use shard::{
 };
 pub use stale::Stale;
 pub use state::{Link, State};
+pub use untold::{EventNote, Untold};
 pub use uptime::Uptime;

@@ -61,6 +61,8 @@ pub enum Item {
     Outdated(Vec<ChannelKey>),
     /// An interceptor was asked about this incoming HTLC, which so keeps its room. From level 3.
     Asked(ChannelKey, HtlcId),
+    /// For the readers of HTLC events: an [`EventNote`](crate::EventNote). From level 4.
+    Events(Vec<u8>),
 }
 
 impl Item {
@@ -97,6 +99,7 @@ impl Item {
             | Self::History(_)
             | Self::Chain(_)
             | Self::Endpoints(_)
+            | Self::Events(_)
             | Self::Barrier
             | Self::Shared(_)
             | Self::Replays(_)

@@ -193,6 +193,7 @@ impl State {
             Item::Peer(id, None) => drop(self.peers.remove(&id)),
             Item::Peer(id, Some(peer)) => drop(self.peers.insert(id, peer)),
             Item::Barrier | Item::History(_) | Item::Chain(_) | Item::Endpoints(_) => {}
+            Item::Events(_) => {}
             Item::Outdated(_) | Item::Shared(_) | Item::Move(_) => {}
         }
     }

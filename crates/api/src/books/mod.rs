@@ -48,8 +48,9 @@ pub trait Accounts: Send + Sync {
     ) -> Result<Vec<(Action, Option<Answer>)>, Failure>;
     /// Shows `visit` the failed forwards that are still kept, oldest first.
     fn visit_failures(&self, visit: &mut dyn FnMut(&Failed));
-    /// HTLC events from now on.
-    fn subscribe(&self) -> broadcast::Receiver<Arc<[Observed]>>;
+    /// The HTLC events that a reader with this credential has missed through a takeover, and those
+    /// from now on.
+    fn subscribe(&self, credential: &str) -> (Vec<Observed>, broadcast::Receiver<Arc<[Observed]>>);
 }
 
 /// The books beside what the node owns, at one position in the log.

@@ -13,17 +13,20 @@ use crate::proto::routerrpc::*;
 
 pub type Events = BoxStream<'static, Result<HtlcEvent, Status>>;
 
-pub fn subscribe(active: &Active) -> Events {
+pub async fn subscribe(active: &Active, credential: String) -> Result<Events, Status> {
+    let (missed, rounds) =
+        active.read(move |node| Ok(node.accounts().subscribe(&credential))).await?;
     let first =
         HtlcEvent { event: Some(Event::SubscribedEvent(SubscribedEvent {})), ..Default::default() };
-    let rounds = stream::unfold(active.node.accounts().subscribe(), |mut rounds| async {
+    let rounds = stream::unfold(rounds, |mut rounds| async {
         let events: Vec<_> = match rounds.recv().await {
             Ok(round) => round.iter().filter_map(event).map(Ok).collect(),
             Err(_) => vec![Err(super::subscriptions::too_slow())],
         };
         Some((stream::iter(events), rounds))
     });
-    stream::iter([Ok(first)]).chain(rounds.flatten()).boxed()
+    let missed = missed.into_iter().filter_map(|it| event(&it));
+    Ok(stream::iter([first].into_iter().chain(missed).map(Ok)).chain(rounds.flatten()).boxed())
 }
 
 fn event(Observed { event, incoming_scid, outgoing_scid }: &Observed) -> Option<HtlcEvent> {

@@ -45,6 +45,7 @@ pub use self::seat::Seat;
 use self::subscriptions::Events;
 pub use self::subscriptions::Feeds;
 pub use self::transactions::{address, confirmations, wallet_balance};
+use crate::access::Holder;
 use crate::input::{parse_node_id, parse_peer_address};
 use crate::instance::Instance;
 use crate::macaroon::service as macaroons;
@@ -474,9 +475,10 @@ impl Router for Lnd {
 
     async fn subscribe_htlc_events(
         &self,
-        _: Request<crate::proto::routerrpc::SubscribeHtlcEventsRequest>,
+        request: Request<crate::proto::routerrpc::SubscribeHtlcEventsRequest>,
     ) -> Answer<htlc_events::Events> {
-        Ok(htlc_events::subscribe(self.0.active()?).into())
+        let holder = request.extensions().get::<Holder>().expect("each call has been admitted");
+        Ok(htlc_events::subscribe(self.0.active()?, holder.name.clone()).await?.into())
     }
 
     async fn update_chan_status(

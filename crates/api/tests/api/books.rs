@@ -99,8 +99,8 @@ impl Accounts for Scripted {
         self.1.lock().accounts.failures.iter().for_each(visit);
     }
 
-    fn subscribe(&self) -> broadcast::Receiver<Arc<[Observed]>> {
-        self.1.lock().accounts.events.subscribe()
+    fn subscribe(&self, _: &str) -> (Vec<Observed>, broadcast::Receiver<Arc<[Observed]>>) {
+        (Vec::new(), self.1.lock().accounts.events.subscribe())
     }
 }
 

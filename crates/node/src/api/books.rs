@@ -135,7 +135,10 @@ impl Accounts for Ties {
         self.0.feed.failures.lock().after((0, 0)).for_each(|(_, failed)| visit(failed));
     }
 
-    fn subscribe(&self) -> broadcast::Receiver<Arc<[Observed]>> {
-        self.0.feed.subscribers.subscribe()
+    fn subscribe(&self, credential: &str) -> (Vec<Observed>, broadcast::Receiver<Arc<[Observed]>>) {
+        let subscribed = crate::duties::feed::subscribe(&self.0, credential);
+        // From then on a successor knows of the reader.
+        self.commit();
+        subscribed
     }
 }

@@ -1,17 +1,21 @@
-//! Tells operators what becomes of each HTLC. Nothing here is logged, and nothing waits for it.
+//! Tells operators what becomes of each HTLC. Nothing waits for it.
+
+use std::sync::atomic::Ordering::SeqCst;
 
 use picket_channel::{
     ChannelKey, Failure, FailureCode, Height, HtlcId, Msat, Outcome, Preimage, Route,
     ShortChannelId, Source,
 };
 use picket_history::{Limit, Reason};
+use serde::{Deserialize, Serialize};
 
 use super::Shard;
+use crate::EventNote;
 use crate::admission::{Cause, Grounds, Losses};
 use crate::mail::Settle;
 
 /// A step of a forward, or of a payment from or to this node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HtlcEvent {
     /// When.
     pub unix_ms: u64,
@@ -25,8 +29,8 @@ pub struct HtlcEvent {
     pub limit: Option<Limit>,
 }
 
-/// What happened to an HTLC.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// What happened to an HTLC. Stored by variant position: add new variants only at the end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum HtlcStep {
     /// It was offered, under this id.
     Offered(HtlcId, Legs),
@@ -41,7 +45,7 @@ pub enum HtlcStep {
 }
 
 /// The amount and the expiry on each side. Zero where there is no HTLC.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Legs {
     /// Incoming.
     pub incoming: (Msat, Height),
@@ -59,6 +63,9 @@ impl Shard {
     ) {
         let incoming = (!source.is_own()).then_some(source);
         let event = HtlcEvent { unix_ms: self.now.unix_ms, incoming, outgoing, step, limit };
+        if self.directory.logs_events.load(SeqCst) {
+            self.turn.record.push(&EventNote::Happened(event).item());
+        }
         self.turn.output.events.push(event);
     }
 
@@ -67,23 +74,16 @@ impl Shard {
         let Some(channel) = self.state.link(key).map(|link| &link.channel) else { return };
         let older = channel.outgoing().len().saturating_sub(source_expiries.len());
         let offers = channel.outgoing().skip(older).zip(source_expiries);
-        self.turn.output.events.extend(offers.map(|(htlc, source_expiry)| {
-            let incoming = (!htlc.source.is_own()).then_some(htlc.source);
+        let offers = Vec::from_iter(offers.map(|(htlc, source_expiry)| {
+            let incoming = (!htlc.source.is_own()).then_some((htlc.source_amount, *source_expiry));
             let legs = Legs {
-                incoming: incoming
-                    .map(|_| (htlc.source_amount, *source_expiry))
-                    .unwrap_or_default(),
+                incoming: incoming.unwrap_or_default(),
                 outgoing: (htlc.amount, htlc.expiry),
             };
-            let step = HtlcStep::Offered(htlc.id, legs);
-            HtlcEvent {
-                unix_ms: self.now.unix_ms,
-                incoming,
-                outgoing: channel.usable_id(),
-                step,
-                limit: None,
-            }
+            (htlc.source, HtlcStep::Offered(htlc.id, legs))
         }));
+        let scid = channel.usable_id();
+        offers.into_iter().for_each(|(source, step)| self.observe(source, scid, step, None));
     }
 
     pub(super) fn observe_resolved(

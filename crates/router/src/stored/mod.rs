@@ -54,6 +54,8 @@ enum Item<'a> {
     Outdated(Cow<'a, [ChannelKey]>),
     // Level 3 begins here.
     Asked(ChannelKey, HtlcId),
+    // Level 4 begins here.
+    Events(Cow<'a, Bytes>),
 }
 
 impl Item<'_> {
@@ -76,6 +78,7 @@ pub(crate) fn write(item: &Live, level: Level, record: &mut Vec<u8>) {
         Live::History(change) => Item::History(Borrowed(change)),
         Live::Chain(bytes) => Item::Chain(Borrowed(Bytes::new(bytes))),
         Live::Endpoints(bytes) => Item::Endpoints(Borrowed(Bytes::new(bytes))),
+        Live::Events(bytes) => Item::Events(Borrowed(Bytes::new(bytes))),
         Live::Doubt => Item::Doubt,
         Live::Vouched(key) => Item::Vouched(*key),
         Live::Update(key, update) => Item::Update(*key, *update),
@@ -118,6 +121,7 @@ pub(crate) fn read(mut bytes: &[u8]) -> postcard::Result<Vec<Live>> {
             Item::History(change) => Live::History(change.into_owned()),
             Item::Chain(bytes) => Live::Chain(bytes.into_owned().into_vec()),
             Item::Endpoints(bytes) => Live::Endpoints(bytes.into_owned().into_vec()),
+            Item::Events(bytes) => Live::Events(bytes.into_owned().into_vec()),
             Item::Doubt => Live::Doubt,
             Item::Vouched(key) => Live::Vouched(key),
             Item::Update(key, update) => Live::Update(key, update),

@@ -42,6 +42,7 @@ mod standing_by;
 mod streams;
 mod unanswered;
 mod unclaimable;
+mod untold;
 mod uptime;
 mod waiting;
 mod zero_conf;

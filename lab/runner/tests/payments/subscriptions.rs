@@ -1,9 +1,15 @@
-//! A shop that follows its invoices through a takeover.
+//! Tools that follow invoices and HTLCs through a takeover.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use picket_api::proto::invoicesrpc::SubscribeSingleInvoiceRequest;
 use picket_api::proto::lnrpc::*;
+use picket_api::proto::routerrpc::SubscribeHtlcEventsRequest;
+use picket_api::proto::routerrpc::htlc_event::Event;
+use picket_lab::Scenario;
+use picket_testbed::isolated;
+use tokio::runtime::Runtime;
 use tonic::{Code, Streaming};
 
 use crate::client::AMOUNT_SAT;
@@ -51,5 +57,42 @@ fn a_subscriber_that_resumes_after_a_takeover_gets_each_invoice_once() {
             assert_eq!(next(&mut stream), Ok(Some(due)));
         }
         assert_eq!([next(&mut one), next(&mut one)], [Ok(Some((3, 3))), Ok(None)]);
+    });
+}
+
+/// The second forward passes between two takeovers, so only the log can tell of it.
+#[test]
+fn a_reader_of_htlc_events_that_calls_again_after_takeovers_misses_none() {
+    isolated(|| {
+        let (scenario, runtime) = (Scenario::with_peers(2), Runtime::new().unwrap());
+        let _entered = runtime.enter();
+        let subscribe = || {
+            let mut router = standby(&scenario, 0).router();
+            let call = router.subscribe_htlc_events(SubscribeHtlcEventsRequest {});
+            runtime.block_on(call).unwrap().into_inner()
+        };
+        let mut seen = BTreeSet::new();
+        let mut read = |stream: &mut Streaming<picket_api::proto::routerrpc::HtlcEvent>, until| {
+            while seen.len() < until {
+                let told = tokio::time::timeout(Duration::from_secs(60), stream.message());
+                let told = runtime.block_on(told).expect("an event comes").unwrap().unwrap();
+                seen.extend(match told.event.unwrap() {
+                    Event::ForwardEvent(_) => Some((told.incoming_htlc_id, "forward")),
+                    Event::SettleEvent(_) => Some((told.incoming_htlc_id, "settle")),
+                    _ => None,
+                });
+            }
+        };
+        let mut stream = subscribe();
+        scenario.pay(0, 1, 1_000);
+        read(&mut stream, 2);
+        for _ in 0..2 {
+            [0, 1].into_iter().for_each(|which| drop(standby(&scenario, which)));
+            scenario.take_over();
+            scenario.pay(0, 1, 1_000);
+        }
+        read(&mut subscribe(), 6);
+        assert_eq!(seen, (0..3).flat_map(|id| [(id, "forward"), (id, "settle")]).collect());
+        scenario.assert_safe();
     });
 }
