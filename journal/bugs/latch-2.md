@@ -12,4 +12,6 @@ After the upgrade they are a `payment` and a `receipt`, with the same amounts. T
 **Fix.** None was built. The history does not say which release wrote a line, or whether it was exported. Packs 1 was worse, since it renamed a line at any later time, and wrongly, so its fix stays.
 The changelog has the step.
 
+No rule can do both. The same records must read as a `rebalance` if 0.5.0 exported them, and as a `payment` and a `receipt` if a later release did, and an export leaves no trace.
+
 **Test.** `known_bug_lines_that_0_5_0_exported_as_a_rebalance_are_renamed` is expected to fail. It asks of the same records the opposite of packs 1's test, so a fix must also mark them.

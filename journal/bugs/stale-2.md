@@ -23,6 +23,9 @@ keep such a payment in flight. Below format level 3, a restart after the next ch
 end that: the payment may have used a channel that is as new, and then every peer that the copy knows agrees with it. `a_payment_that_began_after_the_copy_was_made_is_not_made_again`
 shows that case, and is expected to fail. See [core 19](core-19.md).
 
+A held invoice that was settled after the copy is cancelled for the same reason. Its preimage came by a call that no log has, and a payer that was paid by message shows it on no chain.
+The copy is then the same, byte for byte, as one whose tool never settled, and that one must be cancelled before its HTLC expires.
+
 **Test.** `no_payment_is_both_paid_and_failed_wherever_the_store_is_put_back`, and the two tests after it.
 
 **Cost.** Such a payment needs the operator. There is one new call, `EndPayment`, and nothing new is stored.
