@@ -36,6 +36,8 @@ pub use outside::{Handed, Offer, Outside, Ticket};
 pub use pulse::Pulse;
 pub use retired::retired_htlcs;
 pub use service::{Found, Funds, Lease, Options, Service, check_rate};
-pub use source::{ChainInfo, Landmark, Rpc, Scout, addresses, probe};
+pub use source::{
+    ChainInfo, Headers, Landmark, Quorum, Rpc, Scout, addresses, agreed, probe, reached,
+};
 pub use state::{Balance, Close, State};
 pub use wallet::{Addresses, descriptors, first_keys};

@@ -16,9 +16,9 @@ use picket_onchain::{Feerates, Finding, Holdings, ToChain, View};
 
 use crate::follower::GRACE;
 use crate::service::Running;
-use crate::source::Source;
+use crate::source::{Reading, Source, hash_at};
 use crate::state::Record;
-use crate::{Estimate, OwnAddress, Pulse, Purse, Rpc, State, Worth};
+use crate::{Estimate, OwnAddress, Pulse, Purse, Quorum, State, Worth};
 
 /// A successor has heard from no source yet. For this long, that does not mean that none answers.
 const FIRST_READING_WITHIN: Duration = Duration::from_secs(2);
@@ -121,13 +121,21 @@ pub(crate) enum Command {
 #[derive(Clone)]
 pub(crate) struct Journal {
     state: Arc<Mutex<State>>,
+    /// The logged state, if `state` is [ahead](Journal::ahead) of it.
+    logged: Option<Arc<Mutex<State>>>,
     level: ClusterLevel,
     pub node: Arc<dyn Node>,
 }
 
 impl Journal {
     pub fn new(state: State, level: ClusterLevel, node: Arc<dyn Node>) -> Journal {
-        Journal { state: Arc::new(Mutex::new(state)), level, node }
+        Journal { state: Arc::new(Mutex::new(state)), logged: None, level, node }
+    }
+
+    /// One that shows `state`, with blocks that are not logged. What it records goes into both.
+    pub fn ahead(&self, state: State) -> Journal {
+        let logged = Some(self.state.clone());
+        Journal { state: Arc::new(Mutex::new(state)), logged, ..self.clone() }
     }
 
     pub fn state(&self) -> MutexGuard<'_, State> {
@@ -135,9 +143,17 @@ impl Journal {
     }
 
     pub fn record(&self, record: Record) {
-        let mut state = self.state();
-        self.node.append(&record.encode(self.level.get()));
+        self.change(record, |bytes| self.node.append(bytes));
+    }
+
+    fn change(&self, record: Record, append: impl FnOnce(&[u8])) {
+        let mut state = self.logged.as_ref().unwrap_or(&self.state).lock();
+        let bytes = record.encode(self.level.get());
+        append(&bytes);
         state.change(record);
+        if self.logged.is_some() {
+            self.state().apply(&bytes).expect("it has just been encoded");
+        }
     }
 
     pub fn book(&self, record: Record, bookings: Vec<Booking>) {
@@ -145,9 +161,7 @@ impl Journal {
     }
 
     pub fn record_with(&self, record: Record, entries: Vec<Entry>) {
-        let mut state = self.state();
-        self.node.append_with(&record.encode(self.level.get()), entries);
-        state.change(record);
+        self.change(record, |bytes| self.node.append_with(bytes, entries));
     }
 
     pub fn allows(&self, level: Level) -> bool {
@@ -198,10 +212,12 @@ impl Handle {
     }
 
     /// The sources that are on the node's chain, and have all the blocks that it has examined.
-    pub fn sources_at_tip(&self) -> Vec<Rpc> {
-        let Some(tip) = self.pulse().tip else { return Vec::new() };
-        let is_at_tip = |it: &&Source| it.reading().is_some_and(|it| it.info.blocks >= tip.0);
-        self.sources.iter().filter(is_at_tip).map(|source| source.rpc.clone()).collect()
+    pub fn sources_at_tip(&self) -> Quorum {
+        let tip = self.with_state(State::tip);
+        let has_tip =
+            |it: Reading| tip.is_some_and(|(at, hash)| hash_at(&it.chain, at) == Some(hash));
+        let sources = self.sources.iter().filter(|it| it.reading().is_some_and(has_tip));
+        Quorum::new(sources.map(|source| source.rpc.clone()).collect(), self.sources.len())
     }
 
     /// What the service's thread has lately achieved.
@@ -306,7 +322,7 @@ impl Handle {
 
     pub(crate) fn await_first_reading(&self) {
         while self.started.elapsed() < FIRST_READING_WITHIN
-            && self.sources.iter().all(|source| source.reading().is_none())
+            && Source::readings(&self.sources).iter().all(Option::is_none)
         {
             std::thread::sleep(Duration::from_millis(10));
         }

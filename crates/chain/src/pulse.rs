@@ -9,7 +9,7 @@ use picket_channel::Height;
 pub struct Pulse {
     /// When the turn ended.
     pub at: Instant,
-    /// The newest block that it has examined.
+    /// The newest block that it has examined, of those that deadlines go by.
     pub tip: Option<Height>,
     /// Until when that tip may be relied on, even if no further turn comes.
     pub fresh_until: Option<Instant>,

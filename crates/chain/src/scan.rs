@@ -36,6 +36,10 @@ impl Scanner {
         Scanner { outputs }
     }
 
+    pub fn follows(&self, outpoint: &OutPoint) -> bool {
+        self.outputs.contains_key(outpoint)
+    }
+
     pub fn forget(&mut self, trail: &Trail) {
         let second = trail.second_stage().map(|(outpoint, ..)| outpoint);
         for outpoint in trail.outputs().map(|(outpoint, _)| outpoint).chain(second) {

@@ -133,6 +133,11 @@ impl Wallet {
     /// Starts again from `state`, after a reorganisation or a pruning. It keeps only the scripts
     /// that it has derived, since BDK cannot forget a transaction.
     pub fn reload(&mut self, state: &State) {
+        *self = self.at(state);
+    }
+
+    /// The same, as a copy.
+    pub fn at(&self, state: &State) -> Wallet {
         let descriptor = |keychain| self.bdk.public_descriptor(keychain);
         let mut kept = ChangeSet {
             descriptor: Some(descriptor(KeychainKind::External).clone()),
@@ -150,7 +155,7 @@ impl Wallet {
         }
         let bdk = bdk_wallet::Wallet::load().lookahead(LOOKAHEAD).use_spk_cache(true);
         let bdk = bdk.load_wallet_no_persist(kept).ok().flatten().expect("it has all its parts");
-        *self = Wallet::replay(Addresses { master: self.master, bdk }, state);
+        Wallet::replay(Addresses { master: self.master, bdk }, state)
     }
 
     pub fn replay(mut addresses: Addresses, state: &State) -> Wallet {

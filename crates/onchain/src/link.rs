@@ -117,6 +117,8 @@ pub enum Finding {
     FundingLost,
     /// The funding output is spent. Close the channel and answer with [`ToChain::Enforce`].
     Spent,
+    /// The chain has gone on without that spend, and nobody may ever send it. Force-close the channel.
+    Unspent,
     /// What the confirmed close shows, or `None` if a reorganisation has taken it out. It replaces
     /// the last, and comes ahead of the outcomes that rest on it.
     Closed(Option<crate::Evidence>),
@@ -171,7 +173,7 @@ impl Standing {
 /// What every shard needs to know about the chain.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct View {
-    /// The newest block that the node has examined.
+    /// The newest block that the node has examined, of those that deadlines go by.
     pub height: Height,
     /// Its hash.
     pub hash: BlockHash,

@@ -122,11 +122,11 @@ fn close_all(config: &Config, network: Network, args: CloseAll) -> Result<()> {
     loop {
         if let Some(standing) = scan.advance()? {
             if standing.is_done {
-                let mismatched = scan.sweeper.mismatched_channels().count();
+                let mismatched = scan.sweeper().mismatched_channels().count();
                 let is_whole = damaged.is_empty() && mismatched == 0 && standing.behind.is_none();
                 let range = purse::range(old.deposit_addresses());
                 println!("Give the wallet's import a `range` of at least {range}.");
-                print!("{}", last_words(&list, &scan.sweeper, &standing.claims, is_whole));
+                print!("{}", last_words(&list, scan.sweeper(), &standing.claims, is_whole));
                 ensure!(
                     damaged.is_empty(),
                     "{} entries or copies are damaged, so money may have been missed; run this \
@@ -140,7 +140,7 @@ fn close_all(config: &Config, network: Network, args: CloseAll) -> Result<()> {
                 );
                 return standing.behind.map_or(Ok(()), Err);
             }
-            let text = progress(&list, &scan.sweeper, &standing, &wallet, proxy.is_some());
+            let text = progress(&list, scan.sweeper(), &standing, &wallet, proxy.is_some());
             if text != shown {
                 print!("{text}");
                 shown = text;

@@ -16,6 +16,7 @@ mod keeper;
 mod list;
 mod old_data;
 mod purse;
+mod reader;
 mod rows;
 mod scan;
 mod strays;

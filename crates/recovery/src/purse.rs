@@ -26,6 +26,7 @@ pub fn range(given_out: u32) -> u32 {
     given_out.saturating_add(LATER_ADDRESSES)
 }
 
+#[derive(Clone)]
 pub struct Purse {
     keys: HashMap<ScriptBuf, (SecretKey, PublicKey)>,
     /// Where change and deposits go.

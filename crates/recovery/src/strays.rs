@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Error, Result, ensure};
 use bitcoin::{Amount, Block, BlockHash, FeeRate, Script, Transaction};
-use picket_chain::Rpc;
+use picket_chain::Quorum;
 use picket_channel::{ChannelKey, Height, Keys, Msat, Side};
 use picket_onchain::deadlines::{FINAL, FUNDING, REORG};
 
@@ -51,8 +51,8 @@ impl<'a> Strays<'a> {
         Strays { list, keys, to, sweeper, first, next: first, last, found, matters }
     }
 
-    /// Reads up to `tip`, which `source` must have. After an error it goes on where it stopped.
-    pub fn advance(&mut self, source: &Rpc, tip: Height) -> Result<()> {
+    /// Reads up to `tip`, which most sources must have. After an error it goes on where it stopped.
+    pub fn advance(&mut self, source: &Quorum, tip: Height) -> Result<()> {
         let hash_at = |height: u32| Ok::<_, Error>(source.hashes(height..height + 1)?[0]);
         if self.last.is_some() && self.last != Some(hash_at(tip.0.min(self.next.0 - 1))?) {
             self.rewind();
@@ -61,10 +61,10 @@ impl<'a> Strays<'a> {
             self.sweeper.look_up_unmined(source)?;
         }
         for height in self.next.0..=tip.0 {
-            let hash = match source.blocks(height..=height) {
+            let hash = match source.block(height) {
                 // It is pruned.
                 Err(_) if source.txids(height)?.is_none() => hash_at(height)?,
-                blocks => self.connect(Height(height), blocks?.remove(0))?,
+                block => self.connect(Height(height), block?)?,
             };
             (self.next, self.last) = (Height(height + 1), Some(hash));
         }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use anyhow::Result;
 use bitcoin::transaction::predict_weight;
 use bitcoin::{Amount, FeeRate, OutPoint, Script, Transaction, TxOut, Txid, Weight};
-use picket_chain::Rpc;
+use picket_chain::Quorum;
 use picket_channel::{ChannelKey, Height, Keys, Side};
 use picket_onchain::deadlines::FINAL;
 use picket_onchain::{Claim, Input};
@@ -145,10 +145,10 @@ impl<'a> Sweeper<'a> {
     }
 
     /// Finds the funding outputs that are in blocks other than those read.
-    pub fn look_up_unmined(&mut self, rpc: &Rpc) -> Result<()> {
+    pub fn look_up_unmined(&mut self, sources: &Quorum) -> Result<()> {
         let funding = |key| self.list.channels[&key].terms.funding;
         for batch in Vec::from_iter(self.unmined_channels().map(funding)).chunks(250) {
-            for (at, output) in batch.iter().zip(rpc.unspent(batch)?) {
+            for (at, output) in batch.iter().zip(sources.unspent(batch)?) {
                 output.inspect(|output| self.note_output(*at, output));
             }
         }

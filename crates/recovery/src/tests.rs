@@ -507,7 +507,9 @@ fn strays_after(blocks: u32, change: impl FnOnce(&mut picket_channel::Terms)) ->
     let endpoint = ChainEndpoint { url: url.parse().unwrap(), credentials_file };
     let (keys, to, tip) = (keys(), to(), Height(server.client().tip().unwrap().height));
     let mut strays = crate::Strays::new(&list, &keys, &to, tip.plus(100));
-    strays.advance(&picket_chain::Rpc::gated(endpoint, gate), tip).unwrap();
+    strays
+        .advance(&picket_chain::Quorum::new(vec![picket_chain::Rpc::gated(endpoint, gate)], 1), tip)
+        .unwrap();
     strays.held().open
 }
 

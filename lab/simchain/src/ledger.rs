@@ -145,6 +145,7 @@ impl Ledger {
         // A replayed chain may spend its rewards. Those made here are burnt.
         let first = Place { height, index: 0, fee: Amount::ZERO };
         self.places.extend(self.next_coinbase.as_ref().map(|tx| (tx.compute_txid(), first)));
+        let is_replayed = self.next_coinbase.is_some();
         let mut txdata = vec![self.next_coinbase.take().unwrap_or(coinbase(
             self.network,
             height,
@@ -167,10 +168,10 @@ impl Ledger {
             ..self.block_at(self.first).header
         };
         let mut block = Block { header, txdata };
-        block.header.merkle_root = block.compute_merkle_root().expect("there is a coinbase");
-        while block.header.validate_pow(block.header.target()).is_err() {
-            block.header.nonce += 1;
+        if !is_replayed {
+            commit_to_witnesses(&mut block);
         }
+        seal(&mut block);
         self.best.push(block.block_hash());
         self.blocks.insert(block.block_hash(), (height, block));
     }
@@ -186,6 +187,23 @@ impl Ledger {
             }
         }
         txs
+    }
+}
+
+/// Gives the coinbase of `block` its commitment by BIP 141.
+pub fn commit_to_witnesses(block: &mut Block) {
+    let (root, reserved) = (block.witness_root().expect("there is a coinbase"), [0; 32]);
+    let commitment = Block::compute_witness_commitment(&root, &reserved);
+    let script = [&[0x6a, 0x24, 0xaa, 0x21, 0xa9, 0xed], &commitment[..]].concat();
+    block.txdata[0].input[0].witness.push(reserved);
+    block.txdata[0].output.push(TxOut { value: Amount::ZERO, script_pubkey: script.into() });
+}
+
+/// Gives `block` its Merkle root and its work.
+pub fn seal(block: &mut Block) {
+    block.header.merkle_root = block.compute_merkle_root().expect("there is a coinbase");
+    while block.header.validate_pow(block.header.target()).is_err() {
+        block.header.nonce += 1;
     }
 }
 

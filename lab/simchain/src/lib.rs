@@ -16,6 +16,7 @@ mod server;
 
 pub use client::Client;
 pub use consensus::Rejection;
+pub use ledger::{commit_to_witnesses, seal};
 pub use protocol::{
     Broadcast, Failure, Fees, Found, Method, Policy, Quote, Request, Room, Sender, Service, Tip,
     Traffic, Update,

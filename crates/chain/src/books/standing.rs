@@ -11,7 +11,7 @@ use crate::Handle;
 const HASHES_AT_ONCE: usize = 1_000;
 
 impl Handle {
-    /// Those of `blocks` that are on the node's chain, each once. A source is asked about those that
+    /// Those of `blocks` that are on the node's chain, each once. The sources are asked about those that
     /// are too old for the node to remember.
     pub fn still_on_chain(&self, mut blocks: Vec<Block>) -> Result<Vec<Block>> {
         let recent = self.with_state(|state| state.recent.clone());
@@ -20,10 +20,9 @@ impl Handle {
         let old = Vec::from_iter(blocks.iter().map(|it| it.height).filter(|at| *at < oldest.0));
         let sources = self.sources_at_tip();
         for heights in old.chunks(HASHES_AT_ONCE) {
-            let answer = sources.iter().find_map(|rpc| rpc.hashes(heights.iter().copied()).ok());
-            let answer = answer.context(
-                "no chain source answers, and after a write-off one must vouch for old blocks",
-            )?;
+            let answer = sources.hashes(heights.iter().copied());
+            let answer =
+                answer.context("after a write-off the chain sources must vouch for old blocks")?;
             hashes.extend(heights.iter().copied().zip(answer));
         }
         blocks.retain(|block| {

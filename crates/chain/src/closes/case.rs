@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use bitcoin::{Amount, FeeRate, Transaction};
 use picket_channel::{Closure, Height, HtlcId, Outcome, PaymentHash, Preimage, ShortChannelId};
 use picket_onchain::deadlines::{COOPERATIVE, REORG, is_buried};
-use picket_onchain::{Claim, CloseKind, Enforcer, Evidence, Finding, Plan, Spender, Trail};
+use picket_onchain::{Claim, CloseKind, Enforcer, Evidence, Finding, Plan, Trail};
 use tracing::{error, info};
 
 use super::Review;
@@ -113,12 +113,7 @@ impl Case {
         let (trail, before) = (state.trails.get(&key), state.closes.get(&key).cloned());
         let since = before.as_ref().map_or(height, |close| close.since);
         let mut plan = match trail {
-            Some(trail) => self.enforcer.plan(trail, height, |input| {
-                if mempools.spenders(&input.outpoint).any(|(_, tx)| input.is_rivalled_by(tx)) {
-                    return Some(Spender::Rival);
-                }
-                review.claimed_by.get(&input.outpoint).copied().map(Spender::Own)
-            }),
+            Some(trail) => self.enforcer.plan(trail, height, |it| review.spender(it, mempools)),
             None if is_abandoned => self.enforcer.abandon(),
             // A stranger may have named any output, so its spends mean nothing here.
             None if !state.is_funded(key) => {
@@ -240,7 +235,9 @@ impl Case {
             Some(Closure::Forced) => Some(self.enforcer.commitment().clone()),
             Some(Closure::Cooperative(tx)) => Some(tx.clone()),
             // Our commitment goes out only on a shard's decision, which knows if it is safe.
-            Some(Closure::OnChain) | None => displaced.cloned(),
+            Some(Closure::OnChain) | None => {
+                displaced.filter(|tx| self.enforcer.has_signed(tx)).cloned()
+            }
         };
         // Up to Core 30 no package can replace a commitment that has two descendants, but any can be
         // raised. From Core 31 one whose cluster is full can only be replaced.

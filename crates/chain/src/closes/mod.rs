@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use bitcoin::{Amount, OutPoint, Transaction, Txid};
 use picket_channel::{Channel, ChannelKey, Effects, Height, Keys, Preimage};
-use picket_onchain::{CloseKind, Enforcer, Feerates, Finding};
+use picket_onchain::{Claim, CloseKind, Enforcer, Feerates, Finding, Input, Spender};
 use picket_sabotage::sabotaged;
 use picket_suspects::{Suspect, blame, is_set_aside};
 use tracing::error;
@@ -75,6 +75,26 @@ pub(crate) struct Review {
     pub waiting_closes: u32,
     /// Whether a closing transaction goes out that this instance has not sent before.
     pub has_new_close: bool,
+}
+
+impl Review {
+    /// Who has an unconfirmed spend of `input`.
+    pub fn spender(&self, input: &Input, mempools: &Mempools) -> Option<Spender> {
+        if mempools.spenders(&input.outpoint).any(|(_, tx)| input.is_rivalled_by(tx)) {
+            return Some(Spender::Rival);
+        }
+        self.claimed_by.get(&input.outpoint).copied().map(Spender::Own)
+    }
+
+    /// Adds the `claims` of a channel that has been closed `since` then.
+    pub fn want(&mut self, key: ChannelKey, claims: Vec<Claim>, since: Height) {
+        for claim in claims {
+            if claim.deadline.is_some() {
+                self.watched.extend(claim.inputs.iter().map(|input| input.outpoint));
+            }
+            self.claims.push(Wanted { key: Some(key), claim, since });
+        }
+    }
 }
 
 impl Closes {
@@ -204,13 +224,7 @@ impl Closes {
             case.set_withheld(self.withheld.contains(&key), &self.journal, mempools, review);
             let is_abandoned = dropped.contains(&key);
             let claims = case.review(&self.journal, is_abandoned, wallet, mempools, height, review);
-            let since = self.journal.state().closes[&key].since;
-            for claim in claims {
-                if claim.deadline.is_some() {
-                    review.watched.extend(claim.inputs.iter().map(|input| input.outpoint));
-                }
-                review.claims.push(Wanted { key: Some(key), claim, since });
-            }
+            review.want(key, claims, self.journal.state().closes[&key].since);
         }
     }
 

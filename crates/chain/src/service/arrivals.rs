@@ -11,11 +11,11 @@ use picket_onchain::deadlines::{FINAL, is_buried};
 
 use super::Running;
 use crate::state::Record;
-use crate::{Handle, Rpc};
+use crate::{Handle, Quorum};
 
 const OUTPUTS_AT_ONCE: usize = 500;
 
-/// What a source says of one channel's funding.
+/// What the sources say of one channel's funding.
 pub struct Found {
     /// The transaction at the place that the short id names.
     pub at_scid: Option<Txid>,
@@ -46,11 +46,9 @@ impl Handle {
         channels.iter().copied().flat_map(ToChain::introduce_arrival).for_each(|it| self.send(it));
         self.wait_for_review();
         let tip = tip().expect("it had one");
-        let mut answer = Err(anyhow::anyhow!("no chain source is at the tip; check `[[chain]]`"));
-        for source in self.sources_at_tip() {
-            answer = answer.or_else(|_| look_up(&source, channels, tip));
-        }
-        answer
+        let sources = self.sources_at_tip();
+        ensure!(sources.is_complete(), "too few chain sources are at the tip; check `[[chain]]`");
+        look_up(&sources, channels, tip)
     }
 }
 
@@ -82,7 +80,7 @@ impl Running {
     }
 }
 
-fn look_up(source: &Rpc, channels: &[&Channel], tip: (Height, BlockHash)) -> Result<Vec<Found>> {
+fn look_up(source: &Quorum, channels: &[&Channel], tip: (Height, BlockHash)) -> Result<Vec<Found>> {
     // A block takes a twentieth of a second, and both ends have signed an announced channel's place.
     let unannounced = channels.iter().filter(|it| it.announcement().is_none());
     let mut blocks = HashMap::new();
@@ -102,6 +100,6 @@ fn look_up(source: &Rpc, channels: &[&Channel], tip: (Height, BlockHash)) -> Res
         }));
     }
     let is_on_our_chain = source.hashes([tip.0.0].into_iter())? == [tip.1];
-    ensure!(is_on_our_chain, "{} is on another branch of the chain; try again", source.url());
+    ensure!(is_on_our_chain, "the chain sources are on another branch of the chain; try again");
     Ok(found)
 }

@@ -8,7 +8,7 @@ use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use bitcoin::{Block, OutPoint, Transaction};
+use bitcoin::{Block, BlockHash, OutPoint, Transaction};
 use picket_channel::Height;
 use picket_onchain::Finding;
 use picket_onchain::deadlines::REORG;
@@ -16,7 +16,7 @@ use tracing::{info, warn};
 
 use super::{Running, TICK};
 use crate::Handle;
-use crate::follower::Branch;
+use crate::follower::{Branch, Next};
 use crate::outside::{Change, Handed};
 use crate::state::Record;
 
@@ -28,7 +28,7 @@ impl Handle {
         let channels = self.with_state(|state| state.outside.paid_by(tx))?;
         let outputs: Vec<OutPoint> = channels.into_iter().map(|(_, at)| at).collect();
         let until = Instant::now() + CAUGHT_UP_WITHIN;
-        while let Some((tip, depth)) = self.ask_a_source(|source| source.depth(&outputs))? {
+        while let Some((tip, depth)) = self.depth_of(&outputs, until)? {
             let recent = self.with_state(|state| state.recent_blocks());
             if let Some(at) = recent.iter().position(|(_, hash)| *hash == tip) {
                 let before = at.checked_sub(depth as usize);
@@ -39,6 +39,19 @@ impl Handle {
             std::thread::sleep(TICK);
         }
         Ok(None)
+    }
+
+    /// Asks `until` the sources agree.
+    fn depth_of(&self, outputs: &[OutPoint], until: Instant) -> Result<Option<(BlockHash, u32)>> {
+        loop {
+            let sources = self.answering()?;
+            match sources.depth(outputs) {
+                Err(_) if sources.is_complete() && Instant::now() < until => {
+                    std::thread::sleep(TICK)
+                }
+                depth => return depth,
+            }
+        }
     }
 }
 
@@ -78,7 +91,7 @@ impl Running {
     }
 
     /// The start of the blocks to read again, if one holds a funding that the scan has passed over.
-    pub(super) fn missed_blocks(&mut self) -> Result<Option<Branch>> {
+    pub(super) fn missed_blocks(&mut self) -> Result<Next> {
         let state = self.journal.state();
         let mut ended = state.outside.handed.values().filter_map(|it| Some((it.ended?, it)));
         let missed = ended.find_map(|(block, handed)| {
@@ -89,18 +102,21 @@ impl Running {
             });
             Some((block, *channel?))
         });
-        let Some((block, (key, at))) = missed else { return Ok(None) };
+        let Some((block, (key, at))) = missed else { return Ok(Next::Nothing) };
         let mut before = state.recent.clone();
         drop(state);
         before.retain(|(height, _)| *height < block);
-        let branch =
-            (!before.is_empty()).then(|| self.follower.next_branch(&before)).transpose()?;
+        let branch = match (!before.is_empty()).then(|| self.follower.next(&before)).transpose()? {
+            Some(Next::Branch(branch)) => Some(branch),
+            Some(later) => return Ok(later),
+            None => None,
+        };
         self.sought.insert(key);
         // It may have been a rival that ended the transaction.
         let has_it =
             |it: &Branch| it.blocks[0].txdata.iter().any(|tx| tx.compute_txid() == at.txid);
         let note =
             |_: &_| info!(funding = %at, %block, "reading again from an early funding's block");
-        Ok(branch.filter(has_it).inspect(note))
+        Ok(branch.filter(has_it).inspect(note).map_or(Next::Nothing, Next::Branch))
     }
 }

@@ -1,50 +1,61 @@
-//! Moves the node's tip along the best chain, and tells the shards where it is.
+//! Moves the node's tip along the agreed chain, and tells the shards where it is.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use bitcoin::{Block, BlockHash};
+use bitcoin::Block;
 use picket_channel::Height;
 use picket_onchain::{Finding, Standing, View};
 use tracing::{info, warn};
 
 use super::{Running, TICK};
 use crate::State;
-use crate::follower::Branch;
+use crate::follower::{Branch, Next};
 use crate::scan::Scanner;
 use crate::source::NEAR;
 use crate::state::Record;
 
+/// The pause while hashes or blocks are on their way.
+const AWAITING: Duration = Duration::from_millis(10);
+
 impl Running {
-    /// Follows the best source for one tick at most. Returns whether that reached its tip.
+    /// Follows the agreed chain for one tick at most. Returns whether that reached its tip.
     pub(super) fn catch_up(&mut self) -> Result<bool> {
-        let Some(best) = self.follower.best() else { return Ok(true) };
-        self.read_market(best.info.blocks);
+        let Some(reached) = self.follower.height() else { return Ok(true) };
+        self.read_market();
         let until = Instant::now() + TICK;
-        while let Some((height, _)) = self.tip().or_else(|| self.begin()) {
+        if self.tip().is_none() {
+            self.begin()?;
+        }
+        while let Some((height, _)) = self.tip() {
             self.landmark.set(&self.journal.state());
+            if Instant::now() > until {
+                return Ok(false);
+            }
             let recent = self.journal.state().recent.clone();
-            let Branch { fork, blocks } =
-                if height.0 >= best.info.blocks && !self.follower.is_abandoned(&recent) {
-                    self.may_be_rewound = false;
-                    let Some(missed) = self.missed_blocks()? else { break };
-                    missed
-                } else if Instant::now() > until {
+            let next = match self.follower.next(&recent)? {
+                Next::Nothing => {
+                    self.may_be_rewound &=
+                        height.0 < reached || !self.follower.answering().is_complete();
+                    self.missed_blocks()?
+                }
+                next => next,
+            };
+            let Branch { fork, blocks } = match next {
+                Next::Branch(branch) => branch,
+                Next::Awaited => {
+                    std::thread::sleep(AWAITING);
                     return Ok(false);
-                } else {
-                    self.follower.next_branch(&recent)?
-                };
+                }
+                Next::Nothing => break,
+            };
             // A channel funded in one of these was announced to us before the block was made.
             self.take_commands();
             if fork < height {
                 self.rewind(height, fork);
             }
-            for block in blocks {
-                let (height, hash) = self.tip().expect("the loop began with a tip");
-                if block.header.prev_blockhash != hash {
-                    break;
-                }
-                self.connect(&block, height.plus(1));
+            for (block, after) in blocks.iter().zip(1..) {
+                self.connect(block, fork.plus(after));
             }
         }
         Ok(true)
@@ -52,22 +63,22 @@ impl Running {
 
     /// Fails halfway through a reorganisation, when spent coins may look unspent.
     pub(super) fn ensure_whole_chain(&self) -> Result<()> {
-        let best = self.follower.best().context("no chain source answers; check `[[chain]]`")?;
+        let reached =
+            self.follower.height().context("no chain source answers; check `[[chain]]`")?;
         let (height, _) = self.tip().context("the node has not reached the chain yet")?;
         ensure!(
-            !self.may_be_rewound || height.0 + NEAR >= best.info.blocks,
-            "the node is at block {height} of {}; try again once it has caught up",
-            best.info.blocks
+            !self.may_be_rewound || height.0 + NEAR >= reached,
+            "the node is at block {height} of {reached}; try again once it has caught up"
         );
         Ok(())
     }
 
-    fn begin(&mut self) -> Option<(Height, BlockHash)> {
-        let recent = self.follower.first_blocks(self.wallet_since)?;
+    fn begin(&mut self) -> Result<()> {
+        let Some(recent) = self.follower.first_blocks(self.wallet_since)? else { return Ok(()) };
         let state = State { recent, market: self.market.rates, ..State::default() };
         self.journal.record(Record::Image(Box::new(state)));
         self.open_books();
-        self.tip()
+        Ok(())
     }
 
     fn connect(&mut self, block: &Block, height: Height) {
@@ -116,7 +127,9 @@ impl Running {
         // Halfway through a reorganisation, a block that is not back yet may still hold a funding.
         let has_ended = self.follower.ends_with(hash);
         let is_whole = has_ended || moved.into_iter().all(|block| block <= height);
-        let view = self.journal.state().view(self.follower.is_fresh(height) && is_whole);
+        let front = self.front().unwrap_or((height, hash));
+        let view = self.journal.state().view(self.follower.is_fresh(front.0) && is_whole);
+        let view = View { height: front.0, hash: front.1, ..view };
         let (is_corroborated, has_estimates) =
             (self.market.is_corroborated, self.follower.has_estimates());
         let may_lag_far = self.follower.may_lag_far() || !is_whole;

@@ -12,7 +12,7 @@ use super::{Running, check_rate};
 use crate::bidder::is_oversize;
 use crate::outside::{Change, Handed, Offer, Ticket};
 use crate::state::{Record, spent_by};
-use crate::{Handle, Rpc, State, fixed_id};
+use crate::{Handle, Quorum, State, fixed_id};
 
 /// Each is in every checkpoint for two weeks, at about 120 bytes.
 const MAX_OFFERS: usize = 10_000;
@@ -50,7 +50,8 @@ impl Handle {
     /// Fails if each source that lets it be tried would refuse `tx`.
     fn try_mempools(&self, tx: &Transaction) -> Result<()> {
         let sources = self.on_service(|service| Ok(service.follower.answering()))?;
-        let refusals: Option<Vec<_>> = sources.iter().flat_map(|it| it.refusal_of(tx)).collect();
+        let refusals: Option<Vec<_>> =
+            sources.sources().iter().flat_map(|it| it.refusal_of(tx)).collect();
         match refusals.unwrap_or_default().first() {
             Some(why) => Err(anyhow!("no mempool takes the transaction: bitcoind says {why}")),
             None => Ok(()),
@@ -69,24 +70,20 @@ impl Handle {
         })
     }
 
-    pub(super) fn ask_a_source<T>(&self, ask: impl Fn(&Rpc) -> Result<T>) -> Result<T> {
+    pub(super) fn answering(&self) -> Result<Quorum> {
         self.await_first_reading();
         // A condition is for the effect, which may come long after these answers.
         let reader = Handle { condition: None, ..self.clone() };
-        let sources = reader.on_service(|service| Ok(service.follower.answering()))?;
-        sources
-            .iter()
-            .find_map(|source| ask(source).ok())
-            .context("no chain source answers; try again")
+        reader.on_service(|service| Ok(service.follower.answering()))
     }
 
-    /// Asks a source, since what a PSBT says of its inputs may be wrong.
+    /// Asks the sources, since what a PSBT says of its inputs may be wrong.
     fn coins_of(&self, tx: &Transaction) -> Result<Vec<TxOut>> {
         let inputs = spent_by(tx);
         let distinct = std::collections::HashSet::<_>::from_iter(&inputs).len();
         ensure!(distinct > 0, "the transaction has no inputs; have the wallet fund it first");
         ensure!(distinct == tx.input.len(), "the transaction spends a coin twice");
-        let coins = self.ask_a_source(|source| source.unspent(&inputs))?.into_iter().zip(inputs);
+        let coins = self.answering()?.unspent(&inputs)?.into_iter().zip(inputs);
         let missing = |at| anyhow!("the input {at} is spent, unknown or not confirmed yet");
         coins.map(|(coin, at)| coin.ok_or_else(|| missing(at))).collect()
     }

@@ -3,6 +3,7 @@
 mod arrivals;
 mod batches;
 mod bookkeeping;
+mod defence;
 mod drafts;
 mod early;
 mod evidence;
@@ -76,6 +77,8 @@ pub(crate) struct Running {
     commands: Sender<Command>,
     journal: Journal,
     follower: Follower,
+    defence: defence::Defence,
+    keys: Keys,
     landmark: Landmark,
     scanner: Scanner,
     fundings: Fundings,
@@ -184,7 +187,9 @@ impl Service {
         let running = Running {
             inbox,
             commands,
-            follower: Follower::new(sources),
+            follower: Follower::new(sources, network),
+            defence: Default::default(),
+            keys: keys.clone(),
             landmark,
             scanner,
             fundings,
@@ -235,8 +240,11 @@ impl Running {
             let outcome = self.catch_up();
             let is_behind = matches!(outcome, Ok(false));
             self.complain(outcome.err());
+            if !is_behind {
+                self.read_leads();
+            }
             self.show();
-            let tip = self.tip().map(|(height, _)| height);
+            let tip = self.front().map(|(height, _)| height);
             *self.pulse.lock() = self.follower.pulse(tip, self.last_error.clone());
             self.read_mempools();
             self.size_reserve();
@@ -374,10 +382,11 @@ impl Running {
 
     /// Tells the shards what is new, and broadcasts what is due.
     fn review(&mut self) {
-        let Some((height, hash)) = self.tip().filter(|_| self.follower.best().is_some()) else {
+        let Some((height, hash)) = self.tip().filter(|_| self.follower.height().is_some()) else {
             return;
         };
-        let resends = self.follower.take_recoveries(height);
+        let front = self.front().unwrap_or((height, hash));
+        let resends = self.follower.take_recoveries(front.0);
         let has_more = self.closes.end_rests();
         if self.reviewed.replace(hash) == Some(hash) && !resends && !has_more {
             return;
@@ -394,16 +403,21 @@ impl Running {
         let rates = self.market.within_reason();
         let mut review = Review { vacated, resends, rates, ..Review::default() };
         self.closes.review(&self.fundings, &self.wallet, &mempools, height, &mut review);
+        let mut outlook = self.outlook(height);
+        self.defend(outlook.as_ref(), &mempools, front.0, &mut review);
         self.drop_undone_cheats();
         let (leased, spare) = (self.leased(), self.spare_for_fundings(height));
-        let bidder =
-            Bidder::new(&self.journal, &mut self.wallet, leased, &mempools, height, self.market);
+        let (journal, wallet) = match &mut outlook {
+            Some(outlook) => (&outlook.journal, &mut outlook.wallet),
+            None => (&self.journal, &mut self.wallet),
+        };
+        let bidder = Bidder::new(journal, wallet, leased, &mempools, front.0, self.market);
         let round = bidder.run(&review, spare, &self.fundings);
         // A commitment that went out ahead of its child would give the peer time to take its place.
         review.broadcasts.splice(..0, round.raised);
         self.spent = round.spent;
         self.stuck.closes = std::mem::take(&mut review.unconfirmed);
-        self.add_live_attempts(&mut review, hash);
+        self.add_live_attempts(&mut review, front.1);
         self.follower.watch_mempools(&review.watched);
         if review.awaits_mempools {
             self.reviewed = None;

@@ -29,11 +29,12 @@ pub(super) struct Awaited {
 }
 
 impl Running {
-    /// Takes the word of the sources that are not behind. A `claimed` height counts only once its blocks
+    /// Takes the word of the sources that are not behind. A claimed height counts only once its blocks
     /// have come, or a false one would silence the others.
-    pub(super) fn read_market(&mut self, claimed: u32) {
-        let best = self.tip().map_or(claimed, |(tip, _)| claimed.min(tip.0));
+    pub(super) fn read_market(&mut self) {
         let readings = self.follower.readings();
+        let claimed = readings.iter().flatten().map(|it| it.info.blocks).max().unwrap_or(0);
+        let best = self.front().map_or(claimed, |(tip, _)| claimed.min(tip.0));
         let current = readings.iter().flatten().filter(|it| it.info.blocks + NEAR >= best);
         let quotes =
             current.map(|it| Quote { rates: it.feerates, has_estimates: it.has_estimates });

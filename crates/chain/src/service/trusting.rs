@@ -28,7 +28,8 @@ impl Running {
         let is_any = !unseen.is_empty();
         let look = move || {
             for (key, txid) in unseen {
-                let Some(tx) = sources.iter().find_map(|it| it.unconfirmed(txid).ok()) else {
+                let Some(tx) = sources.sources().iter().find_map(|it| it.unconfirmed(txid).ok())
+                else {
                     continue;
                 };
                 let trusted = Trusted { txid, coins: spent_by(&tx), ended: None };

@@ -17,6 +17,10 @@ const FORGOTTEN_AFTER: Duration = Duration::from_secs(180);
 pub(crate) enum Job {
     Tip,
     Blocks,
+    /// Having the chain that most sources have.
+    Agreement,
+    /// Giving the blocks that it has beside that.
+    Lead,
     Floor,
     Estimates,
     Mempool,

@@ -7,7 +7,9 @@ mod lane;
 mod mempool;
 mod names;
 mod poller;
+mod proof;
 mod queue;
+mod quorum;
 mod rates;
 mod recency;
 mod rpc;
@@ -22,7 +24,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{self, SyncSender};
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bitcoin::{Network, Txid};
 use parking_lot::Mutex;
@@ -33,12 +35,15 @@ use picket_onchain::Feerates;
 
 pub(crate) use self::faults::Job;
 pub use self::landmark::Landmark;
-pub(crate) use self::landmark::another_chain;
+pub(crate) use self::landmark::{Recent, hash_at};
 use self::mempool::Lookout;
 pub(crate) use self::mempool::{Mempools, News};
 pub use self::names::addresses;
 use self::poller::Poller;
+pub use self::proof::Headers;
 use self::queue::{Package, Queue};
+pub(crate) use self::quorum::most_of;
+pub use self::quorum::{Quorum, agreed, reached};
 use self::recency::Recency;
 pub use self::rpc::{ChainInfo, Rpc};
 pub use self::scout::{Scout, probe};
@@ -46,6 +51,8 @@ pub(crate) use self::stale::Displaced;
 
 /// This few blocks behind the best known header counts as near the tip.
 pub(crate) const NEAR: u32 = 2;
+/// How long the first source to answer a new instance waits for the others.
+const FIRST_ANSWERS_WITHIN: Duration = Duration::from_secs(1);
 
 /// Whether a source has no reason to think that it is cut off or still loading the chain.
 fn is_synced(info: &ChainInfo, network: Network, is_recent: bool) -> bool {
@@ -59,6 +66,8 @@ fn is_synced(info: &ChainInfo, network: Network, is_recent: bool) -> bool {
 pub(crate) struct Reading {
     pub at: Instant,
     pub info: ChainInfo,
+    /// Its blocks from the node's oldest on. It may stop short of its tip, until the node comes nearer.
+    pub chain: Arc<Recent>,
     pub feerates: Feerates,
     /// Whether the rates are more than the least that its mempool takes.
     pub has_estimates: bool,
@@ -67,6 +76,7 @@ pub(crate) struct Reading {
 
 pub(crate) struct Source {
     pub rpc: Rpc,
+    started: Instant,
     shared: Arc<Shared>,
 }
 
@@ -103,7 +113,7 @@ impl Source {
             mempool: Lookout::default(),
             is_dropped: AtomicBool::new(false),
         });
-        let source = Source { rpc: rpc.clone(), shared: shared.clone() };
+        let source = Source { rpc: rpc.clone(), started: Instant::now(), shared: shared.clone() };
         let poller = Poller { rpc, network, landmark, gate, shared, changed: Arc::new(changed) };
         let thread = thread::Builder::new().name("chain-source".into());
         thread.spawn(move || poller.run(rings)).expect("a thread can be started");
@@ -113,6 +123,20 @@ impl Source {
     /// The latest answer, or none if the latest call failed or it lacks the landmark.
     pub fn reading(&self) -> Option<Reading> {
         self.shared.reading.lock().clone()
+    }
+
+    /// That of each of `sources`. At first there are none until most have answered, so that the
+    /// quickest does not speak for all.
+    pub fn readings(sources: &[Source]) -> Vec<Option<Reading>> {
+        let readings = Vec::from_iter(sources.iter().map(Source::reading));
+        let is_awaited = |(source, reading): (&Source, &Option<_>)| {
+            reading.is_none()
+                && source.started.elapsed() < FIRST_ANSWERS_WITHIN
+                && source.rpc.faults.latest(Job::Tip).is_none()
+        };
+        let is_early = readings.iter().flatten().count() < most_of(sources.len())
+            && sources.iter().zip(&readings).any(is_awaited);
+        if is_early { vec![None; sources.len()] } else { readings }
     }
 
     /// Why it is of no use now, if that is known.
@@ -156,8 +180,6 @@ impl Drop for Source {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
     use crate::follower::Follower;
 
@@ -176,7 +198,15 @@ mod tests {
         let (is_synced, feerates) = (is_synced(&info, Network::Bitcoin, true), Feerates::default());
         let shared = Shared {
             last_good: at.into(),
-            reading: Some(Reading { at, info, feerates, has_estimates: true, is_synced }).into(),
+            reading: Some(Reading {
+                at,
+                info,
+                chain: Arc::default(),
+                feerates,
+                has_estimates: true,
+                is_synced,
+            })
+            .into(),
             queue: Mutex::default(),
             bell: mpsc::sync_channel(1).0,
             refused_at: Mutex::default(),
@@ -185,7 +215,7 @@ mod tests {
         };
         let url = "http://127.0.0.1:1".parse().unwrap();
         let rpc = Rpc::ungated(ChainEndpoint { url, credentials_file: None });
-        Source { rpc, shared: shared.into() }
+        Source { rpc, started: Instant::now(), shared: shared.into() }
     }
 
     #[test]
@@ -195,7 +225,7 @@ mod tests {
             let sources = heights.map(|height| at(height, height));
             sources[0].mempool().watch(&[tx.input[0].previous_output].into());
             sources[0].mempool().note_accepted(std::slice::from_ref(&tx));
-            let mut follower = Follower::new(sources.into());
+            let mut follower = Follower::new(sources.into(), Network::Bitcoin);
             follower.is_fresh(Height(9));
             follower.mempools().hold(&tx)
         };
@@ -203,11 +233,12 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known bug crash 4")]
-    fn known_bug_false_headers_at_one_of_three_sources_stop_forwards() {
-        let is_fresh =
-            |first| Follower::new([first, 9, 9].map(claiming).into()).is_fresh(Height(9));
-        assert!(is_fresh(9));
-        assert!(is_fresh(100), "known bug crash 4");
+    fn false_headers_stop_forwards_only_if_too_few_sources_outvote_them() {
+        let is_fresh = |headers: &[u32]| {
+            let sources = headers.iter().copied().map(claiming).collect();
+            Follower::new(sources, Network::Bitcoin).is_fresh(Height(9))
+        };
+        assert!(is_fresh(&[9, 9, 9]) && is_fresh(&[100, 9, 9]));
+        assert!(!is_fresh(&[100, 100, 9]) && !is_fresh(&[100, 9]));
     }
 }

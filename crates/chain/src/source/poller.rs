@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bitcoin::Network;
+use picket_channel::Height;
 use picket_log::{Gate, GateState, Held, Subscription};
 use tracing::{debug, info};
 
@@ -15,7 +16,7 @@ use super::lane::Lane;
 use super::rates::Rates;
 use super::rpc::{CALL_TIMEOUT, Refused};
 use super::trial::Trials;
-use super::{ChainInfo, Job, Landmark, Reading, Recency, Rpc, Shared, is_synced};
+use super::{ChainInfo, Job, Landmark, Reading, Recency, Recent, Rpc, Shared, is_synced};
 
 const POLL_PERIOD: Duration = Duration::from_millis(100);
 const FEE_PERIOD: Duration = Duration::from_secs(1);
@@ -136,6 +137,8 @@ struct Reader {
     rates_due: Instant,
     /// The latest tip, and since when every call for it has been answered.
     answered: Option<(ChainInfo, Instant)>,
+    /// Its chain, and the node's height when that was asked for.
+    traced: (Arc<Recent>, Option<Height>),
 }
 
 impl Reader {
@@ -146,7 +149,7 @@ impl Reader {
             poller.lane("chain-fees", move |poller| read(&rates, &poller.rpc))
         });
         let (recency, rates_due) = (Recency::default(), Instant::now());
-        Reader { recency, rates, rate_lanes, rates_due, answered: None }
+        Reader { recency, rates, rate_lanes, rates_due, answered: None, traced: Default::default() }
     }
 
     fn read(&mut self, poller: &Poller) {
@@ -156,9 +159,10 @@ impl Reader {
         if let Some(good) = next.as_ref().filter(|next| next.is_synced) {
             *poller.shared.last_good.lock() = good.at;
         }
-        let is_same = poller.info().as_ref() == next.as_ref().map(|it| &it.info);
-        *poller.shared.reading.lock() = next;
-        if !is_same {
+        let news = |it: &Reading| (it.info.clone(), it.chain.back().copied());
+        let now = next.as_ref().map(news);
+        let before = std::mem::replace(&mut *poller.shared.reading.lock(), next);
+        if before.as_ref().map(news) != now {
             (poller.changed)();
         }
     }
@@ -168,8 +172,10 @@ impl Reader {
         let (at, last) = (Instant::now(), self.answered.take());
         let info = rpc.chain_info(*network)?;
         let moved = last.as_ref().is_none_or(|(last, _)| *last != info);
-        if moved {
-            landmark.check(rpc, &info)?;
+        let is_short = self.traced.0.back().is_none_or(|(last, _)| last.0 < info.blocks);
+        let tip = landmark.tip();
+        if moved || is_short && self.traced.1 != tip {
+            self.traced = (landmark.trace(rpc, &info)?.into(), tip);
         }
         let since = last.map_or_else(Instant::now, |(_, since)| since);
         self.answered = Some((info.clone(), since));
@@ -180,6 +186,7 @@ impl Reader {
         let is_ready = self.rates.are_settled(rpc) || since.elapsed() > CALL_TIMEOUT;
         let (feerates, has_estimates) = self.rates.get(rpc);
         let is_synced = is_synced(&info, *network, self.recency.is_recent(&info));
-        Ok(is_ready.then_some(Reading { at, info, feerates, has_estimates, is_synced }))
+        let chain = self.traced.0.clone();
+        Ok(is_ready.then_some(Reading { at, info, chain, feerates, has_estimates, is_synced }))
     }
 }

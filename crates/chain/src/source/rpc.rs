@@ -8,10 +8,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use bitcoin::amount::CheckedSum;
 use bitcoin::base64::prelude::{BASE64_STANDARD, Engine};
 use bitcoin::consensus::encode::{deserialize_hex, serialize_hex};
 use bitcoin::{Block, BlockHash, FeeRate, Network, OutPoint, Transaction, TxOut, Txid};
+use parking_lot::Mutex;
 use picket_config::ChainEndpoint;
 use picket_log::{Gate, GateState};
 use picket_sabotage::sabotaged;
@@ -25,6 +25,7 @@ use ureq::unversioned::transport::DefaultConnector;
 
 use super::faults::{Faults, Job};
 use super::names::Remembering;
+use super::proof::{check_body, is_possible};
 use super::socket::GatedConnector;
 
 /// The codes of errors that judge a call's arguments: not found, out of range, not a transaction, and
@@ -100,6 +101,8 @@ pub struct Rpc {
     endpoint: ChainEndpoint,
     gate: Option<Gate>,
     is_31_or_later: Arc<AtomicBool>,
+    /// How long its latest blocks took, or will have taken if they never come.
+    took: Arc<Mutex<Duration>>,
     pub(super) faults: Arc<Faults>,
 }
 
@@ -113,8 +116,8 @@ impl Rpc {
     /// The client of an instance without an epoch, which may only read.
     pub(super) fn ungated(endpoint: ChainEndpoint) -> Rpc {
         let agent = Agent::with_parts(config(0), DefaultConnector::default(), Remembering);
-        let (is_31_or_later, faults) = Default::default();
-        Rpc { agent, endpoint, gate: None, is_31_or_later, faults }
+        let (is_31_or_later, took, faults) = Default::default();
+        Rpc { agent, endpoint, gate: None, is_31_or_later, took, faults }
     }
 
     pub(super) fn is_gated(&self) -> bool {
@@ -130,6 +133,17 @@ impl Rpc {
 
     pub(crate) fn lasting_faults(&self) -> Vec<String> {
         self.faults.lasting(Instant::now())
+    }
+
+    /// Runs a `fetch` of blocks, for [`Rpc::last_took`].
+    pub(crate) fn timed<T>(&self, fetch: impl FnOnce() -> Result<T>) -> Result<T> {
+        let began = Instant::now();
+        *self.took.lock() = BLOCK_TIMEOUT;
+        fetch().inspect(|_| *self.took.lock() = began.elapsed())
+    }
+
+    pub(crate) fn last_took(&self) -> Duration {
+        *self.took.lock()
     }
 
     /// Whom a crash over its answers is put down to.
@@ -234,15 +248,17 @@ impl Rpc {
         self.blocks_of(&self.hashes(heights)?)
     }
 
-    pub(super) fn blocks_of(&self, hashes: &[BlockHash]) -> Result<Vec<Block>> {
+    pub(super) fn block(&self, hash: BlockHash) -> Result<Block> {
+        Ok(self.blocks_of(&[hash])?.remove(0))
+    }
+
+    pub(crate) fn blocks_of(&self, hashes: &[BlockHash]) -> Result<Vec<Block>> {
         let params = hashes.iter().map(|hash| json!([hash, 0])).collect();
         let texts: Vec<String> = self.first_of("getblock", params, BLOCK_TIMEOUT)?;
         let check = |(hash, text): (BlockHash, String)| {
             let block: Block = deserialize_hex(&text)?;
-            let intact = block.block_hash() == hash
-                && block.check_merkle_root()
-                && block.txdata.iter().all(is_possible);
-            ensure!(intact, "{} sent a damaged block for {hash}", self.url());
+            check_body(&block, hash)
+                .with_context(|| format!("{} sent a damaged block for {hash}", self.url()))?;
             Ok(block)
         };
         hashes.iter().copied().zip(texts).map(check).collect()
@@ -368,12 +384,6 @@ impl Reply {
         ensure!(code != IN_WARMUP, text);
         if VERDICTS.contains(&code) { bail!(Refused(text)) } else { bail!(Unable(code, text)) }
     }
-}
-
-/// Whether it has an input, and pays no more than there is.
-fn is_possible(tx: &Transaction) -> bool {
-    let paid = tx.output.iter().map(|output| output.value).checked_sum();
-    !tx.input.is_empty() && paid.is_some_and(|paid| paid <= bitcoin::Amount::MAX_MONEY)
 }
 
 /// The elements of a JSON array that may be cut short.

@@ -13,7 +13,7 @@ use picket_suspects::blame;
 
 use super::poller::TRIAL_PERIOD;
 use super::trial::Trials;
-use super::{ChainInfo, Job, Landmark, NEAR, Recency, Rpc, is_synced};
+use super::{ChainInfo, Job, Landmark, NEAR, Recency, Rpc, is_synced, reached};
 
 /// Probes do not wait for a slow source, and would otherwise take all the connections that it allows.
 const PROBES_AT_ONCE: usize = 2;
@@ -41,7 +41,7 @@ impl Scout {
     }
 
     /// Waits for the first source that is up to date, has the landmark and gives blocks, and returns the
-    /// greatest height among those that last did. The error is the last source's.
+    /// height that most of those that last did have reached. The error is the last source's.
     pub fn probe(&self) -> Result<Height> {
         let (sender, answers) = mpsc::channel();
         for (index, rpc) in self.sources.iter().enumerate() {
@@ -67,7 +67,10 @@ impl Scout {
         for (index, outcome) in answers {
             match outcome {
                 Ok(height) => {
-                    return Ok(self.heights.lock().values().copied().fold(height, Ord::max));
+                    let heights = self.heights.lock();
+                    return Ok(
+                        reached(self.sources.len(), heights.values().copied()).unwrap_or(height)
+                    );
                 }
                 Err(error) => errors.insert(index, error),
             };

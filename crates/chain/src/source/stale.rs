@@ -7,7 +7,7 @@ use picket_onchain::deadlines::REORG;
 use serde::Deserialize;
 use serde_json::json;
 
-use super::Rpc;
+use super::{Quorum, Rpc};
 use crate::state::spent_by;
 
 /// A transaction that a reorganisation has taken out of the chain.
@@ -24,31 +24,38 @@ struct Tip {
     branchlen: u32,
 }
 
-impl Rpc {
-    /// What became of `txid`, which was in the chain when the tip was `seen`, up to the block `tip`.
+impl Quorum {
+    /// What became of `txid`, which spent `inputs` after the block `fork` and was in the chain when
+    /// the tip was `seen`, up to the block `tip`.
     pub(crate) fn displaced(
         &self,
         txid: Txid,
+        inputs: Vec<OutPoint>,
+        fork: Height,
         seen: Height,
         tip: (Height, BlockHash),
     ) -> Result<Displaced> {
-        let mut tips: Vec<Tip> = self.call("getchaintips", json!([]))?;
-        let fork = |it: &Tip| it.height.saturating_sub(it.branchlen.min(REORG));
-        tips.retain(|it| fork(it) < seen.0 && seen.0 <= it.height);
-        let found = tips.iter().find_map(|it| Some((fork(it), self.inputs_on(it, txid)?)));
-        let (fork, inputs) =
-            found.with_context(|| format!("{} has no block with it", self.url()))?;
-
-        let hashes = self.hashes((fork + 1..=tip.0.0.min(seen.0 + REORG)).chain([tip.0.0]))?;
-        ensure!(hashes.last() == Some(&tip.1), "{} is on another branch", self.url());
-        for (height, hash) in (fork + 1..).zip(&hashes[..hashes.len() - 1]) {
+        let heights = fork.0 + 1..=tip.0.0.min(seen.0 + REORG);
+        let hashes = self.hashes(heights.clone().chain([tip.0.0]))?;
+        ensure!(hashes.last() == Some(&tip.1), "the chain sources are on another branch");
+        for (height, hash) in heights.zip(hashes) {
             let is_rival = |tx| spent_by(tx).iter().any(|spent| inputs.contains(spent));
-            let block = self.block(*hash)?;
-            if block.txdata.iter().any(|tx| is_rival(tx) && tx.compute_txid() != txid) {
+            if self.body(hash)?.txdata.iter().any(|tx| is_rival(tx) && tx.compute_txid() != txid) {
                 return Ok(Displaced { inputs, beaten: Some(Height(height)) });
             }
         }
         Ok(Displaced { inputs, beaten: None })
+    }
+}
+
+impl Rpc {
+    /// The inputs of `txid`, which its id proves, and where the branch began that had it at `seen`.
+    pub(crate) fn stale(&self, txid: Txid, seen: Height) -> Result<(Vec<OutPoint>, Height)> {
+        let mut tips: Vec<Tip> = self.call("getchaintips", json!([]))?;
+        let fork = |it: &Tip| it.height.saturating_sub(it.branchlen.min(REORG));
+        tips.retain(|it| fork(it) < seen.0 && seen.0 <= it.height);
+        let found = tips.iter().find_map(|it| Some((self.inputs_on(it, txid)?, Height(fork(it)))));
+        found.with_context(|| format!("{} has no block with it", self.url()))
     }
 
     fn inputs_on(&self, branch: &Tip, txid: Txid) -> Option<Vec<OutPoint>> {
@@ -56,9 +63,5 @@ impl Rpc {
         let blocks = std::iter::successors(self.block(branch.hash).ok(), earlier);
         let mut txs = blocks.take(branch.branchlen.min(REORG) as usize).flat_map(|it| it.txdata);
         txs.find(|tx| tx.compute_txid() == txid).as_ref().map(spent_by)
-    }
-
-    fn block(&self, hash: BlockHash) -> Result<Block> {
-        Ok(self.blocks_of(&[hash])?.remove(0))
     }
 }

@@ -93,7 +93,7 @@ fn an_undone_block_is_told_from_those_that_stand_however_old_they_are() {
     for blocks in [0, 300] {
         world.mine(blocks);
         world.until("a source at the tip", |world| {
-            !world.hosts[US].service().sources_at_tip().is_empty()
+            !world.hosts[US].service().sources_at_tip().sources().is_empty()
         });
         assert_eq!(world.hosts[US].service().still_on_chain(booked.clone()).unwrap(), standing);
     }

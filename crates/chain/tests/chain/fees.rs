@@ -279,7 +279,9 @@ fn a_child_is_not_sent_again_once_its_parent_has_confirmed() {
         world.until("the rise", |world| normal(world).to_sat_per_vb_floor() == 80);
         // The child still waits for this source when its parent confirms.
         world.chain.set_service(1, Service::WarmingUp).unwrap();
-        world.until("its silence", |world| world.hosts[US].service().sources_at_tip().len() == 1);
+        world.until("its silence", |world| {
+            world.hosts[US].service().sources_at_tip().sources().len() == 1
+        });
         world.hosts[US].force_close();
         world.until("the child", |world| world.spender(coin).is_some());
         assert!(world.rate_paid_for(coin) > 80);

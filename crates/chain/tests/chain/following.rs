@@ -368,10 +368,14 @@ fn a_source_on_a_longer_chain_does_not_displace_a_good_one() {
 fn a_source_that_is_behind_is_not_offered_for_checking_the_graph() {
     let mut world = World::new(false);
     world.chain.set_service(0, Service::StuckAt(world.height().0)).unwrap();
+    let endpoints = &mut world.hosts[US].options.endpoints;
+    endpoints.push(endpoints[1].clone());
+    world.hosts[US].take_over();
+    world.hosts[PEER].crash();
     world.mine(1);
     let sources = world.hosts[US].service().sources_at_tip();
-    let urls = Vec::from_iter(sources.iter().map(|source| source.url()));
-    assert_eq!(urls, [world.hosts[US].options.endpoints[1].url.as_str()]);
+    let urls = Vec::from_iter(sources.sources().iter().map(|source| source.url()));
+    assert_eq!(urls, [world.hosts[US].options.endpoints[1].url.as_str(); 2]);
 }
 
 #[test]
@@ -593,7 +597,7 @@ fn a_source_that_claims_an_impossible_height_is_named_and_left_aside() {
 }
 
 #[test]
-fn a_slow_source_with_the_longest_chain_is_not_left_for_a_quick_one_on_a_stale_branch() {
+fn slow_sources_with_the_longest_chain_are_not_left_for_a_quick_one_on_a_stale_branch() {
     let mut world = World::new(false);
     let (server, longer) = other_chain(&world, 0);
     let (other, shared) = (server.client(), world.chain.blocks_since(None).unwrap().blocks);
@@ -608,6 +612,8 @@ fn a_slow_source_with_the_longest_chain_is_not_left_for_a_quick_one_on_a_stale_b
         }
         text
     });
+    let endpoints = &mut world.hosts[US].options.endpoints;
+    endpoints.push(endpoints[0].clone());
     static SLOW_BLOCK: std::sync::OnceLock<String> = std::sync::OnceLock::new();
     let blocks = other.blocks_since(None).unwrap().blocks;
     SLOW_BLOCK

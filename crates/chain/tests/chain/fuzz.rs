@@ -24,7 +24,7 @@ const ACTIONS: usize = 40;
 type Dice = Arc<Mutex<Option<ChaCha8Rng>>>;
 
 /// Changes one leaf or list of `value`.
-fn damage(value: &mut Value, rng: &mut ChaCha8Rng) {
+pub fn damage(value: &mut Value, rng: &mut ChaCha8Rng) {
     let (pick, goes_deeper) = (rng.random_range(0..usize::MAX), rng.random_bool(0.9));
     match value {
         Value::Object(fields) if goes_deeper && !fields.is_empty() => {
@@ -79,20 +79,23 @@ fn write_http(mut to: impl Write, (head, body): (String, Vec<u8>)) -> io::Result
     to.write_all(&[head.as_bytes(), &body].concat())
 }
 
-/// A way to `target` on which this share of the answers is damaged.
-fn liar(target: SocketAddr, share: f64, dice: Dice) -> SocketAddr {
+/// A way to `target` on which each answer passes through `change`, with its call.
+pub fn relay(
+    target: SocketAddr,
+    change: impl Fn(&Value, &mut Value) + Clone + Send + 'static,
+) -> SocketAddr {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
     let relay = move |near: TcpStream| -> io::Result<()> {
         let far = TcpStream::connect(target)?;
         let (mut calls, mut answers) = (BufReader::new(&near), BufReader::new(&far));
         loop {
-            write_http(&far, read_http(&mut calls)?)?;
+            let call = read_http(&mut calls)?;
+            let asked = serde_json::from_slice(&call.1)?;
+            write_http(&far, call)?;
             let (head, mut body) = read_http(&mut answers)?;
-            if let (Some(rng), Ok(mut answer)) = (&mut *dice.lock(), serde_json::from_slice(&body))
-                && rng.random_bool(share)
-            {
-                damage(&mut answer, rng);
+            if let Ok(mut answer) = serde_json::from_slice(&body) {
+                change(&asked, &mut answer);
                 body = serde_json::to_vec(&answer)?;
             }
             write_http(&near, (head, body))?;
@@ -105,6 +108,17 @@ fn liar(target: SocketAddr, share: f64, dice: Dice) -> SocketAddr {
         }
     });
     address
+}
+
+/// A way to `target` on which this share of the answers is damaged.
+fn liar(target: SocketAddr, share: f64, dice: Dice) -> SocketAddr {
+    relay(target, move |_, answer| {
+        if let Some(rng) = &mut *dice.lock()
+            && rng.random_bool(share)
+        {
+            damage(answer, rng);
+        }
+    })
 }
 
 fn call(world: &World, rng: &mut ChaCha8Rng) {

@@ -40,6 +40,9 @@ impl World {
         let (start, before) = (self.height(), self.hosts[US].wallet());
         self.hosts[US].force_close();
         self.confirm_by([htlc], start.plus(2 * CONFIRM));
+        // The wallet counts only what both sources have.
+        self.chain.set_service(1, Service::Normal).unwrap();
+        self.until_agreed();
         (self.height().0 - start.0, (before - self.hosts[US].wallet()).to_sat())
     }
 }

@@ -268,12 +268,12 @@ fn a_standby_holds_few_connections_to_a_source_that_does_not_answer() {
 }
 
 #[test]
-fn a_standby_has_the_height_of_its_best_source_although_the_first_lags() {
+fn a_standby_has_the_height_of_most_sources_although_the_first_lags() {
     let mut world = World::new(false);
     world.chain.set_service(0, Service::Crashed(world.height().0)).unwrap();
-    world.mine(5);
-    let endpoints = &world.hosts[US].options.endpoints;
-    let scout = Scout::new(endpoints, Network::Regtest, Landmark::default());
+    world.chain.mine(5).unwrap();
+    let endpoints = [0, 1, 1].map(|at| world.hosts[US].options.endpoints[at].clone());
+    let scout = Scout::new(&endpoints, Network::Regtest, Landmark::default());
     let height = world.height();
     world.until("the best height", |_| scout.probe().unwrap() == height);
     (0..20).for_each(|_| assert_eq!(scout.probe().unwrap(), height));

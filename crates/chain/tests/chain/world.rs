@@ -353,7 +353,8 @@ impl World {
         self.until("the hosts to see the tip", |world| world.hosts.iter().all(is_current));
         // A rise counts once both sources have told of it, which they do with the tip, if they are up.
         let until = Instant::now() + Duration::from_secs(self.has_new_fees.take().into());
-        let is_told = |host: &Host| !host.is_up() || host.service().sources_at_tip().len() > 1;
+        let is_told =
+            |host: &Host| !host.is_up() || host.service().sources_at_tip().sources().len() > 1;
         self.until("the fees", |world| Instant::now() >= until || world.hosts.iter().all(is_told));
         for host in self.hosts.iter_mut().filter(|host| host.is_up()) {
             host.service().wait_for_review();
@@ -362,6 +363,13 @@ impl World {
         if self.hosts[US].is_up() {
             self.hosts[US].books();
         }
+    }
+
+    /// Waits until we have logged the tip, which takes most sources, and have acted on it.
+    pub fn until_agreed(&mut self) {
+        let tip = Some((self.height(), self.chain.tip().unwrap().hash));
+        self.until("agreement", |world| world.hosts[US].service().with_state(|it| it.tip()) == tip);
+        self.hosts[US].service().wait_for_review();
     }
 
     /// Waits until the hosts have seen the mempool and have sent all that they mean to.

@@ -27,6 +27,13 @@ impl Channel {
         }
     }
 
+    /// The same for a spend of the funding output that the chain turns out not to have.
+    pub fn force_unspent(&mut self, effects: &mut Effects) {
+        if !self.stopped && self.closure() == Some(&Closure::OnChain) {
+            self.emit(Event::Closed(Closure::Forced), effects);
+        }
+    }
+
     /// Closes the channel because its funding output was spent. Does nothing if it is closed.
     pub fn closed_on_chain(&mut self, effects: &mut Effects) {
         self.close(Closure::OnChain, effects);

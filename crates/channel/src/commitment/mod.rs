@@ -279,6 +279,23 @@ pub fn funding_digest(terms: &Terms, spend: &Transaction) -> [u8; 32] {
     digest(spend, &terms.funding_script(), terms.capacity, EcdsaSighashType::All)
 }
 
+/// Whether `tx` spends the `funding` output, which holds `capacity`, with a signature by `key`. A
+/// block may have that on any input, and with either value of S.
+pub fn has_signed(tx: &Transaction, funding: OutPoint, capacity: Amount, key: &PublicKey) -> bool {
+    let Some(index) = tx.input.iter().position(|it| it.previous_output == funding) else {
+        return false;
+    };
+    let witness = &tx.input[index].witness;
+    let script = witness.witness_script().unwrap_or(Script::new());
+    let digest = SighashCache::new(tx)
+        .p2wsh_signature_hash(index, script, capacity, EcdsaSighashType::All)
+        .expect("it has that input");
+    witness.iter().take(3).flat_map(bitcoin::ecdsa::Signature::from_slice).any(|mut it| {
+        it.signature.normalize_s();
+        crate::curve::verify(digest.to_byte_array(), &it.signature, key)
+    })
+}
+
 /// Completes `spend` of the funding output with both sides' signatures.
 pub fn with_signatures(
     terms: &Terms,

@@ -90,9 +90,10 @@ impl Ties {
             Some((snapshot::agreed_close(channel)?, channel.terms().funding))
         })?;
         let is_held = |txid, funding| {
-            let mut mempools =
-                chain.sources_at_tip().into_iter().flat_map(|it| it.spenders(&[funding]));
-            mempools.any(|spenders| spenders.get(&funding) == Some(&txid))
+            let holds = move |it: &picket_chain::Rpc| {
+                Ok(it.spenders(&[funding])?.get(&funding) == Some(&txid))
+            };
+            chain.sources_at_tip().ask(holds).unwrap_or(false)
         };
         match agreed.filter(|_| chain.with_state(|it| it.trail(key).is_none())) {
             Some((txid, funding)) if is_held(txid, funding) => Err(refused(format!(

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bitcoin::{Amount, OutPoint, TxOut, Txid};
-use picket_chain::Rpc;
+use picket_chain::Quorum;
 use picket_channel::{Height, NodeId, ShortChannelId};
 use picket_config::Config;
 use picket_graph::{Auditor, Chain, Edition, File, Order, Peers, Syncer, Tap};
@@ -121,16 +121,12 @@ fn seek_unannounced(instance: &Instance) {
 
 fn audit(instance: &Arc<Instance>) {
     let active = instance.active.wait();
-    let network = instance.config.network.bitcoin();
-    let (mut auditor, mut swept, mut failures) = (Auditor::default(), Instant::now(), 0);
+    let (mut auditor, mut swept) = (Auditor::default(), Instant::now());
     loop {
         // One that is behind would refute every newer channel.
-        let mut rpcs = active.chain.sources_at_tip();
-        let first = failures % rpcs.len().max(1);
-        rpcs.rotate_left(first);
-        let _blamed = rpcs.first().map(|rpc| picket_suspects::blame(rpc.suspect()));
-        let sources = Sources(rpcs, network);
-        let outcome = if sources.0.is_empty() {
+        let tip = active.chain.with_state(|state| state.tip()).map(|(height, _)| height);
+        let sources = Sources(active.chain.sources_at_tip(), tip.unwrap_or_default());
+        let outcome = if !sources.0.is_complete() {
             Ok(false)
         } else if swept.elapsed() >= SWEEP_EVERY {
             let outcome = auditor.sweep(&active.network, &sources);
@@ -146,7 +142,6 @@ fn audit(instance: &Arc<Instance>) {
             Err(error) => {
                 let error = format!("{error:#}");
                 tracing::debug!(error, "cannot check the graph against the chain");
-                failures += 1;
                 sleep(RETRY_AFTER);
             }
         }
@@ -208,20 +203,19 @@ impl Peers for Connections<'_> {
     }
 }
 
-/// The first is asked, and the others only for a block that it lacks.
-struct Sources(Vec<Rpc>, bitcoin::Network);
+/// What most sources say, and the node's tip, which they all have.
+struct Sources(Quorum, Height);
 
 impl Chain for Sources {
     fn height(&self) -> Result<Height> {
-        Ok(Height(self.0[0].chain_info(self.1)?.blocks))
+        Ok(self.1)
     }
 
     fn txids(&self, block: Height) -> Result<Option<Vec<Txid>>> {
-        let elsewhere = || self.0[1..].iter().find_map(|rpc| rpc.txids(block.0).ok()?);
-        Ok(self.0[0].txids(block.0)?.or_else(elsewhere))
+        self.0.txids(block.0)
     }
 
     fn unspent(&self, outputs: &[OutPoint]) -> Result<Vec<Option<TxOut>>> {
-        self.0[0].unspent(outputs)
+        self.0.unspent(outputs)
     }
 }

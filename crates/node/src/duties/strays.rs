@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use picket_channel::{ChannelKey, Height, Keys};
 use picket_recovery::{ChannelList, FILE_NAME, Held, Strays};
 use picket_router::Shard;
@@ -46,20 +46,15 @@ fn follow(file: &mut File, list: &ChannelList, began: Option<Height>) -> Channel
     loop {
         sleep(LOOK_EVERY);
         // The wallet has its script by then.
-        let Some(height) = chain.pulse().tip else { continue };
+        let tip = chain.pulse().tip.and(chain.with_state(|it| it.tip()));
+        let Some((height, _)) = tip else { continue };
         match file.news() {
             Ok(Some(now)) if now.channels.keys().ne(list.channels.keys()) => return now,
             Ok(_) => {}
             Err(error) => debug!("{error:#}"),
         }
-        let tip = chain.with_state(|it| it.tip());
         let mut look = || -> Result<()> {
-            let reach = |source| strays.advance(&source, height).ok();
-            chain
-                .sources_at_tip()
-                .into_iter()
-                .find_map(reach)
-                .context("no source is at the tip")?;
+            strays.advance(&chain.sources_at_tip(), height)?;
             if std::mem::replace(&mut *instance.health.strays.lock(), strays.held())
                 != strays.held()
             {
@@ -76,7 +71,7 @@ fn follow(file: &mut File, list: &ChannelList, began: Option<Height>) -> Channel
             Ok(())
         };
         if !list.channels.is_empty() && reached != tip && look().is_ok() {
-            reached = tip.filter(|(at, _)| *at == height);
+            reached = tip;
         }
     }
 }

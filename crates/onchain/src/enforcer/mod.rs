@@ -6,11 +6,11 @@ mod settlement;
 
 use std::collections::{HashMap, HashSet};
 
-use bitcoin::{Amount, FeeRate, OutPoint, Script, Sequence, Transaction, ecdsa};
-use picket_channel::commitment::{ANCHOR, anchor_script, funding_digest};
+use bitcoin::{Amount, FeeRate, OutPoint, Script, Sequence, Transaction};
+use picket_channel::commitment::{ANCHOR, anchor_script, has_signed};
 use picket_channel::{
     Channel, CommitmentNumber, Direction, Failure, FailureCode, Height, HtlcId, Keys,
-    LocalCommitment, Msat, Outcome, OutgoingHtlc, RetiredHtlc, Side, curve,
+    LocalCommitment, Msat, Outcome, OutgoingHtlc, RetiredHtlc, Side,
 };
 
 pub use self::evidence::Evidence;
@@ -112,10 +112,8 @@ impl Enforcer {
 
     /// Whether `tx` has our signature for the funding output. A source can call anything its spend.
     pub fn has_signed(&self, tx: &Transaction) -> bool {
-        let (terms, [input]) = (self.channel.terms(), &tx.input[..]) else { return false };
-        let (digest, key) = (funding_digest(terms, tx), terms.local.keys.funding.key());
-        let mut signatures = input.witness.iter().take(3).flat_map(ecdsa::Signature::from_slice);
-        signatures.any(|it| curve::verify(digest, &it.signature, &key))
+        let terms = self.channel.terms();
+        has_signed(tx, terms.funding, terms.capacity, &terms.local.keys.funding.key())
     }
 
     /// The child that can pay for the unconfirmed commitment `tx`, be it ours, the peer's or revoked.

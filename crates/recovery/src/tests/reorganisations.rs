@@ -27,7 +27,7 @@ fn a_reorganisation_undoes_what_it_must_and_costs_only_its_own_blocks() {
             let before = fetched();
             assert!((0..2).any(|_| scan.advance().unwrap().is_some()));
             assert!((1..=most_blocks).contains(&(fetched() - before)), "{}", fetched() - before);
-            (scan.sweeper.progress().open_channels, scan.sweeper.progress().unswept.to_sat())
+            (scan.sweeper().progress().open_channels, scan.sweeper().progress().unswept.to_sat())
         };
         assert_eq!(unswept_sat(211), (0, 500_000));
         chain.reorg(2, Vec::new()).unwrap();

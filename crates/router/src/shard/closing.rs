@@ -73,6 +73,8 @@ impl Shard {
                 self.decide(key, |channel, _, effects| channel.closed_on_chain(effects));
                 self.enforce(key);
             }
+            Finding::Unspent if self.state.link(key).is_some_and(|it| it.in_doubt) => {}
+            Finding::Unspent => _ = self.decide(key, |channel, _, fx| channel.force_unspent(fx)),
             Finding::Closed(evidence) => {
                 let Some(channel) = self.channel(key) else { return };
                 self.directory.note_close(channel, evidence);

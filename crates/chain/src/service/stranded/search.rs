@@ -31,8 +31,12 @@ impl Running {
         let sources = self.follower.answering();
         let find = move |(txid, made)| {
             let note = |why: &_| debug!(%txid, "a lost deposit was not found: {why:#}");
-            let mut answers = sources.iter().map(|rpc| rpc.displaced(txid, made, tip));
-            Some((txid, answers.find_map(|answer| answer.inspect_err(note).ok())?))
+            let (inputs, fork) = sources
+                .sources()
+                .iter()
+                .find_map(|rpc| rpc.stale(txid, made).inspect_err(note).ok())?;
+            let displaced = sources.displaced(txid, inputs, fork, made, tip);
+            Some((txid, displaced.inspect_err(note).ok()?))
         };
         orphans.search = Some(thread::spawn(|| lost.into_iter().filter_map(find).collect()));
     }

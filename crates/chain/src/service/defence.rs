@@ -1,0 +1,176 @@
+//! One source is enough to make the node defend itself, with blocks that the others lack.
+//!
+//! Such a block can show a preimage, and can close a channel with a transaction that has our
+//! signature. It credits nothing, fails nothing upstream, and is never logged.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use bitcoin::{Block, BlockHash, OutPoint, Transaction, TxIn};
+use picket_channel::commitment::has_signed;
+use picket_channel::{ChannelKey, Closure, Height, Keys};
+use picket_onchain::{Finding, Trail, Watch, preimage_in};
+
+use super::Running;
+use crate::closes::Review;
+use crate::follower::{Lead, Sifted};
+use crate::fundings::Fundings;
+use crate::node::Journal;
+use crate::scan::Scanner;
+use crate::source::Mempools;
+use crate::state::Record;
+use crate::wallet::Wallet;
+
+/// The node's state and wallet as they would be after a [proven lead](crate::follower::Follower::proven_lead).
+pub(super) struct Outlook {
+    pub journal: Journal,
+    pub wallet: Wallet,
+}
+
+#[derive(Default)]
+pub(super) struct Defence {
+    /// The height at which a lead first showed each channel's close.
+    shown_at: HashMap<ChannelKey, Height>,
+    /// What the leads came to at the latest turn.
+    seen: (Option<BlockHash>, Vec<BlockHash>),
+}
+
+impl Running {
+    /// The block that deadlines go by: the agreed tip, or that of a proven lead.
+    pub(super) fn front(&self) -> Option<(Height, BlockHash)> {
+        let tip = self.tip()?;
+        Some(self.follower.proven_lead(tip.0).map_or(tip, Lead::tip))
+    }
+
+    pub(super) fn read_leads(&mut self) {
+        let recent = self.journal.state().recent.clone();
+        let Running { fundings, scanner, wallet, keys, follower, .. } = self;
+        let sieve = Sieve { fundings, scanner, wallet, keys };
+        if !recent.is_empty() {
+            follower.read_leads(&recent, &|at, block, set| sieve.sift(at, block, set));
+        }
+        let last_sifted = self.follower.leads().filter_map(|lead| lead.sifted.back());
+        let seen =
+            (self.front().map(|it| it.1), last_sifted.map(|it| it.block.block_hash()).collect());
+        if self.defence.seen != seen {
+            (self.defence.seen, self.reviewed) = (seen, None);
+        }
+    }
+
+    /// None unless a proven lead holds anything of the node's.
+    pub(super) fn outlook(&self, tip: Height) -> Option<Outlook> {
+        let lead = self.follower.proven_lead(tip).filter(|lead| !lead.sifted.is_empty())?;
+        let mut state = self.journal.state().clone();
+        (lead.fork().0..tip.0).for_each(|_| state.change(Record::Disconnected));
+        let (mut scanner, mut wallet) = (Scanner::new(&state), self.wallet.at(&state));
+        for Sifted { height, block, .. } in &lead.sifted {
+            let digest = scanner.scan(block, *height, &state, &self.fundings, &wallet);
+            wallet.connect(digest.wallet.iter().map(|block| (*height, block)));
+            state.change(Record::Connected(digest));
+        }
+        Some(Outlook { journal: self.journal.ahead(state), wallet })
+    }
+
+    /// Adds to `review` what the leads call for, when deadlines go by `height`.
+    pub(super) fn defend(
+        &mut self,
+        outlook: Option<&Outlook>,
+        mempools: &Mempools,
+        height: Height,
+        review: &mut Review,
+    ) {
+        let sifted = || self.follower.leads().flat_map(|lead| &lead.sifted);
+        let inputs = sifted().flat_map(|it| &it.block.txdata).flat_map(|tx| &tx.input);
+        self.closes.learn_preimages(&Vec::from_iter(inputs.filter_map(preimage_in)));
+        let closes = sifted().flat_map(|it| &it.closes).map(|(key, tx)| (*key, tx));
+        let closes = BTreeMap::from_iter(closes.filter(|(key, _)| self.fundings.contains(*key)));
+
+        self.defence.shown_at.retain(|key, _| self.fundings.contains(*key));
+        let state = self.journal.state();
+        let mut trails = match outlook {
+            Some(outlook) => outlook.journal.state().trails.clone(),
+            None if self.follower.proven_lead(state.tip().map_or(height, |it| it.0)).is_some() => {
+                state.trails.clone()
+            }
+            None => BTreeMap::new(),
+        };
+        review.claims.retain(|it| it.key.is_none_or(|key| !trails.contains_key(&key)));
+        let proven = HashSet::<_>::from_iter(trails.keys().copied());
+        for (&key, &tx) in closes.iter().filter(|(key, _)| !state.trails.contains_key(key)) {
+            if !self.closes.has(key) {
+                self.journal.node.report(key, Finding::Spent);
+            }
+            // A claim that later blocks leave out would be raised, though its close may be in none.
+            if *self.defence.shown_at.entry(key).or_insert(height) == height {
+                trails.entry(key).or_insert_with(|| Trail::new(tx.clone(), height));
+            }
+        }
+        for (key, trail) in &trails {
+            let (Some(enforcer), Some(close)) = (self.closes.enforcer(*key), state.closes.get(key))
+            else {
+                continue;
+            };
+            let _blamed = picket_suspects::blame(picket_suspects::Suspect::Close(key.0));
+            let plan = enforcer.plan(trail, height, |it| review.spender(it, mempools));
+            review.want(*key, plan.claims, close.since);
+        }
+
+        // A close that the chain has gone on without would leave the channel's HTLCs unenforced.
+        let late = state.closes.iter().filter(|(key, close)| {
+            close.since != height && !state.trails.contains_key(key) && !proven.contains(key)
+        });
+        for (&key, _) in late {
+            let Some(enforcer) = self.closes.enforcer(key) else { continue };
+            if enforcer.channel().closure() == Some(&Closure::OnChain)
+                && state.displaced.get(&key).is_none_or(|tx| !enforcer.has_signed(tx))
+                && closes.get(&key).is_none_or(|tx| enforcer.later_commitment(tx).is_none())
+            {
+                self.journal.node.report(key, Finding::Unspent);
+            }
+        }
+    }
+}
+
+struct Sieve<'a> {
+    fundings: &'a Fundings,
+    scanner: &'a Scanner,
+    wallet: &'a Wallet,
+    keys: &'a Keys,
+}
+
+impl Sieve<'_> {
+    fn sift(
+        &self,
+        height: Height,
+        mut block: Block,
+        followed: &mut HashSet<OutPoint>,
+    ) -> Option<Sifted> {
+        let (mut closes, mut tried) = (Vec::new(), HashSet::new());
+        block.txdata.retain(|tx| {
+            let txid = tx.compute_txid();
+            let mut matters = tx.is_coinbase()
+                || self.wallet.is_touched_by(tx)
+                || self.fundings.funded_by(tx, &txid).next().is_some();
+            for (TxIn { previous_output: spent, .. }, index) in tx.input.iter().zip(0..) {
+                let mut named =
+                    self.fundings.naming(&spent.txid).filter(|it| it.outpoint == *spent);
+                // A valid block spends each once, and a signature is dear to check.
+                if let Some(watch) = named.find(|it| tried.insert(it.key) && self.is_signed(tx, it))
+                {
+                    followed.extend((0..tx.output.len() as u32).map(|it| OutPoint::new(txid, it)));
+                    closes.push((watch.key, tx.clone()));
+                    matters = true;
+                } else if followed.remove(spent) || self.scanner.follows(spent) {
+                    followed.insert(OutPoint::new(txid, index));
+                    matters = true;
+                }
+            }
+            matters
+        });
+        (block.txdata.len() > 1).then_some(Sifted { height, block, closes })
+    }
+
+    fn is_signed(&self, tx: &Transaction, watch: &Watch) -> bool {
+        let ours = picket_channel::curve::public_key(&self.keys.channel(watch.key).funding);
+        has_signed(tx, watch.outpoint, watch.output.value, &ours)
+    }
+}
