@@ -69,6 +69,7 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [unclaimable-htlcs](unclaimable-htlcs.md) | Budgets for small HTLCs and a short wallet, and a full store or disk |
 | [admission](admission.md) | One component decides whether a forward goes, waits or fails; a pool for small HTLCs, dust by direction, siblings and jamming |
 | [whose-estimate-counts](whose-estimate-counts.md) | Combining the chain sources' fee rates |
+| [agreeing-sources](agreeing-sources.md) | Most chain sources to credit, and one to defend |
 | [source-faults](source-faults.md) | Trying each call of a chain source, and working around one that fails |
 | [hostile-peers](hostile-peers.md) | What peers other than LDK, and a real bitcoind, could have cost |
 | [reading-the-specifications](reading-the-specifications.md) | The code against the BOLTs, LDK and bitcoind's calls |

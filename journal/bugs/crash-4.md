@@ -9,7 +9,7 @@ Rank 2. Fixed.
 **Fix.** An answer is a fault of its source if it has more blocks than headers, a height that fits no short channel id, or a time that fits no header.
 The market goes by the blocks that the node has been given. A bound by the clock was rejected, since a slow clock would hide the true chain.
 
-**Left.** A false but possible number of headers still stops forwarding. The node cannot tell it from the one source that is not eclipsed. Three ways were weighed:
+**Left.** With two sources, a false but possible number of headers still stops forwarding. With three, two now outvote it, since [one source's real blocks](../agreeing-sources.md) move the deadlines anyway. That takes the risk in the first row, which needs two faulty sources. Three ways were weighed at first:
 
 | Way | Why not |
 |---|---|
@@ -21,4 +21,4 @@ The market goes by the blocks that the node has been given. A bound by the clock
 
 **Cost.** None.
 
-**Expected to fail.** `known_bug_false_headers_at_one_of_three_sources_stop_forwards`.
+**Test of the rest.** `false_headers_stop_forwards_only_if_too_few_sources_outvote_them`.

@@ -1,0 +1,22 @@
+# liar: one chain source of three can empty the channels
+
+Rank 1. Fixed.
+
+**Found** by a tester, a model, on the real programs of 0.8.0.
+
+| One source | Seen |
+|---|---|
+| Invents a funding, or a deposit | 14,000,000 sat paid out through a real channel; 5 false BTC |
+| Hides a close, or a cheat | 14,000,000 sat paid for HTLCs on a closed channel; 10,000,000 sat unpunished |
+| Invents a timeout, or only a height | A forward of 1,000,000 sat lost; a healthy channel closed |
+| Invents an unsigned spend, or a later commitment | The channel ended with its HTLCs unenforced; the cluster halted |
+| Invents 300 blocks | The honest sources were refused from then on |
+| Zeroes a real block's preimage, or repeats its last transaction | 1,000,000 sat lost; a wrong short id |
+
+**Cause.** The greatest claimed height was followed, with no check of work, witnesses or signatures.
+
+**Fix.** [Most sources to credit, and one to defend](../agreeing-sources.md).
+
+**Test.** `crates/chain/tests/chain/liars.rs`, where one of three sources lies at random, and `no_other_body_passes_for_a_blocks_own`.
+
+**Cost.** With two sources, both must answer before anything on chain is credited.
