@@ -81,7 +81,7 @@ impl Quorum {
         ask: impl Fn(&Rpc) -> Result<T> + Send + Sync + 'static,
     ) -> Result<mpsc::Receiver<Result<T>>> {
         let (ask, (sender, answers)) = (Arc::new(ask), mpsc::channel());
-        for rpc in self.rpcs.iter().cloned() {
+        for rpc in self.rpcs.clone() {
             let (ask, sender) = (ask.clone(), sender.clone());
             thread::Builder::new().name("chain-ask".into()).spawn(move || {
                 let _blamed = picket_suspects::blame(rpc.suspect());

@@ -5,6 +5,7 @@ use picket_onchain::{Finding, ToChain, View};
 
 use super::Shard;
 use super::expiries::is_abandoned;
+use crate::doubt::Clearance;
 use crate::{Item, Link};
 
 impl Shard {
@@ -73,7 +74,8 @@ impl Shard {
                 self.decide(key, |channel, _, effects| channel.closed_on_chain(effects));
                 self.enforce(key);
             }
-            Finding::Unspent if self.state.link(key).is_some_and(|it| it.in_doubt) => {}
+            Finding::Unspent
+                if self.state.link(key).is_some_and(|it| it.clearance() != Clearance::Given) => {}
             Finding::Unspent => _ = self.decide(key, |channel, _, fx| channel.force_unspent(fx)),
             Finding::Closed(evidence) => {
                 let Some(channel) = self.channel(key) else { return };
