@@ -1,6 +1,7 @@
 # core 15: some channels wait 15 to 90 s after a takeover
 
-Rank 2. Open. The wait that nobody had explained is traced, and is the peer's own.
+Rank 2. Narrowed: behind the tunnel and from level 4, [busy sessions are kept](../logged-streams.md). It stays for a floating address, and
+for a session that is withdrawn. The wait that nobody had explained is traced, and is the peer's own.
 
 **Found** by the benchmarks of 0.5.0, which a model ran.
 
@@ -23,11 +24,11 @@ not kept. The waits of 17 to 50 s with takeovers 3 s apart were not traced.
 
 **What bounds it.** The peer's wait before it calls again: 60 s in that workload, and 1 s to over 5 minutes for [real peers](../../docs/internals/interop.md). Without a floating address see [edge 12](edge-12.md).
 
-**Fix.** None for that. Keeping every session takes a new protocol: the successor must send the very same ciphertext again, or it reuses a nonce, and it needs updates that only memory has.
+**Fix.** Keeping every session took a new protocol: the successor must send the very same ciphertext again, or it reuses a nonce, and it needs updates that only memory has.
 
 A trial did also end a session whose peer could not be dialled and answered nothing for 6 s. It now waits 20 s, unless the peer has shown that input is missing. `a_peer_that_cannot_be_dialled_is_waited_for_while_it_is_out_of_reach` shows it.
 
 The share jumped when [the node's own gossip had made the peers ping in step](listed-5.md). Without that, pings are under a tenth of the messages, and the rest are payments'.
 So a protocol for pongs alone, whose ciphertext a successor could work out, would keep few more.
 
-**Test.** `a_takeover_at_any_message_boundary_keeps_every_connection` is expected to fail.
+**Test.** `a_takeover_at_any_message_boundary_keeps_every_connection` and `busy_connections_outlast_every_kind_of_takeover`.
