@@ -353,9 +353,9 @@ fn a_session_is_withdrawn_while_its_worker_says_so_and_its_input_is_still_acknow
 }
 
 #[test]
-fn neither_junk_from_a_peer_nor_gossip_to_it_fills_the_log() {
+fn junk_from_a_peer_does_not_fill_the_log() {
     isolated(|| {
-        let (mut cluster, mut peer, conn) = Cluster::start(true);
+        let (mut cluster, mut peer, _) = Cluster::start(true);
         cluster.node.keeper.commit(ALL);
         let started = std::time::Instant::now();
         for _ in 0..60 {
@@ -365,10 +365,22 @@ fn neither_junk_from_a_peer_nor_gossip_to_it_fills_the_log() {
                 wait_for_acks(&peer);
             }
             assert!(matches!(cluster.node.next(), Event::Message { .. }));
-            cluster.node.send(&peer, conn, 0, &[1; 60_000]);
-            assert_eq!(peer.receive().unwrap().len(), 60_000);
         }
         let earned = started.elapsed() + Duration::from_secs(2);
         assert!(cluster.log.bytes() < (1 << 20) + 16_384 * earned.as_secs() as usize);
+    });
+}
+
+#[test]
+fn gossip_to_a_peer_is_logged_by_its_length_and_the_session_goes_on() {
+    isolated(|| {
+        let (mut cluster, mut peer, conn) = Cluster::start(true);
+        cluster.node.keeper.commit(ALL);
+        cluster.node.send(&peer, conn, 0, &[1; 60_000]);
+        assert_eq!(peer.receive().unwrap().len(), 60_000);
+        assert!(cluster.log.bytes() < 2_000);
+        cluster.lose_host();
+        let (conn, _) = cluster.succeed(cluster.log.so_far(), &peer);
+        cluster.talk(&mut peer, conn);
     });
 }
