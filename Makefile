@@ -187,6 +187,7 @@ simulate: tools
 	cargo run --locked --release -p picket-sim -- lifted --count 20000
 	cargo run --locked --release -p picket-sim -- siblings --count 20000
 	cargo run --locked --release -p picket-sim -- blinded --count 20000
+	cargo run --locked --release -p picket-sim -- streams --count 20000
 	cargo run --locked --release -p picket-sim -- partial --count 100000
 	cargo run --locked --release -p picket-sim -- partial-payments --count 10000
 	MODEL_WRITES=5 cargo test --locked --release -p picket-sim --test model

@@ -76,3 +76,15 @@ The tests assert that these break, so that the list stays true. All three hold f
   of those bytes, so their places are used again. Only someone who recorded the dropped packets sees both contents.
 - **An active that is restored with its memory, together with the store.** There is no takeover, and so no wait.
 - **A peer without timestamps,** if one of its ACKs is under way for the whole restore.
+
+## In the simulation
+
+`picket-sim streams` has the real log, gate, router and channels. A stand-in for the transport logs each turn's places,
+output and notes in the turn's record, with whole messages for places. The peers send again whatever the log lacks, and
+a place that gets two messages fails the run, as does any hang-up by the node. Some seeds have second channels, blinded
+paths, partial checkpoints, lying clocks, or a level that rises under load.
+
+In 300 seeds, successors carried on 1,338 connections: about three in four with output that the peer might lack, 102
+with input that had no effect yet, and 10 with a preimage ahead. It found no fault in the router. With
+`forget_revealed`, the 25th seed fails. It has no TCP, so held ACKs and evidence are left to the model and to the
+transport's tests.

@@ -46,6 +46,8 @@ pub enum Workload {
     Siblings,
     /// The same, with half of the forwards along blinded paths.
     Blinded,
+    /// The payments, with siblings and partial checkpoints in some seeds, on connections that successors carry on.
+    Streams,
     /// The counters, with frequent checkpoints that are mostly partial.
     Partial,
     /// The same for the payments, with a second channel to each peer.
@@ -75,6 +77,8 @@ pub enum Violation {
     Superseded,
     /// Something left before its record was committed.
     Uncommitted,
+    /// One place on a connection got two different messages.
+    TwoContents,
     /// The store took a write that does not continue the log.
     BrokenLog(String),
     /// A new holder's state differs from the committed log's.
@@ -164,6 +168,14 @@ pub fn run(workload: Workload, seeds: Range<u64>) -> Result<Coverage, Failure> {
         Workload::Siblings | Workload::Blinded => World::<Payments>::in_weather(seed, |schedule| {
             schedule.has_siblings = true;
             schedule.has_blinded = matches!(workload, Workload::Blinded);
+            Weather::draw(schedule)
+        })
+        .run(),
+        Workload::Streams => World::<Payments>::in_weather(seed, |schedule| {
+            schedule.logs_streams = true;
+            [schedule.has_siblings, schedule.keeps_checkpoints] =
+                [(); 2].map(|()| schedule.one_in(2));
+            schedule.has_blinded = schedule.has_siblings && schedule.one_in(2);
             Weather::draw(schedule)
         })
         .run(),

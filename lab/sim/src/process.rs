@@ -14,7 +14,7 @@ use crate::Violation;
 use crate::apps::{App, Input, PEERS};
 use crate::audit::{Audit, is_barrier};
 use crate::kernel::FakeKernel;
-use crate::links::{LinkId, Links};
+use crate::links::{LinkId, Links, Resumption};
 use crate::schedule::{ProcessId, Schedule, Stimulus};
 use crate::yielding::Tests;
 
@@ -44,12 +44,41 @@ pub struct Active<A: App> {
     checkpoint: Option<Checkpoint>,
 }
 
-/// Each peer's connection, and the output that waits on it.
-type Connections = [Option<(LinkId, VecDeque<Held<Outgoing>>)>; PEERS];
+/// Each peer's connection.
+type Connections = [Option<Connection>; PEERS];
+
+struct Connection {
+    link: LinkId,
+    waiting: VecDeque<Held<Outgoing>>,
+    acknowledged: usize,
+}
+
+impl Connection {
+    /// It begins with what the log has of its output.
+    fn inherited(from: Resumption) -> Self {
+        let link = from.link;
+        let again = from.output.clone().into_iter().map(|bytes| Outgoing::Message {
+            link,
+            appends: 0,
+            bytes,
+        });
+        let all = [Outgoing::Resume(from)].into_iter().chain(again);
+        Self {
+            link,
+            waiting: all.map(|it| Held::new(Position::default(), it)).collect(),
+            acknowledged: 0,
+        }
+    }
+}
+
+fn find(connections: &mut Connections, link: LinkId) -> Option<&mut Connection> {
+    connections.iter_mut().flatten().find(|it| it.link == link)
+}
 
 /// What leaves through the gate.
 pub enum Outgoing {
     Dial { peer: usize },
+    Resume(Resumption),
     Message { link: LinkId, appends: u64, bytes: Vec<u8> },
 }
 
@@ -86,11 +115,16 @@ impl<A: App> Io<'_, A> {
         Ok(())
     }
 
+    /// How many of our messages the peer is known to have.
+    pub fn acknowledged(&mut self, link: LinkId) -> usize {
+        find(self.connections, link).map_or(0, |it| it.acknowledged)
+    }
+
     /// Sends `bytes` once `after` is committed, unless the connection ends first.
     pub fn send(&mut self, link: LinkId, after: Stamp, bytes: Vec<u8>) {
-        if let Some((_, held)) = self.connections.iter_mut().flatten().find(|(id, _)| *id == link) {
+        if let Some(connection) = find(self.connections, link) {
             let message = Outgoing::Message { link, appends: after.appends, bytes };
-            held.push_back(Held::new(after.position, message));
+            connection.waiting.push_back(Held::new(after.position, message));
             self.log.hurry();
         }
     }
@@ -157,10 +191,15 @@ impl<A: App> Process<A> {
             }
             (Role::Active(active), Stimulus::FromPeer(link, input)) => {
                 let peer = links.peer(link);
-                if active.connections[peer].as_ref().is_some_and(|(id, _)| *id == link) {
+                if find(&mut active.connections, link).is_some() {
                     active.connections[peer].take_if(|_| matches!(input, Input::Disconnected));
                     A::node_handle(&mut active.node, peer, link, input);
                 }
+            }
+            (Role::Active(active), Stimulus::Acknowledged(link, count)) => {
+                find(&mut active.connections, link)
+                    .into_iter()
+                    .for_each(|it| it.acknowledged = count);
             }
             _ => {}
         }
@@ -179,8 +218,11 @@ impl<A: App> Process<A> {
                 let keeper = Gatekeeper::new(Box::new(self.kernel.clone()));
                 let (holder, log) = standby.into_holder(self.kernel.now(), keeper, Arc::new(|| ()));
                 audit.took_over(log.epoch(), &state)?;
-                let node = app.take_over(state, &log, schedule);
-                let connections = Default::default();
+                let mut node = app.take_over(state, &log, schedule);
+                let mut connections = Connections::default();
+                for (peer, from) in A::inherited(&mut node) {
+                    connections[peer] = Some(Connection::inherited(from));
+                }
                 Role::Active(Box::new(Active { holder, log, node, connections, checkpoint: None }))
             }
             role => role,
@@ -243,14 +285,17 @@ impl<A: App> Active<A> {
         let gate = self.log.gate();
         let _pass = gate.enter()?;
         self.connections.iter_mut().enumerate().find_map(|(peer, connection)| {
-            let Some((_, waiting)) = connection else { return Some(Outgoing::Dial { peer }) };
+            let Some(Connection { waiting, .. }) = connection else {
+                return Some(Outgoing::Dial { peer });
+            };
             let released = gate.release(waiting.pop_front()?);
             released.map_err(|held| waiting.push_front(held)).ok().map(|output| output.into_inner())
         })
     }
 
     pub fn dialled(&mut self, peer: usize, link: LinkId) {
-        self.connections[peer] = Some((link, VecDeque::new()));
+        self.connections[peer] =
+            Some(Connection { link, waiting: VecDeque::new(), acknowledged: 0 });
     }
 
     pub fn is_offline(&self) -> bool {
@@ -261,7 +306,7 @@ impl<A: App> Active<A> {
     pub fn disconnect(&mut self) -> Vec<LinkId> {
         let peers = self.connections.iter_mut().enumerate();
         let ended = peers.filter_map(|(peer, connection)| {
-            let (link, _) = connection.take()?;
+            let link = connection.take()?.link;
             A::node_handle(&mut self.node, peer, link, Input::Disconnected);
             Some(link)
         });

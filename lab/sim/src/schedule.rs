@@ -50,6 +50,8 @@ pub enum Event {
 pub enum Stimulus {
     Answer(CallId, Answer),
     FromPeer(LinkId, Input),
+    /// The peer has so many of our messages.
+    Acknowledged(LinkId, usize),
 }
 
 pub struct Schedule {
@@ -62,6 +64,8 @@ pub struct Schedule {
     pub has_siblings: bool,
     /// Whether some forwards go along blinded paths.
     pub has_blinded: bool,
+    /// Whether connections outlive their instance, from level 4.
+    pub logs_streams: bool,
     /// Whether checkpoints are frequent, and mostly partial.
     pub keeps_checkpoints: bool,
     /// Whether no more are begun.
@@ -84,6 +88,7 @@ impl Schedule {
             lifts_limits: false,
             has_siblings: false,
             has_blinded: false,
+            logs_streams: false,
             keeps_checkpoints: false,
             skips_checkpoints: false,
             events: BTreeMap::new(),

@@ -11,7 +11,7 @@ use picket_quorum::{Disk, Stop};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use crate::apps::{App, Input};
+use crate::apps::App;
 use crate::audit::{Audit, KEY};
 use crate::faults::{EXPECTED_HALT, Weather};
 use crate::kernel::Clock;
@@ -420,9 +420,8 @@ impl<A: App> World<A> {
         self.store.end_watch(process.id);
         self.schedule.within(down_ms, Event::Start { host });
         if !silently {
-            for link in process.active().map(|active| active.disconnect()).unwrap_or_default() {
-                self.links.send_to_peer(link, Input::Disconnected, &mut self.schedule);
-            }
+            let ended = process.active().map(|active| active.disconnect()).unwrap_or_default();
+            self.links.reset(ended, &mut self.schedule);
             self.schedule.within(0..=50, self.after_reaping(process.id, process.holder));
         }
     }
@@ -514,8 +513,9 @@ impl<A: App> World<A> {
             }
             Outgoing::Message { link, appends, bytes } => {
                 self.audit.check_committed(epoch, appends)?;
-                self.links.send_to_peer(link, Input::Message(bytes), &mut self.schedule);
+                self.links.send_message((id, link), bytes, &mut self.schedule)?;
             }
+            Outgoing::Resume(from) => self.links.resume(id, &from, &mut self.schedule),
         }
         Ok(())
     }
@@ -548,10 +548,11 @@ impl<A: App> World<A> {
         }
         let Some(active) = process.active() else { return Ok(()) };
         if active.is_offline() {
-            for link in active.disconnect() {
-                self.schedule.coverage.note("connections dropped while offline");
-                self.links.send_to_peer(link, Input::Disconnected, &mut self.schedule);
-            }
+            let ended = active.disconnect();
+            ended
+                .iter()
+                .for_each(|_| self.schedule.coverage.note("connections dropped while offline"));
+            self.links.reset(ended, &mut self.schedule);
         }
         if active.holder.ended().is_some() && active.holder.remembered().proof.is_some() {
             host.disk = active.holder.remembered();

@@ -111,6 +111,14 @@ fn a_payment_forwarded_twice_is_seen() {
 }
 
 #[test]
+fn a_successor_that_repeats_a_preimage_is_seen() {
+    // It takes about 30 seeds to meet one.
+    let verdict =
+        (0..1_000).find_map(|seed| first_violation("forget_revealed", "streams", seed..seed + 1));
+    assert!(verdict.expect("the fault went unnoticed").contains("removed twice"));
+}
+
+#[test]
 fn a_takeover_of_a_stopped_cluster_is_seen() {
     assert_caught("stop_unheeded", "stops", "RanWhileStopped");
 }

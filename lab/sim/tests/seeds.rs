@@ -116,6 +116,17 @@ fn every_payment_ends_once_and_as_its_payee_intended() {
 }
 
 #[test]
+fn successors_carry_connections_on_in_mid_exchange_and_every_payment_ends_once() {
+    let counts = pass(Workload::Streams, 300).counts;
+    assert!(counts["payments settled"] > 2_000);
+    assert!(counts["connections carried on"] > 500);
+    assert!(counts["messages that a peer sent again"] > 500);
+    assert!(counts["streams inherited with output"] > 500);
+    assert!(counts["streams inherited with input that had no effect yet"] > 10);
+    assert!(counts["streams inherited with a preimage ahead"] > 0);
+}
+
+#[test]
 fn no_payment_is_forwarded_twice_among_siblings_or_after_a_limit_refused_it() {
     let counts = pass(Workload::Siblings, 200).counts;
     assert!(counts["forwards over a sibling"] > 300);

@@ -7,13 +7,14 @@ mod payment;
 mod payments;
 mod peer;
 mod siblings;
+mod streams;
 
 pub use self::counters::Counters;
 pub use self::payments::Payments;
 use picket_log::{Checkpoint, Extent, Log};
 
 use crate::audit::Audit;
-use crate::links::LinkId;
+use crate::links::{LinkId, Resumption};
 use crate::process::Io;
 use crate::schedule::Schedule;
 
@@ -53,6 +54,11 @@ pub trait App: Sized {
     fn summary(state: &Self::State) -> Vec<u8>;
 
     fn take_over(&self, state: Self::State, log: &Log, schedule: &mut Schedule) -> Self::Node;
+
+    /// The connections that the node has taken over.
+    fn inherited(_node: &mut Self::Node) -> Vec<(usize, Resumption)> {
+        Vec::new()
+    }
 
     fn node_handle(node: &mut Self::Node, peer: usize, link: LinkId, input: Input);
 

@@ -17,17 +17,16 @@ use picket_history::{Change, Entry};
 use picket_log::{Checkpoint, Extent, Log};
 use picket_onchain::{Finding, View};
 use picket_router::own::HOME;
-use picket_router::{
-    Backlog, Connection, Directory, Item, Mail, Now, Policy, Record, Settings, Shard, State,
-};
+use picket_router::{Backlog, Directory, Item, Mail, Now, Policy, Record, Settings, Shard, State};
 use rand::Rng;
 
 use super::own::{self, Calls, Own};
 use super::payment::Payment;
 use super::peer::{Peer, onion};
+use super::streams::{Offered, Streams, terms};
 use super::{App, Input, PEERS, blinded, siblings};
 use crate::audit::Audit;
-use crate::links::LinkId;
+use crate::links::{LinkId, Resumption};
 use crate::process::{Io, Stamp};
 use crate::schedule::Schedule;
 
@@ -56,12 +55,13 @@ pub struct Replica {
     split: [picket_router::Replica; 3],
     /// The node's own payments and invoices that have ended since the log's start.
     ended: Vec<picket_history::Own>,
+    streams: Offered,
 }
 
 impl Default for Replica {
     fn default() -> Self {
         let split = [1, 2, 3].map(picket_router::Replica::new);
-        Self { router: State::default(), split, ended: Vec::new() }
+        Self { router: State::default(), split, ended: Vec::new(), streams: Offered::default() }
     }
 }
 
@@ -83,10 +83,12 @@ pub struct Node {
     directory: Arc<Directory>,
     peers: Vec<NodeId>,
     calls: Calls,
+    inherited: Vec<(usize, Resumption)>,
 }
 
 struct Worker {
     shard: Shard,
+    streams: Option<Streams>,
     mail: VecDeque<Mail>,
     logged: Stamp,
     wants_turn: bool,
@@ -116,12 +118,13 @@ fn env<'a>(settings: &'a Settings, chain: &'a View) -> Env<'a> {
 }
 
 fn connect(shard: &mut Shard, peer: NodeId, link: LinkId) {
+    let (connection, address, inbound) = terms(link);
     shard.handle_connected(
         peer,
-        Connection(link.0 as u64),
-        ([192, 0, 2, 1], 9735).into(),
-        false,
-        picket_router::features(picket_format::Level::NEWEST),
+        connection,
+        address,
+        inbound,
+        picket_router::features(Level::NEWEST),
     );
 }
 
@@ -226,8 +229,35 @@ impl Payments {
 }
 
 impl Worker {
+    fn advance(&mut self, now: Duration) {
+        let unix_ms = 1_800_000_000_000 + now.as_millis() as u64;
+        self.shard.advance(Now {
+            online: now,
+            parked: Duration::ZERO,
+            unix_ms,
+            passed_unix_ms: unix_ms,
+        });
+        if self.logs_streams() {
+            self.shard.log_streams();
+        }
+    }
+
+    fn logs_streams(&self) -> bool {
+        self.streams.is_some() && self.shard.settings().level.allows(Level::FOUR)
+    }
+
     fn finish_turn(&mut self, io: &mut Io<Payments>) -> Result<Vec<(usize, Mail)>, String> {
-        let output = self.shard.finish_turn(|record, _, _| self.logged = io.append(record));
+        self.shard.decide_turn();
+        let is_logged = self.logs_streams();
+        let streams = self
+            .streams
+            .as_mut()
+            .filter(|_| is_logged)
+            .and_then(|it| it.advance(&mut self.shard, io));
+        let output = self.shard.log_turn(streams, |record, _, _| self.logged = io.append(record));
+        if !output.disconnects.is_empty() {
+            return Err("the node hung up on an honest peer".into());
+        }
         // A standby answers the first errand of each turn, and only after the next turn.
         let errand = std::mem::replace(&mut self.errand, output.errands.into_iter().next());
         if let Some(errand) = errand.and_then(|errand| errand.upgrade()) {
@@ -237,6 +267,9 @@ impl Worker {
         let is_near = self.shard.settings().keys.node_id().0[0] == 2;
         self.shard.set_prompt_help(is_near);
         for (connection, bytes) in output.messages {
+            if let Some(streams) = self.streams.as_mut().filter(|_| !is_logged) {
+                streams.place(connection, &bytes);
+            }
             io.send(LinkId(connection.0 as usize), self.logged, bytes);
         }
         output.halt.map_or(Ok(()), |stale| io.halt(stale.evidence(), stale.reason))?;
@@ -303,6 +336,7 @@ impl App for Payments {
         for item in Record::decode(record).expect("records are whole") {
             match item {
                 Item::History(Change::Add(Entry::Own(entry))) => state.ended.push(*entry),
+                Item::Endpoints(bytes) => state.streams.apply(&bytes),
                 item => state.router.apply(item),
             }
         }
@@ -330,6 +364,7 @@ impl App for Payments {
         let genesis = (state.router.links().len() == 0).then(|| self.genesis.bytes().to_vec());
         genesis.iter().for_each(|genesis| Self::apply(&mut state, genesis));
         let shards: usize = schedule.rng.random_range(1..=3);
+        let mut offered = state.streams;
         let (whole, state) =
             (state.router, state.split.into_iter().nth(shards - 1).expect("there are three"));
         let links = Vec::from_iter(whole.links().filter_map(|it| state.link(it.channel.key())));
@@ -337,6 +372,7 @@ impl App for Payments {
         let (directory, shards) = self.shards(state, log.level(), schedule);
         let worker = |shard| Worker {
             shard,
+            streams: schedule.logs_streams.then(Streams::default),
             mail: VecDeque::new(),
             logged: Stamp::default(),
             wants_turn: true,
@@ -344,14 +380,27 @@ impl App for Payments {
             wake_at: Duration::MAX,
             errand: None,
         };
-        let workers = shards.into_iter().map(worker).collect();
-        let peers = self.peers.iter().map(|peer| peer.keys.node_id()).collect();
-        Node { genesis, workers, directory, peers, calls: self.own.calls.clone() }
+        let mut workers = Vec::from_iter(shards.into_iter().map(worker));
+        let peers = Vec::from_iter(self.peers.iter().map(|peer| peer.keys.node_id()));
+        let inherit = |(peer, &id): (usize, &NodeId)| {
+            let (stream, worker) =
+                (offered.take(peer)?, &mut workers[directory.shard_of_peer(&id)]);
+            stream.features().for_each(|it| schedule.coverage.note(it));
+            worker.advance(schedule.now);
+            Some((peer, worker.streams.as_mut()?.inherit((peer, id), stream, &mut worker.shard)))
+        };
+        let inherited = peers.iter().enumerate().filter_map(inherit).collect();
+        Node { genesis, workers, directory, peers, calls: self.own.calls.clone(), inherited }
+    }
+
+    fn inherited(node: &mut Node) -> Vec<(usize, Resumption)> {
+        std::mem::take(&mut node.inherited)
     }
 
     fn node_handle(node: &mut Node, peer: usize, link: LinkId, input: Input) {
-        let peer = node.peers[peer];
+        let (index, peer) = (peer, node.peers[peer]);
         let worker = &mut node.workers[node.directory.shard_of_peer(&peer)];
+        worker.streams.iter_mut().for_each(|it| it.handle((index, peer), link, &input));
         worker.wants_turn = true;
         match input {
             Input::Connected => connect(&mut worker.shard, peer, link),
@@ -371,13 +420,7 @@ impl App for Payments {
         let worker = &mut node.workers[index];
         if std::mem::take(&mut worker.wants_turn) {
             let now = io.schedule.now;
-            let unix_ms = 1_800_000_000_000 + now.as_millis() as u64;
-            worker.shard.advance(Now {
-                online: now,
-                parked: Duration::ZERO,
-                unix_ms,
-                passed_unix_ms: unix_ms,
-            });
+            worker.advance(now);
             worker.mail.drain(..).for_each(|mail| worker.shard.handle_mail(mail));
             if index == HOME && !node.calls.borrow().is_empty() {
                 own::make_calls(&node.calls, &mut worker.shard, io.schedule)?;
@@ -409,6 +452,10 @@ impl App for Payments {
         for worker in &mut node.workers {
             worker.shard.begin_checkpoint();
             worker.is_checkpointing = true;
+            if let Some(streams) = &mut worker.streams {
+                streams.log_all();
+                worker.wants_turn = true;
+            }
         }
         checkpoint
     }
