@@ -39,6 +39,7 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [five-members](five-members.md) | Recovery with five members |
 | [arbiters](arbiters.md) | An arbiter's file and certificate, what a write costs, and the runs of five |
 | [changes-of-members](changes-of-members.md) | Adding, removing and replacing machines under load |
+| [doubt-as-one-state](doubt-as-one-state.md) | One enum, one table and one verdict for a channel in doubt, and what stays outside |
 | [planned-stop](planned-stop.md) | A receipt that lets all hosts stop with no channel in doubt |
 | [format-level](format-level.md) | One level for the cluster, so that an upgrade keeps both standbys and can be undone |
 | [stored-types](stored-types.md) | Stored types apart from live ones, tagged fields and golden bytes |

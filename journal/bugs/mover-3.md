@@ -10,6 +10,6 @@ Rank 2. Fixed.
 
 **Tests.** `TestTheDatabaseShowsAnLndWhoseApiIsElsewhere` and `TestTheStampRemembersWhereLndAnswers`. CI has no Postgres.
 
-**Left.** An LND on etcd without an election, started on another machine, leaves no sign.
+**Left.** An LND on etcd without an election, started on another machine, leaves no sign. Until it next writes, the database and every address that the move knows answer just as if it were off, and the move must then go on.
 
 **Cost.** Another program with the SQLite file open, or with an unnamed Postgres session, must stop for the move.
