@@ -95,11 +95,11 @@ pub fn checked_bounds(
     min: Option<Msat>,
     max: Option<Msat>,
 ) -> Result<Bounds, String> {
-    let (least, most) = Bounds::default().range(&channel.terms);
+    let (least, most) = Bounds::default().range(&channel.terms, &channel.funding);
     let old = channel.bounds;
     let (min, max) = (min.or(old.min).filter(|min| *min != least), max.or(old.max));
     let bounds = Bounds { min, max: max.filter(|max| *max != most), ..old };
-    let (min, max) = bounds.range(&channel.terms);
+    let (min, max) = bounds.range(&channel.terms, &channel.funding);
     if bounds == old || [least, min, max, most].is_sorted() {
         return Ok(bounds);
     }

@@ -6,8 +6,8 @@ use std::net::SocketAddr;
 use bitcoin::{BlockHash, OutPoint, Txid};
 pub use picket_channel::commitment::Htlc;
 use picket_channel::{
-    Balances, ChannelKey, CloseOrder, Counters, Height, Msat, NodeId, PeerAddress, ShortChannelId,
-    Side, Terms,
+    Balances, ChannelKey, CloseOrder, Counters, Funding, Height, Msat, NodeId, PeerAddress,
+    ShortChannelId, Side, Terms,
 };
 pub use picket_router::{Bounds, Policy as Fees, PolicyChange, Uptime};
 
@@ -49,6 +49,8 @@ pub struct Channel {
     pub peer: NodeId,
     /// What was agreed when it opened.
     pub terms: Terms,
+    /// The funding that is in force.
+    pub funding: Funding,
     /// Its place in the chain, once it is deep enough.
     pub scid: Option<ShortChannelId>,
     /// The made-up id that also routes to it.
@@ -201,17 +203,17 @@ impl View {
     pub fn new(mut snapshot: Snapshot) -> Self {
         // Anyone can name a real channel's output in an opening that will never confirm.
         let is_real = |it: &Channel| it.id() != 0 || it.terms.funder == Side::Local;
-        let real = snapshot.channels.iter().filter(|it| is_real(it)).map(|it| it.terms.funding);
+        let real = snapshot.channels.iter().filter(|it| is_real(it)).map(|it| it.funding.outpoint);
         let real: HashSet<_> = real.collect();
-        snapshot.channels.retain(|it| is_real(it) || !real.contains(&it.terms.funding));
-        snapshot.channels.sort_by_cached_key(|channel| (channel.id(), channel.terms.funding));
+        snapshot.channels.retain(|it| is_real(it) || !real.contains(&it.funding.outpoint));
+        snapshot.channels.sort_by_cached_key(|channel| (channel.id(), channel.funding.outpoint));
         let (mut by_scid, mut by_funding) = (HashMap::new(), HashMap::new());
         let mut by_peer = HashMap::<_, Vec<_>>::new();
         for (index, channel) in snapshot.channels.iter().enumerate() {
             by_scid.extend(channel.scid.into_iter().chain([channel.alias]).map(|id| (id, index)));
             // So can a peer that is trusted with a zero-conf channel.
-            if channel.scid.is_some() || !by_funding.contains_key(&channel.terms.funding) {
-                by_funding.insert(channel.terms.funding, index);
+            if channel.scid.is_some() || !by_funding.contains_key(&channel.funding.outpoint) {
+                by_funding.insert(channel.funding.outpoint, index);
             }
             by_peer.entry(channel.peer).or_default().push(index);
         }

@@ -209,11 +209,11 @@ impl Operator for Operations {
                 )
             });
             // A limit for every channel is no error for one that cannot reach it.
-            let (least, most) = Bounds::default().range(&channel.terms);
+            let (least, most) = Bounds::default().range(&channel.terms, &channel.funding);
             let [min, max] = [request.min_htlc_msat, request.max_htlc_msat]
                 .map(|limit| limit.map(|msat| Msat(msat).min(most).max(least)));
             let bounds = checked_bounds(channel, min, max).map_err(|why| {
-                Status::invalid_argument(format!("{}: {why}", channel.terms.funding))
+                Status::invalid_argument(format!("{}: {why}", channel.funding.outpoint))
             })?;
             let is_disabled = request.disabled.unwrap_or(bounds.is_disabled);
             let bounds = Some(Bounds { is_disabled, ..bounds });

@@ -15,7 +15,8 @@ use lightning::ln::chan_utils::build_commitment_secret;
 use ring::hmac;
 
 use crate::{
-    Basepoints, ChannelId, ChannelKey, CommitmentNumber, NodeId, PaymentHash, ShortChannelId, curve,
+    Basepoints, ChannelId, ChannelKey, CommitmentNumber, NodeId, PaymentHash, Point,
+    ShortChannelId, curve,
 };
 
 /// Aliases take block heights that the chain will not reach for three centuries.
@@ -196,15 +197,15 @@ impl ChannelSecrets {
         curve::secret(build_commitment_secret(&self.commitment_seed, number.secret_index()))
     }
 
-    /// The public halves.
-    pub fn basepoints(&self) -> Basepoints {
+    /// Our key in the funding output, and our basepoints.
+    pub fn public_keys(&self) -> (Point, Basepoints) {
         let point = |secret| curve::public_key(secret).into();
-        Basepoints {
-            funding: point(&self.funding),
+        let basepoints = Basepoints {
             revocation: point(&self.revocation_base),
             payment: point(&self.payment),
             delayed_payment: point(&self.delayed_payment_base),
             htlc: point(&self.htlc_base),
-        }
+        };
+        (point(&self.funding), basepoints)
     }
 }

@@ -185,9 +185,9 @@ impl Limits {
 
     /// What a channel's dust HTLCs may add up to. A balance of ours under the peer's dust limit
     /// goes to miners too, so a limit above the usual takes its excess from the same bound.
-    pub fn dust_htlcs_for(&self, terms: &Terms) -> Msat {
+    pub fn dust_htlcs_for(&self, terms: &Terms, capacity: Amount) -> Msat {
         let excess = Msat::from(terms.remote.dust_limit).saturating_sub(USUAL_DUST_LIMIT.into());
-        let most = self.dust_for(terms.capacity).saturating_sub(excess);
+        let most = self.dust_for(capacity).saturating_sub(excess);
         // Only the funder sends `update_fee`.
         let is_capped = terms.funder == Side::Local && self.max_dust_sat.is_none();
         if is_capped { most.min(DUST_BESIDE_UPDATE) } else { most }

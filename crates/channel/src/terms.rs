@@ -1,11 +1,10 @@
 //! What the two sides agreed when they opened a channel. None of it ever changes.
 
 use bitcoin::hashes::{Hash, sha256};
-use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxOut};
+use bitcoin::{Amount, ScriptBuf, Transaction};
 use serde::{Deserialize, Serialize};
 
-use crate::commitment::funding_script;
-use crate::{CommitmentNumber, Limits, Msat, Point, ShortChannelId};
+use crate::{ChannelId, CommitmentNumber, Limits, Msat, Point, ShortChannelId};
 
 /// One of a channel's two ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -26,11 +25,9 @@ impl Side {
     }
 }
 
-/// One side's public keys.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// One side's public keys, but for that in each [`Funding`](crate::Funding).
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Basepoints {
-    /// In the funding output and this side's anchor.
-    pub funding: Point,
     /// Base of the key with which this side punishes the other.
     pub revocation: Point,
     /// This side's output on the other's commitments.
@@ -42,7 +39,7 @@ pub struct Basepoints {
 }
 
 /// One side's keys, and the limits that apply to it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Party {
     /// Its keys.
     pub keys: Basepoints,
@@ -62,13 +59,13 @@ pub struct Party {
     pub upfront_script: Option<ScriptBuf>,
 }
 
-/// A channel's fixed parameters.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A channel's fixed parameters. They are [stored](crate::stored::Terms) with a funding.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Terms {
-    /// The funding output.
-    pub funding: OutPoint,
-    /// Its value.
-    pub capacity: Amount,
+    /// Its name on the wire, which its first funding gave it.
+    pub id: ChannelId,
+    /// The value of that funding.
+    pub first_capacity: Amount,
     /// Who opened the channel, and so pays for commitments and the close.
     pub funder: Side,
     /// What the funder gave the other side at the start.
@@ -94,7 +91,7 @@ impl Terms {
     /// Confirmations after which the funding output is taken to stay where it is.
     pub fn confirmations(&self) -> u32 {
         match self.is_zero_conf() {
-            true => Limits::default().confirmations_for(self.capacity),
+            true => Limits::default().confirmations_for(self.first_capacity),
             false => self.minimum_depth,
         }
     }
@@ -130,17 +127,6 @@ impl Terms {
             Side::Local => &self.local,
             Side::Remote => &self.remote,
         }
-    }
-
-    /// The 2-of-2 witness script of the funding output.
-    pub fn funding_script(&self) -> ScriptBuf {
-        funding_script(&self.local.keys.funding, &self.remote.keys.funding)
-    }
-
-    /// What the funding transaction must hold at [`Terms::funding`]. A channel whose output
-    /// differs in script or value is backed by nothing, and must never be confirmed.
-    pub fn funding_output(&self) -> TxOut {
-        TxOut { value: self.capacity, script_pubkey: self.funding_script().to_p2wsh() }
     }
 
     /// The number hidden in `spend` of the funding output, or `None` for a cooperative close.

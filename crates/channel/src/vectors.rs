@@ -46,7 +46,7 @@ fn string(value: &Value) -> &str {
 
 /// The channel of appendix C, as its `remote` side sees it. That is the side whose keys the
 /// appendix gives in full, and whose signatures the vectors list.
-fn signing_side(text: &str, dust_limit: u64) -> (Terms, ChannelSecrets) {
+fn signing_side(text: &str, dust_limit: u64) -> (Terms, Funding, ChannelSecrets) {
     let secret = |name| SecretKey::from_slice(&bytes::<32>(field(text, name))).unwrap();
     let side = |funding, payment| ChannelSecrets {
         funding: secret(funding),
@@ -57,7 +57,7 @@ fn signing_side(text: &str, dust_limit: u64) -> (Terms, ChannelSecrets) {
         commitment_seed: [0; 32],
     };
     let party = |secrets: &ChannelSecrets| Party {
-        keys: secrets.basepoints(),
+        keys: secrets.public_keys().1,
         dust_limit: Amount::from_sat(dust_limit),
         reserve: Amount::ZERO,
         delay: field(text, "local_delay").parse().unwrap(),
@@ -67,18 +67,25 @@ fn signing_side(text: &str, dust_limit: u64) -> (Terms, ChannelSecrets) {
         upfront_script: None,
     };
     let ours = side("remote_funding_privkey", "remote_payment_basepoint_secret");
-    let terms = Terms {
-        funding: OutPoint::new(field(text, "funding_tx_id").parse().unwrap(), 0),
+    let theirs = side("local_funding_privkey", "local_payment_basepoint_secret");
+    let funding = Funding {
+        outpoint: OutPoint::new(field(text, "funding_tx_id").parse().unwrap(), 0),
         capacity: Amount::from_sat(field(text, "funding_amount_satoshi").parse().unwrap()),
+        local_key: ours.public_keys().0,
+        remote_key: theirs.public_keys().0,
+    };
+    let terms = Terms {
+        id: ChannelId::of_funding(funding.outpoint),
+        first_capacity: funding.capacity,
         funder: Side::Remote,
         pushed: Msat::ZERO,
         public: false,
         alias_only: false,
         minimum_depth: 1,
         local: party(&ours),
-        remote: party(&side("local_funding_privkey", "local_payment_basepoint_secret")),
+        remote: party(&theirs),
     };
-    (terms, ours)
+    (terms, funding, ours)
 }
 
 fn appendix_htlc(text: &str, index: u64) -> Htlc {
@@ -102,7 +109,7 @@ fn anchor_commitments_and_their_signatures_match_appendix_f() {
     assert!(cases.len() >= 9);
     for case in cases {
         let (name, number) = (string(&case["Name"]), |key: &str| case[key].as_u64().unwrap());
-        let (terms, secrets) = signing_side(&text, number("DustLimitSatoshis"));
+        let (terms, funding, secrets) = signing_side(&text, number("DustLimitSatoshis"));
         let htlcs: &[u64] = match case["UseTestHtlcs"].as_bool().unwrap() {
             true if name.contains("same amount") => &[1, 5, 6],
             true => &[0, 1, 2, 3, 4],
@@ -118,14 +125,14 @@ fn anchor_commitments_and_their_signatures_match_appendix_f() {
             htlcs,
         };
         let point = Point(bytes(field(&text, "local_per_commitment_point"))).key();
-        let commitment =
-            Commitment::derive(&terms, &Keyring::new(&terms, &secrets), &contents, point);
-        let (ours, htlc_signatures) = sign_commitment(&terms, &secrets, &commitment);
+        let keyring = Keyring::new(&terms, &funding, &secrets);
+        let commitment = Commitment::derive(&terms, &keyring, &contents, point);
+        let (ours, htlc_signatures) = sign_commitment(&terms, &keyring, &commitment);
 
         let funder_key = SecretKey::from_slice(&bytes::<32>(field(&text, "local_funding_privkey")));
         let unsigned = commitment.transaction.clone();
-        let theirs = curve::sign(funding_digest(&terms, &unsigned), &funder_key.unwrap());
-        let signed = with_signatures(&terms, unsigned, ours, theirs);
+        let theirs = curve::sign(funding_digest(&funding, &unsigned), &funder_key.unwrap());
+        let signed = with_signatures(&funding, unsigned, ours, theirs);
         assert_eq!(serialize_hex(&signed), string(&case["ExpectedCommitmentTxHex"]), "{name}");
         assert_eq!(terms.commitment_number(&signed), Some(contents.number));
 
@@ -143,8 +150,10 @@ fn anchor_commitments_and_their_signatures_match_appendix_f() {
         // The other side builds the same transaction from the same keys, and accepts them all.
         let (local, remote) = (terms.remote.clone(), terms.local.clone());
         let mirrored = Terms { funder: Side::Local, local, remote, ..terms };
-        let keyring = Keyring::new(&mirrored, &secrets);
-        verify_commitment(&mirrored, &keyring, &commitment, &ours, &htlc_signatures).unwrap();
+        let funding =
+            Funding { local_key: funding.remote_key, remote_key: funding.local_key, ..funding };
+        let keyring = Keyring::new(&mirrored, &funding, &secrets);
+        verify_commitment(&keyring, &commitment, &ours, &htlc_signatures).unwrap();
     }
 }
 
@@ -193,11 +202,11 @@ fn the_secret_store_matches_appendix_d() {
 #[ignore = "needs ../shared/bolt-vectors"]
 fn a_keyring_gives_the_same_commitment_secrets_near_and_far() {
     let text = load(BOLT_3);
-    let (terms, mut secrets) = signing_side(&text, 546);
+    let (terms, funding, mut secrets) = signing_side(&text, 546);
     secrets.commitment_seed = [7; 32];
     let numbers = (0..130).chain(4_090..4_100).map(CommitmentNumber).chain([CommitmentNumber::MAX]);
     for near in numbers.clone() {
-        let keyring = Keyring::near(&terms, &secrets, near);
+        let keyring = Keyring::near(&terms, &funding, &secrets, near);
         assert!(keyring.is_near(near));
         for number in numbers.clone() {
             assert_eq!(keyring.commitment_secret(number), secrets.commitment_secret(number));
@@ -209,15 +218,15 @@ fn a_keyring_gives_the_same_commitment_secrets_near_and_far() {
 #[ignore = "needs ../shared/bolt-vectors"]
 fn keys_derived_from_either_sides_secrets_match_appendix_e() {
     let text = load(BOLT_3);
-    let (mut terms, mut secrets) = signing_side(&text, 546);
+    let (mut terms, funding, mut secrets) = signing_side(&text, 546);
     let base = SecretKey::from_slice(&bytes::<32>(field(&text, "base_secret"))).unwrap();
     (secrets.revocation_base, secrets.htlc_base, secrets.delayed_payment_base) = (base, base, base);
-    (terms.local.keys, terms.remote.keys) = (secrets.basepoints(), secrets.basepoints());
+    (terms.local.keys, terms.remote.keys) = (secrets.public_keys().1, secrets.public_keys().1);
     // The secret with index 0 is the seed itself.
     secrets.commitment_seed = bytes(field(&text, "per_commitment_secret"));
     let key = |name| Point(bytes(field(&text, name))).key();
     let point = key("per_commitment_point");
-    let keyring = Keyring::new(&terms, &secrets);
+    let keyring = Keyring::new(&terms, &funding, &secrets);
     for keys in [
         CommitmentKeys::local(&keyring, CommitmentNumber::MAX, point, true),
         CommitmentKeys::remote(&keyring, point, true),

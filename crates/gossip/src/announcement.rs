@@ -31,10 +31,10 @@ pub struct Announcement {
 impl Announcement {
     /// The announcement of a public channel whose funding has confirmed.
     pub fn of(channel: &Channel, keys: &Keys, chain_hash: ChainHash) -> Option<Announcement> {
-        let terms = channel.terms();
+        let (terms, funding) = (channel.terms(), channel.funding());
         let scid = channel.scid().filter(|_| terms.public)?;
-        let ours = (keys.node_id(), terms.local.keys.funding);
-        let theirs = (channel.peer(), terms.remote.keys.funding);
+        let ours = (keys.node_id(), funding.local_key);
+        let theirs = (channel.peer(), funding.remote_key);
         let (first, second) = (ours.min(theirs), ours.max(theirs));
         let contents = UnsignedChannelAnnouncement {
             features: ChannelFeatures::empty(),

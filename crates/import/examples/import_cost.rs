@@ -31,7 +31,7 @@ struct Original {
 impl Original {
     fn copy(&self, index: u32, states: u64) -> (proto::Channel, proto::Revoked) {
         let (mut record, mut parts) = (self.record.clone(), self.proved.channel.parts().unwrap());
-        let old = parts.terms.funding;
+        let old = parts.funding.outpoint;
         let funding = OutPoint::new(Txid::hash(&index.to_be_bytes()), old.vout);
         let [(hub, ours), (peer, theirs)] = self.nodes.clone().map(|node| {
             let (id, secrets) = (node.node_secret(), node.channel(node.imported_key(old).unwrap()));
@@ -42,15 +42,16 @@ impl Original {
         let bits = (0..48).rev().filter(|bit| states >> bit & 1 == 1);
         let roots =
             Vec::from_iter(bits.map(|bit| secret((states >> bit << bit) - 1).secret_bytes()));
-        (parts.terms.funding, parts.scid) = (funding, scid);
+        (parts.funding.outpoint, parts.scid) = (funding, scid);
         parts.revocations = Revocations::of(CommitmentNumber(states), roots.clone()).unwrap();
         [parts.point, parts.next_point] =
             [states, states + 1].map(|it| curve::public_key(&secret(it)).into());
-        let (terms, keyring) = (parts.terms.clone(), Keyring::new(&parts.terms, &ours));
+        let (terms, keyring) =
+            (parts.terms.clone(), Keyring::new(&parts.terms, &parts.funding, &ours));
         let contents = self.proved.channel.contents_of(Side::Local, parts.local_number).unwrap();
         let point = curve::public_key(&ours.commitment_secret(parts.local_number));
         let unsigned = Commitment::derive(&terms, &keyring, &contents, point).transaction;
-        parts.signature = curve::sign(funding_digest(&terms, &unsigned), &theirs.funding);
+        parts.signature = curve::sign(funding_digest(&parts.funding, &unsigned), &theirs.funding);
         let channel = Channel::imported(&hub, parts.clone()).unwrap();
 
         record.terms.as_mut().unwrap().funding = Some(funding.into());

@@ -6,7 +6,8 @@ use bitcoin::secp256k1::SecretKey;
 use bitcoin::secp256k1::ecdsa::Signature;
 use bitcoin::{Amount, OutPoint, Txid};
 use picket_channel::{
-    Basepoints, ChannelSecrets, CommitmentNumber, Msat, Party, Point, Revocations, Side, Terms,
+    Basepoints, ChannelId, ChannelSecrets, CommitmentNumber, Funding, Msat, Party, Point,
+    Revocations, Side, Terms,
 };
 
 use crate::proto;
@@ -65,26 +66,31 @@ pub(crate) fn revocations(next: u64, roots: &[Vec<u8>]) -> Result<Revocations> {
         .with_context(|| format!("the peer's secrets are not those of {next} commitments"))
 }
 
-pub(crate) fn terms(field: &Option<proto::Terms>) -> Result<Terms> {
+pub(crate) fn terms(field: &Option<proto::Terms>) -> Result<(Terms, Funding)> {
     let terms = present(field, "terms")?;
-    Ok(Terms {
-        funding: funding(&terms.funding)?,
-        capacity: Amount::from_sat(terms.capacity_sat),
+    let (outpoint, capacity) = (funding(&terms.funding)?, Amount::from_sat(terms.capacity_sat));
+    let (local, local_key) = party(present(&terms.local, "local")?)?;
+    let (remote, remote_key) = party(present(&terms.remote, "remote")?)?;
+    let terms = Terms {
+        id: ChannelId::of_funding(outpoint),
+        first_capacity: capacity,
         funder: if terms.is_funder { Side::Local } else { Side::Remote },
         pushed: Msat(terms.pushed_msat),
         public: terms.public,
         alias_only: terms.alias_only,
         minimum_depth: terms.minimum_depth,
-        local: party(present(&terms.local, "local")?)?,
-        remote: party(present(&terms.remote, "remote")?)?,
-    })
+        local,
+        remote,
+    };
+    Ok((terms, Funding { outpoint, capacity, local_key, remote_key }))
 }
 
-fn party(party: &proto::Party) -> Result<Party> {
+/// With its key in the funding output.
+fn party(party: &proto::Party) -> Result<(Party, Point)> {
     let (keys, script) = (present(&party.keys, "keys")?, &party.upfront_script);
-    Ok(Party {
+    let funding_key = Point(array(&keys.funding)?);
+    let party = Party {
         keys: Basepoints {
-            funding: Point(array(&keys.funding)?),
             revocation: Point(array(&keys.revocation)?),
             payment: Point(array(&keys.payment)?),
             delayed_payment: Point(array(&keys.delayed)?),
@@ -97,5 +103,6 @@ fn party(party: &proto::Party) -> Result<Party> {
         max_accepted_htlcs: party.max_accepted_htlcs.try_into().context("`max_accepted_htlcs`")?,
         max_in_flight: Msat(party.max_in_flight_msat),
         upfront_script: (!script.is_empty()).then(|| script.clone().into()),
-    })
+    };
+    Ok((party, funding_key))
 }

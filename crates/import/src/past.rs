@@ -132,8 +132,8 @@ impl History<'_> {
 
 /// Proof 7.
 fn prove_revoked(keys: &Keys, record: &proto::Revoked) -> Result<Revoked> {
-    let (terms, count) = (fields::terms(&record.terms)?, record.commitments.len());
-    let keyring = terms.imported_keyring(keys)?;
+    let ((terms, funding), count) = (fields::terms(&record.terms)?, record.commitments.len());
+    let keyring = terms.imported_keyring(&funding, keys)?;
     ensure!((1..=MAX_COMMITMENTS).contains(&count), "a record has {count} revoked commitments");
     let secrets = fields::revocations(record.first.saturating_add(count as u64), &record.roots)?;
     let range = CommitmentNumber(record.first)..secrets.next();
@@ -153,8 +153,8 @@ fn prove_revoked(keys: &Keys, record: &proto::Revoked) -> Result<Revoked> {
         "an old HTLC has no output in a commitment that it names"
     );
     Ok(Revoked {
-        key: keys.imported_key(terms.funding).expect("it has a keyring"),
-        funding: terms.funding,
+        key: keys.imported_key(funding.outpoint).expect("it has a keyring"),
+        funding: funding.outpoint,
         secrets: [range.start, range.end].map(|next| secrets.digest(next)),
         commitments: range,
         htlcs,

@@ -82,9 +82,12 @@ fn parts(record: &proto::Channel) -> Result<Parts> {
         record.local_feerate == record.remote_feerate,
         "a change of its fee rate is under way; start LND, and stop it again"
     );
+    let peer = Point(fields::array(&present(&record.terms, "terms")?.peer)?);
+    let (terms, funding) = fields::terms(&record.terms)?;
     Ok(Parts {
-        peer: Point(fields::array(&present(&record.terms, "terms")?.peer)?),
-        terms: fields::terms(&record.terms)?,
+        peer,
+        terms,
+        funding,
         scid: ShortChannelId(record.scid),
         alias: record.aliases.first().copied().map(ShortChannelId),
         peer_alias: (record.peer_alias != 0).then_some(ShortChannelId(record.peer_alias)),
@@ -107,7 +110,7 @@ fn parts(record: &proto::Channel) -> Result<Parts> {
 
 /// Proofs 3 to 6: Picket makes the same of the channel as LND did.
 fn compare(channel: &Channel, keys: &Keys, lnd: &proto::Evidence) -> Result<()> {
-    let keyring = Keyring::new(channel.terms(), &keys.channel(channel.key()));
+    let keyring = Keyring::new(channel.terms(), channel.funding(), &keys.channel(channel.key()));
     let [ours, theirs] = [Side::Local, Side::Remote].map(|it| channel.commitment_id(&keyring, it));
     ensure!(ours[..] == lnd.local_txid, "Picket and LND build our commitment differently");
     ensure!(
@@ -153,14 +156,14 @@ pub fn prove_funding(
     at_scid: Option<Txid>,
     unspent: Option<&TxOut>,
 ) -> Result<(), Problem> {
-    let terms = channel.terms();
+    let funding = channel.funding();
     let reason = match unspent {
-        _ if at_scid != Some(terms.funding.txid) => "its funding is not where its short id says",
+        _ if at_scid != Some(funding.outpoint.txid) => "its funding is not where its short id says",
         None => "its funding output is spent; start LND, and let it finish the close",
-        Some(output) if *output != terms.funding_output() => {
+        Some(output) if *output != funding.output() => {
             "its funding output has another script or amount"
         }
         Some(_) => return Ok(()),
     };
-    Err(Problem::of_channel(terms.funding, reason))
+    Err(Problem::of_channel(funding.outpoint, reason))
 }

@@ -3,7 +3,7 @@
 use bitcoin::{OutPoint, ScriptBuf, Sequence, Transaction};
 use lightning::ln::chan_utils::derive_private_key;
 use picket_channel::commitment::{CommitmentKeys, Keyring, to_local_script, to_remote_script};
-use picket_channel::{ChannelSecrets, Terms, curve};
+use picket_channel::{ChannelSecrets, Funding, Terms, curve};
 
 use crate::Input;
 
@@ -24,14 +24,15 @@ impl Input {
     /// The outputs of `tx` that are ours after the contest delay, if `commitment` is our own. `tx` is
     /// that commitment, or one of its HTLC transactions.
     pub fn delayed(
-        terms: &Terms,
+        (terms, funding): (&Terms, &Funding),
         secrets: &ChannelSecrets,
         commitment: &Transaction,
         tx: &Transaction,
     ) -> Vec<Input> {
         let Some(number) = terms.commitment_number(commitment) else { return Vec::new() };
         let point = curve::public_key(&secrets.commitment_secret(number));
-        let keys = CommitmentKeys::local(&Keyring::new(terms, secrets), number, point, false);
+        let keys =
+            CommitmentKeys::local(&Keyring::new(terms, funding, secrets), number, point, false);
         let script = to_local_script(&keys, terms.local.delay);
         let context = bitcoin::secp256k1::Secp256k1::signing_only();
         let key = derive_private_key(&context, &point, &secrets.delayed_payment_base);

@@ -120,8 +120,8 @@ impl Layout {
         (number, secret): (CommitmentNumber, SecretKey),
         retired: &[RetiredHtlc],
     ) -> Layout {
-        let terms = channel.terms();
-        let keyring = Keyring::new(terms, secrets);
+        let (terms, funding) = (channel.terms(), channel.funding_of(&trail.tx));
+        let keyring = Keyring::new(terms, funding, secrets);
         let keys = CommitmentKeys::remote(&keyring, curve::public_key(&secret), true);
         let key =
             derive_private_revocation_key(&Secp256k1::new(), &secret, &secrets.revocation_base);
@@ -147,8 +147,8 @@ impl Layout {
         let others = [
             delayed.script_pubkey.clone(),
             to_remote_script(&terms.local.keys.payment).to_p2wsh(),
-            anchor_script(&terms.local.keys.funding).to_p2wsh(),
-            anchor_script(&terms.remote.keys.funding).to_p2wsh(),
+            anchor_script(&funding.local_key).to_p2wsh(),
+            anchor_script(&funding.remote_key).to_p2wsh(),
         ];
         let mut scripts = trail.tx.output.iter().map(|output| &output.script_pubkey);
         let is_unknown = |script| !others.contains(script) && !candidates.contains_key(script);

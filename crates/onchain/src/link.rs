@@ -77,11 +77,11 @@ pub struct Watch {
 impl Watch {
     /// That of `channel`'s funding output.
     pub fn of(channel: &Channel) -> Self {
-        let terms = channel.terms();
+        let (terms, funding) = (channel.terms(), channel.funding());
         Self {
             key: channel.key(),
-            outpoint: terms.funding,
-            output: terms.funding_output(),
+            outpoint: funding.outpoint,
+            output: funding.output(),
             worth: channel.first_worth(),
             funder: terms.funder,
             is_trusted: terms.funder == Side::Remote && terms.is_zero_conf(),

@@ -196,7 +196,7 @@ fn serve(
         if let Some(wanted) = inbox.try_iter().last() {
             let mut requests = HashMap::<_, Requests>::new();
             for key in wanted {
-                let id = ChannelId::of_funding(list.channels[&key].terms.funding);
+                let id = list.channels[&key].terms.id;
                 let may_be_ours = list.may_be_funded_by(key, Side::Local);
                 let funder = if may_be_ours { Side::Local } else { Side::Remote };
                 for peer in list.peers(key) {

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use bitcoin::{Amount, OutPoint, Transaction, TxOut};
 use picket_channel::commitment::{ANCHOR, to_remote_script};
 use picket_channel::{
-    Channel, ChannelSecrets, CommitmentNumber, Direction, Effects, Event, Height, IncomingHtlc,
-    Keys, Outcome, PaymentHash, Preimage, RetiredHtlc, Route, Side, Terms,
+    Channel, ChannelSecrets, CommitmentNumber, Direction, Effects, Event, Funding, Height,
+    IncomingHtlc, Keys, Outcome, PaymentHash, Preimage, RetiredHtlc, Route, Side, Terms,
 };
 use picket_onchain::{Claim, Enforcer, Input, Spend, Trail};
 
@@ -20,6 +20,7 @@ pub const LONGEST_HTLC: u32 = 2016;
 
 pub struct Case {
     terms: Terms,
+    funding: Funding,
     secrets: ChannelSecrets,
     number: CommitmentNumber,
     pub trail: Trail,
@@ -69,7 +70,7 @@ pub struct Left {
 impl Case {
     /// `None` unless the trail is a commitment's.
     pub fn new(
-        (terms, secrets): (&Terms, ChannelSecrets),
+        (terms, funding, secrets): (&Terms, &Funding, ChannelSecrets),
         trail: Trail,
         versions: Vec<&Channel>,
         keys: &Keys,
@@ -86,7 +87,7 @@ impl Case {
             let ours = channel.local_commitment(keys).map(|it| it.commitment);
             channel.remote_commitments(keys).into_iter().chain(ours)
         });
-        let is_ours = !Input::delayed(terms, &secrets, &trail.tx, &trail.tx).is_empty()
+        let is_ours = !Input::delayed((terms, funding), &secrets, &trail.tx, &trail.tx).is_empty()
             || trail.tx.output.iter().any(|output| is_peers_balance_on_ours(terms, output));
         let is_revoked = !is_ours && channels().any(|it| it.revocation_secret(number).is_some());
         let kind = match commitments.find(|it| it.txid == trail.txid) {
@@ -102,6 +103,7 @@ impl Case {
         let (terms, (won, paid, outwaited, has_history)) = (terms.clone(), Default::default());
         let mut case = Case {
             terms,
+            funding: *funding,
             secrets,
             number,
             trail,
@@ -125,7 +127,8 @@ impl Case {
     pub fn contested(&self) -> impl Iterator<Item = (OutPoint, &TxOut)> {
         let (terms, secrets, tx) = (&self.terms, &self.secrets, &self.trail.tx);
         let balance = Input::remote_balance(terms, secrets, tx);
-        let balance = balance.or_else(|| Input::delayed(terms, secrets, tx, tx).pop());
+        let balance =
+            balance.or_else(|| Input::delayed((terms, &self.funding), secrets, tx, tx).pop());
         let balance = balance.map(|input| input.outpoint);
         self.trail.outputs().filter(move |(at, it)| {
             Some(*at) != balance && it.value > ANCHOR && !is_peers_balance_on_ours(terms, it)
@@ -142,7 +145,8 @@ impl Case {
     pub fn note_spend(&mut self, tx: &Transaction, index: usize, spend: Spend) -> Option<OutPoint> {
         let (spent, witness) = (tx.input[index].previous_output, &tx.input[index].witness);
         if spend.pays_us
-            || !Input::delayed(&self.terms, &self.secrets, &self.trail.tx, tx).is_empty()
+            || !Input::delayed((&self.terms, &self.funding), &self.secrets, &self.trail.tx, tx)
+                .is_empty()
         {
             self.won.insert(spent);
         }

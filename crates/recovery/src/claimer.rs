@@ -90,7 +90,7 @@ impl<'a> Claimer<'a> {
         self.last_change = Height(0);
         self.purse.forget_chain();
         for (key, listed) in &self.list.channels {
-            self.open.entry(listed.terms.funding).or_default().push(*key);
+            self.open.entry(listed.funding.outpoint).or_default().push(*key);
         }
         self.displaced.extend(std::mem::take(&mut self.cases));
     }
@@ -122,13 +122,13 @@ impl<'a> Claimer<'a> {
 
     fn open_case(&mut self, key: ChannelKey, tx: &Transaction, height: Height) -> Option<()> {
         let script = tx.input[0].witness.witness_script()?.to_p2wsh();
-        let mut listed = self.list.versions(key).map(|listed| &listed.terms);
-        let terms = listed.find(|terms| terms.funding_output().script_pubkey == script)?;
+        let listed =
+            self.list.versions(key).find(|it| it.funding.output().script_pubkey == script)?;
         let trail = Trail::new(tx.clone(), height);
         let mut case = match self.displaced.remove(&key).filter(|it| it.trail.txid == trail.txid) {
             Some(same) => same,
             None => Case::new(
-                (terms, self.keys.channel(key)),
+                (&listed.terms, &listed.funding, self.keys.channel(key)),
                 trail,
                 self.old.versions(key),
                 self.keys,

@@ -183,7 +183,7 @@ fn progress(
         );
     }
     for ((key, why), (value, until)) in &standing.claims.awaited {
-        let (funding, sat) = (list.channels[key].terms.funding, value.to_sat());
+        let (funding, sat) = (list.channels[key].funding.outpoint, value.to_sat());
         let event =
             if *why == Why::NoPreimage { "a preimage shows" } else { "the cheat moves them" };
         text += &format!(
@@ -193,7 +193,7 @@ fn progress(
     let ends = |key| list.peers(key).into_iter().map(move |peer| (key, peer));
     for (key, peer) in sweeper.open_channels().flat_map(ends) {
         let mut addresses = list.addresses.get(&peer).into_iter().flatten();
-        let funding = list.channels[&key].terms.funding;
+        let funding = list.channels[&key].funding.outpoint;
         if !addresses.any(|it| has_proxy || it.is_name() || it.ip().is_some()) {
             text += &format!(
                 "  {peer} must dial in to close {funding}: it has no address, or only an onion \
@@ -204,7 +204,7 @@ fn progress(
         }
     }
     for key in standing.confirming.iter().take(NAMED) {
-        text += &format!("  waiting for {} to confirm\n", list.channels[key].terms.funding);
+        text += &format!("  waiting for {} to confirm\n", list.channels[key].funding.outpoint);
     }
     text
 }
@@ -237,7 +237,7 @@ pub(crate) fn last_words(
             Why::TooSmall => "outputs too small to pay for their claim",
             Why::TooLate => "a revoked commitment, whose delay passed before the penalty",
         };
-        let (funding, peer) = (listed.terms.funding, listed.peer);
+        let (funding, peer) = (listed.funding.outpoint, listed.peer);
         text += &format!("{funding} with {peer} closed with {what}: {sat} sat given up.\n");
     }
     if progress.elsewhere > Amount::ZERO {
@@ -259,7 +259,7 @@ pub(crate) fn last_words(
         text += &format!(
             "{} with {} is unspent, but is not the output that its entry describes. Either the \
              entry is damaged, or that peer never funded the channel.\n",
-            listed.terms.funding, listed.peer
+            listed.funding.outpoint, listed.peer
         );
     }
     let mut unmined = Vec::from_iter(sweeper.unmined_channels().map(|key| &list.channels[&key]));
@@ -270,7 +270,7 @@ pub(crate) fn last_words(
         );
         unmined.sort_by_key(|listed| listed.since);
         for listed in unmined.iter().rev().take(NAMED) {
-            text += &format!("  {} with {}\n", listed.terms.funding, listed.peer);
+            text += &format!("  {} with {}\n", listed.funding.outpoint, listed.peer);
         }
     }
     text

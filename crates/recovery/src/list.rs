@@ -10,8 +10,8 @@ use anyhow::{Context, Result, ensure};
 use bitcoin::OutPoint;
 use bitcoin::hashes::{Hash, sha256};
 use picket_channel::{
-    Basepoints, Channel, ChannelKey, Height, Keys, NodeId, PeerAddress, Point, ShortChannelId,
-    Side, Terms,
+    Basepoints, Channel, ChannelKey, Funding, Height, Keys, NodeId, PeerAddress, Point,
+    ShortChannelId, Side, Terms, stored,
 };
 use picket_onchain::deadlines::FORGET;
 use serde::de::IgnoredAny;
@@ -47,8 +47,10 @@ pub struct Listed {
     pub peer: NodeId,
     /// No block below this height holds its funding. Zero until that is known.
     pub since: Height,
-    /// Its funding output and public keys.
+    /// Its public keys and limits.
     pub terms: Terms,
+    /// Its funding output.
+    pub funding: Funding,
 }
 
 impl Listed {
@@ -58,7 +60,16 @@ impl Listed {
         let age = if channel.is_closed() { 2 * LONGEST_HTLC + FORGET } else { 0 };
         let tip = tip.map(|tip| Height(tip.0.saturating_sub(age).max(tip.0.min(1))));
         let since = channel.scid().map(ShortChannelId::block).or(tip).unwrap_or(Height(0));
-        Listed { peer: channel.peer(), since, terms: channel.terms().clone() }
+        Listed {
+            peer: channel.peer(),
+            since,
+            terms: channel.terms().clone(),
+            funding: *channel.funding(),
+        }
+    }
+
+    fn stored_terms(&self) -> stored::Terms {
+        stored::Terms::join(&self.terms, &self.funding)
     }
 }
 
@@ -67,7 +78,7 @@ impl Listed {
 pub struct Damaged {
     key: Option<ChannelKey>,
     funding: Option<OutPoint>,
-    terms: Option<Terms>,
+    terms: Option<stored::Terms>,
     row: Value,
     /// Which entry it is, and what is wrong with it.
     pub text: String,
@@ -212,19 +223,20 @@ impl ChannelList {
             "its checksum is wrong"
         );
         let (key, peer) = (ChannelKey(u64::from_be_bytes(row.key)), Point(row.peer));
-        let terms: Terms = postcard::from_bytes(&row.terms)?;
-        ensure!(terms.funding == row.funding, "its terms name another output");
+        let (terms, funding) = postcard::from_bytes::<stored::Terms>(&row.terms)?.split();
+        ensure!(funding.outpoint == row.funding, "its terms name another output");
         ensure!(
             self.addresses.contains_key(&peer) || peer.parse().is_some(),
             "its peer is no public key"
         );
-        let is_ours = keys.is_none_or(|keys| keys.channel(key).basepoints() == terms.local.keys);
+        let ours = (funding.local_key, terms.local.keys.clone());
+        let is_ours = keys.is_none_or(|keys| keys.channel(key).public_keys() == ours);
         ensure!(is_ours, "its keys are not the seed's");
-        let Basepoints { funding, revocation, payment, delayed_payment, htlc } = terms.remote.keys;
-        let bases = [funding, revocation, payment, delayed_payment, htlc];
+        let Basepoints { revocation, payment, delayed_payment, htlc } = terms.remote.keys;
+        let bases = [funding.remote_key, revocation, payment, delayed_payment, htlc];
         let is_usable = keys.is_none() || bases.iter().all(|base| base.parse().is_some());
         ensure!(is_usable, "one of the peer's keys is no public key");
-        self.add_version(key, Listed { peer, since: Height(row.since), terms })?;
+        self.add_version(key, Listed { peer, since: Height(row.since), terms, funding })?;
         let known = self.addresses.entry(peer).or_default();
         known.retain(|address| !addresses.contains(address));
         known.extend(addresses);
@@ -233,9 +245,15 @@ impl ChannelList {
 
     fn add_version(&mut self, key: ChannelKey, listed: Listed) -> Result<()> {
         let first = self.channels.get(&key).map_or(&listed, Box::as_ref).clone();
-        ensure!(first.terms.funding == listed.terms.funding, "its key is also another output's");
+        ensure!(
+            first.funding.outpoint == listed.funding.outpoint,
+            "its key is also another output's"
+        );
         self.add(key, Listed { since: listed.since, ..first });
-        if !self.versions(key).any(|it| it.peer == listed.peer && it.terms == listed.terms) {
+        if !self
+            .versions(key)
+            .any(|it| it.peer == listed.peer && it.stored_terms() == listed.stored_terms())
+        {
             self.rivals.entry(key).or_default().push(listed);
         }
         Ok(())
@@ -260,8 +278,8 @@ impl ChannelList {
     pub(crate) fn makes_up_for(&self, entry: &Damaged) -> bool {
         let listed = entry.key.and_then(|key| self.channels.get(&key));
         let mut all = self.channels.values().map(Box::as_ref).chain(self.rivals.values().flatten());
-        listed.is_some_and(|it| Some(it.terms.funding) == entry.funding)
-            || all.any(|it| Some(&it.terms) == entry.terms.as_ref())
+        listed.is_some_and(|it| Some(it.funding.outpoint) == entry.funding)
+            || all.any(|it| Some(it.stored_terms()) == entry.terms)
     }
 
     /// Takes the log's word over any file's. Returns whether that is news.
@@ -293,14 +311,14 @@ impl ChannelList {
     pub(crate) fn write(&self, cluster: &str, to: impl Write) -> io::Result<()> {
         let addresses = |listed: &Listed| self.addresses.get(&listed.peer).into_iter().flatten();
         let row = |(key, listed): (&ChannelKey, &Listed)| Row {
-            funding: listed.terms.funding,
+            funding: listed.funding.outpoint,
             peer: listed.peer.0,
             addresses: addresses(listed).filter_map(PeerAddress::ip).collect(),
             names: (addresses(listed).filter(|it| it.ip().is_none()).map(ToString::to_string))
                 .collect(),
             since: listed.since.0,
             key: key.0.to_be_bytes(),
-            terms: postcard::to_stdvec(&listed.terms).expect("terms are plain data"),
+            terms: postcard::to_stdvec(&listed.stored_terms()).expect("terms are plain data"),
             checksum: None,
         };
         let seal = |row: Row| Row { checksum: Some(row.digest()), ..row };

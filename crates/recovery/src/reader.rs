@@ -186,7 +186,7 @@ impl<'a> Reader<'a> {
         let unsure = self.sweeper.mismatched_channels().chain(young);
         let mut unmined = self.sweeper.unmined_channels().map(|key| &self.list.channels[&key]);
         let behind = unmined.find(|listed| listed.since > tip).map(|listed| {
-            let (funding, since) = (listed.terms.funding, listed.since);
+            let (funding, since) = (listed.funding.outpoint, listed.since);
             anyhow!(
                 "`[[chain]]` is behind the chain, or the `since` of {funding}, {since}, is damaged"
             )
@@ -223,10 +223,10 @@ impl<'a> Reader<'a> {
     }
 
     fn is_in_mempool(&self, key: ChannelKey, rpc: &Rpc) -> bool {
-        let funding = self.list.channels[&key].terms.funding;
+        let funding = self.list.channels[&key].funding.outpoint;
         rpc.unconfirmed(funding.txid).is_ok_and(|tx| {
             let output = tx.output.get(funding.vout as usize);
-            self.list.versions(key).any(|it| output == Some(&it.terms.funding_output()))
+            self.list.versions(key).any(|it| output == Some(&it.funding.output()))
         })
     }
 }

@@ -69,12 +69,12 @@ impl<'a> Strays<'a> {
             (self.next, self.last) = (Height(height + 1), Some(hash));
         }
         for key in self.sweeper.open_channels() {
-            let Listed { since, terms, .. } = &*self.list.channels[&key];
+            let Listed { since, terms, funding, .. } = &*self.list.channels[&key];
             let starts_empty =
                 terms.funder == Side::Remote && terms.pushed == Msat::ZERO && !terms.is_zero_conf();
             if starts_empty
                 && !self.matters.contains_key(&key)
-                && let Some((_, depth)) = source.depth(&[terms.funding])?
+                && let Some((_, depth)) = source.depth(&[funding.outpoint])?
             {
                 // One that confirmed after it was given up has never been used.
                 let is_late = since.0 > 0 && since.plus(FUNDING).plus(depth) <= tip.plus(1);
@@ -115,6 +115,6 @@ impl<'a> Strays<'a> {
     /// The funding output and the peer of each channel that is [open](Held::open).
     pub fn names(&self) -> Vec<String> {
         let listed = self.open().map(|key| &self.list.channels[&key]);
-        listed.map(|it| format!("{} with {}", it.terms.funding, it.peer)).collect()
+        listed.map(|it| format!("{} with {}", it.funding.outpoint, it.peer)).collect()
     }
 }

@@ -54,7 +54,7 @@ impl<'a> Sweeper<'a> {
     pub fn new(list: &'a ChannelList, keys: &'a Keys, to: &'a Script) -> Self {
         let mut unspent = BTreeMap::<_, Vec<_>>::new();
         for (key, listed) in &list.channels {
-            unspent.entry(listed.terms.funding).or_default().push(*key);
+            unspent.entry(listed.funding.outpoint).or_default().push(*key);
         }
         let (funded, mismatched, closes, balances, swept, elsewhere, forfeited) =
             Default::default();
@@ -133,7 +133,7 @@ impl<'a> Sweeper<'a> {
         let list = self.list;
         // If we chose the output, it is the channel's whatever else the entry says.
         let is_real = |key: &ChannelKey| {
-            list.versions(*key).any(|it| it.terms.funding_output() == *output)
+            list.versions(*key).any(|it| it.funding.output() == *output)
                 || !list.may_be_funded_by(*key, Side::Remote)
         };
         if keys.iter().any(is_real) || !output.script_pubkey.is_p2wsh() {
@@ -146,7 +146,7 @@ impl<'a> Sweeper<'a> {
 
     /// Finds the funding outputs that are in blocks other than those read.
     pub fn look_up_unmined(&mut self, sources: &Quorum) -> Result<()> {
-        let funding = |key| self.list.channels[&key].terms.funding;
+        let funding = |key| self.list.channels[&key].funding.outpoint;
         for batch in Vec::from_iter(self.unmined_channels().map(funding)).chunks(250) {
             for (at, output) in batch.iter().zip(sources.unspent(batch)?) {
                 output.inspect(|output| self.note_output(*at, output));
@@ -159,7 +159,9 @@ impl<'a> Sweeper<'a> {
     fn delayed(&self, key: ChannelKey, close: &Transaction, tx: &Transaction) -> Vec<Input> {
         let secrets = self.keys.channel(key);
         let versions = self.list.versions(key);
-        versions.flat_map(|it| Input::delayed(&it.terms, &secrets, close, tx)).collect()
+        versions
+            .flat_map(|it| Input::delayed((&it.terms, &it.funding), &secrets, close, tx))
+            .collect()
     }
 
     /// Transactions that sweep every balance that the next block may spend and that is worth its fee.

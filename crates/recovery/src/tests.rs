@@ -11,7 +11,9 @@ use bitcoin::{
     Amount, FeeRate, Network, OutPoint, Script, ScriptBuf, Sequence, Transaction, TxIn, TxOut,
 };
 use picket_channel::commitment::{CommitmentKeys, Keyring, to_local_script, to_remote_script};
-use picket_channel::{ChannelKey, Height, Keys, Msat, Party, Side, Terms, curve};
+use picket_channel::{
+    ChannelId, ChannelKey, Funding, Height, Keys, Msat, Party, Side, Terms, curve,
+};
 use picket_config::ChainEndpoint;
 use picket_log::Gate;
 use picket_simchain::{Args, Failure, Method, Server, Service};
@@ -37,9 +39,9 @@ fn to() -> ScriptBuf {
     ScriptBuf::new().to_p2wsh()
 }
 
-pub fn listed(key: ChannelKey, funding: OutPoint) -> Box<Listed> {
+pub fn listed(key: ChannelKey, outpoint: OutPoint) -> Box<Listed> {
     let party = |keys: &Keys| Party {
-        keys: keys.channel(key).basepoints(),
+        keys: keys.channel(key).public_keys().1,
         dust_limit: Amount::from_sat(354),
         reserve: Amount::ZERO,
         delay: DELAY,
@@ -49,9 +51,12 @@ pub fn listed(key: ChannelKey, funding: OutPoint) -> Box<Listed> {
         upfront_script: None,
     };
     let peer = Keys::from_seed(&[2; 32]);
+    let [local_key, remote_key] = [&keys(), &peer].map(|it| it.channel(key).public_keys().0);
+    let funding =
+        Funding { outpoint, capacity: Amount::from_sat(5_000_000), local_key, remote_key };
     let terms = Terms {
-        funding,
-        capacity: Amount::from_sat(5_000_000),
+        id: ChannelId::of_funding(outpoint),
+        first_capacity: funding.capacity,
         funder: Side::Remote,
         pushed: Msat::ZERO,
         public: true,
@@ -60,7 +65,7 @@ pub fn listed(key: ChannelKey, funding: OutPoint) -> Box<Listed> {
         local: party(&keys()),
         remote: party(&peer),
     };
-    Box::new(Listed { peer: peer.node_id(), since: Height(1), terms })
+    Box::new(Listed { peer: peer.node_id(), since: Height(1), terms, funding })
 }
 
 fn encode(list: &ChannelList) -> Vec<u8> {
@@ -86,15 +91,15 @@ fn first_output(tx: &Transaction) -> OutPoint {
 
 /// A list of one channel, and its funding transaction.
 fn one_channel() -> (ChannelList, Transaction) {
-    let output = listed(KEY, OutPoint::null()).terms.funding_output();
+    let output = listed(KEY, OutPoint::null()).funding.output();
     let funding = spend(OutPoint::null(), vec![output]);
     let channels = [(KEY, listed(KEY, first_output(&funding)))].into();
     (ChannelList { channels, ..ChannelList::default() }, funding)
 }
 
 fn peers_commitment(list: &ChannelList, our_sat: u64) -> Transaction {
-    let terms = &list.channels[&KEY].terms;
-    spend(terms.funding, vec![paying(our_sat, &to_remote_script(&terms.local.keys.payment))])
+    let Listed { terms, funding, .. } = &*list.channels[&KEY];
+    spend(funding.outpoint, vec![paying(our_sat, &to_remote_script(&terms.local.keys.payment))])
 }
 
 fn mine(sweeper: &mut Sweeper, height: u32, txdata: Vec<Transaction>) {
@@ -122,12 +127,13 @@ fn strangers_entries_neither_hide_a_channel_nor_keep_the_recovery_waiting() {
 #[test]
 fn the_outputs_of_our_htlc_transactions_are_swept_after_their_delay() {
     let ((list, funding), keys, to) = (one_channel(), keys(), to());
-    let (terms, secrets) = (&list.channels[&KEY].terms, keys.channel(KEY));
+    let (Listed { terms, funding: output, .. }, secrets) =
+        (&*list.channels[&KEY], keys.channel(KEY));
     // It has no balance of ours.
-    let commitment = spend(terms.funding, vec![paying(2_000_000, Script::from_bytes(b"HTLC"))]);
+    let commitment = spend(output.outpoint, vec![paying(2_000_000, Script::from_bytes(b"HTLC"))]);
     let number = terms.commitment_number(&commitment).unwrap();
     let point = curve::public_key(&secrets.commitment_secret(number));
-    let local = CommitmentKeys::local(&Keyring::new(terms, &secrets), number, point, false);
+    let local = CommitmentKeys::local(&Keyring::new(terms, output, &secrets), number, point, false);
     let won = paying(1_000_000, &to_local_script(&local, DELAY));
     let timeouts = spend(first_output(&commitment), vec![won; 2]);
 
@@ -142,12 +148,13 @@ fn the_outputs_of_our_htlc_transactions_are_swept_after_their_delay() {
 #[test]
 fn a_balance_that_a_penalty_took_does_not_count_as_swept_before() {
     let ((list, funding), keys, to) = (one_channel(), keys(), to());
-    let (terms, secrets) = (&list.channels[&KEY].terms, keys.channel(KEY));
-    let number = terms.commitment_number(&spend(terms.funding, Vec::new())).unwrap();
+    let (Listed { terms, funding: output, .. }, secrets) =
+        (&*list.channels[&KEY], keys.channel(KEY));
+    let number = terms.commitment_number(&spend(output.outpoint, Vec::new())).unwrap();
     let point = curve::public_key(&secrets.commitment_secret(number));
-    let local = CommitmentKeys::local(&Keyring::new(terms, &secrets), number, point, false);
+    let local = CommitmentKeys::local(&Keyring::new(terms, output, &secrets), number, point, false);
     let script = to_local_script(&local, DELAY);
-    let ours = spend(terms.funding, vec![paying(500_000, &script)]);
+    let ours = spend(output.outpoint, vec![paying(500_000, &script)]);
     for is_penalty in [false, true] {
         let mut sweeper = Sweeper::new(&list, &keys, &to);
         mine(&mut sweeper, 1, vec![funding.clone(), ours.clone()]);
@@ -225,8 +232,8 @@ fn scanning<T>(
 fn funded_on(good: &Server) -> ChannelList {
     let (mut list, _) = one_channel();
     let entry = list.channels.get_mut(&KEY).unwrap();
-    let funding = good.client().fund(vec![entry.terms.funding_output()]).unwrap();
-    (entry.terms.funding, entry.since) = (first_output(&funding), Height(10));
+    let funding = good.client().fund(vec![entry.funding.output()]).unwrap();
+    (entry.funding.outpoint, entry.since) = (first_output(&funding), Height(10));
     good.client().mine(1).unwrap();
     list
 }
@@ -266,7 +273,7 @@ fn a_call_or_a_later_block_that_keeps_failing_holds_up_no_sweep() {
     for service in calls.map(forbid).into_iter().chain([Service::LacksBlock(13)]) {
         let (server, (mut list, _)) = (chain(10), one_channel());
         let close = server.client().fund(peers_commitment(&list, 500_000).output).unwrap();
-        list.channels.get_mut(&KEY).unwrap().terms.funding = close.input[0].previous_output;
+        list.channels.get_mut(&KEY).unwrap().funding.outpoint = close.input[0].previous_output;
         server.client().mine(5).unwrap();
         server.client().set_service(0, service).unwrap();
         scan(&list, &[&server]).ok();
@@ -346,18 +353,19 @@ fn damaged(list: &ChannelList, damage: fn(&mut Listed)) -> ChannelList {
 #[test]
 fn a_damaged_copy_never_overrules_a_sound_one() {
     let ((sound, funding), keys, to) = (one_channel(), keys(), to());
-    let (terms, secrets) = (&sound.channels[&KEY].terms, keys.channel(KEY));
-    let number = terms.commitment_number(&spend(terms.funding, Vec::new())).unwrap();
+    let (Listed { terms, funding: output, .. }, secrets) =
+        (&*sound.channels[&KEY], keys.channel(KEY));
+    let number = terms.commitment_number(&spend(output.outpoint, Vec::new())).unwrap();
     let point = curve::public_key(&secrets.commitment_secret(number));
-    let local = CommitmentKeys::local(&Keyring::new(terms, &secrets), number, point, false);
-    let ours = spend(terms.funding, vec![paying(500_000, &to_local_script(&local, DELAY))]);
+    let local = CommitmentKeys::local(&Keyring::new(terms, output, &secrets), number, point, false);
+    let ours = spend(output.outpoint, vec![paying(500_000, &to_local_script(&local, DELAY))]);
     let damages: [fn(&mut Listed); 8] = [
-        |it| it.terms.remote.keys.funding.0[0] ^= 4,
+        |it| it.funding.remote_key.0[0] ^= 4,
         |it| it.terms.remote.keys.payment.0[0] ^= 4,
-        |it| it.terms.remote.keys.funding.0[0] ^= 1,
+        |it| it.funding.remote_key.0[0] ^= 1,
         |it| it.terms.remote.keys.payment.0[0] ^= 1,
         |it| it.terms.remote.keys.revocation.0[0] ^= 4,
-        |it| it.terms.capacity += Amount::ONE_SAT,
+        |it| it.funding.capacity += Amount::ONE_SAT,
         |it| it.terms.local.delay ^= 1,
         |it| it.terms.funder = Side::Local,
     ];
@@ -384,7 +392,7 @@ fn every_peer_that_a_copy_names_is_asked() {
 fn an_only_entry_that_does_not_match_its_output_is_named_or_awaited_and_its_close_is_swept() {
     let ((sound, funding), keys, to) = (one_channel(), keys(), to());
     for funder in [Side::Local, Side::Remote] {
-        let mut list = damaged(&sound, |it| it.terms.remote.keys.funding.0[0] ^= 1);
+        let mut list = damaged(&sound, |it| it.funding.remote_key.0[0] ^= 1);
         list.channels.get_mut(&KEY).unwrap().terms.funder = funder;
         let mut sweeper = Sweeper::new(&list, &keys, &to);
         mine(&mut sweeper, 1, vec![funding.clone()]);

@@ -468,7 +468,7 @@ impl Directory {
     pub(crate) fn insert(&self, channel: &Channel) {
         self.trust.note(channel);
         let is_real = channel.usable_id().is_some() && !channel.is_closed();
-        self.set_capacity(channel, is_real.then_some(channel.terms().capacity));
+        self.set_capacity(channel, is_real.then_some(channel.funding().capacity));
         let mut entries = self.entries.write();
         entries.owners.insert(channel.key(), self.shard_of_peer(&channel.peer()));
         entries.peers.insert(channel.key(), channel.peer());

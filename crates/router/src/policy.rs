@@ -1,6 +1,6 @@
 //! What the node asks in return for a forward: a fee, and time to claim upstream.
 
-use picket_channel::{FailureCode, Msat, Terms};
+use picket_channel::{FailureCode, Funding, Msat, Terms};
 use serde::{Deserialize, Serialize};
 
 use crate::Settings;
@@ -73,9 +73,9 @@ pub struct Bounds {
 }
 
 impl Bounds {
-    /// The smallest and the largest forward over a channel with `terms`.
-    pub fn range(&self, terms: &Terms) -> (Msat, Msat) {
-        let most = terms.remote.max_in_flight.min(terms.capacity.into());
+    /// The smallest and the largest forward over a channel with `terms` and `funding`.
+    pub fn range(&self, terms: &Terms, funding: &Funding) -> (Msat, Msat) {
+        let most = terms.remote.max_in_flight.min(funding.capacity.into());
         (self.min.unwrap_or(terms.remote.htlc_minimum), self.max.unwrap_or(most))
     }
 

@@ -137,7 +137,7 @@ fn primitives() {
 fn builders() {
     let secrets = [1, 2].map(|seed| Keys::from_seed(&[seed; 32]).channel(ChannelKey(0)));
     let [local, remote] = secrets.each_ref().map(|secrets| Party {
-        keys: secrets.basepoints(),
+        keys: secrets.public_keys().1,
         dust_limit: Amount::from_sat(546),
         reserve: Amount::ZERO,
         delay: 144,
@@ -146,19 +146,22 @@ fn builders() {
         max_in_flight: Msat(u64::MAX),
         upfront_script: None,
     });
-    let ldk_keys = |party: &Party| ldk::ChannelPublicKeys {
-        funding_pubkey: party.keys.funding.key(),
+    let [local_key, remote_key] = secrets.each_ref().map(|secrets| secrets.public_keys().0);
+    let (outpoint, capacity) = (OutPoint::new(Txid::all_zeros(), 0), Amount::from_sat(16_000_000));
+    let funding = Funding { outpoint, capacity, local_key, remote_key };
+    let ldk_keys = |party: &Party, funding_key: Point| ldk::ChannelPublicKeys {
+        funding_pubkey: funding_key.key(),
         revocation_basepoint: party.keys.revocation.key().into(),
         payment_point: party.keys.payment.key(),
         delayed_payment_basepoint: party.keys.delayed_payment.key().into(),
         htlc_basepoint: party.keys.htlc.key().into(),
     };
     let parameters = ldk::ChannelTransactionParameters {
-        holder_pubkeys: ldk_keys(&local),
+        holder_pubkeys: ldk_keys(&local, local_key),
         holder_selected_contest_delay: 144,
         is_outbound_from_holder: true,
         counterparty_parameters: Some(ldk::CounterpartyChannelTransactionParameters {
-            pubkeys: ldk_keys(&remote),
+            pubkeys: ldk_keys(&remote, remote_key),
             selected_contest_delay: 144,
         }),
         funding_outpoint: Some(lightning::chain::transaction::OutPoint {
@@ -170,8 +173,8 @@ fn builders() {
         channel_value_satoshis: 16_000_000,
     };
     let terms = Terms {
-        funding: OutPoint::new(Txid::all_zeros(), 0),
-        capacity: Amount::from_sat(16_000_000),
+        id: ChannelId::of_funding(outpoint),
+        first_capacity: capacity,
         funder: Side::Local,
         pushed: Msat(0),
         public: false,
@@ -199,7 +202,7 @@ fn builders() {
             i as u64, &points[i], 7_000_000, 7_000_000, 253, htlcs, &theirs, &context,
         )
     };
-    let keyring = Keyring::new(&terms, &secrets[0]);
+    let keyring = Keyring::new(&terms, &funding, &secrets[0]);
     let by_us = |i: usize, htlcs| {
         let htlc = |j| Htlc {
             direction: Direction::Incoming,

@@ -47,9 +47,9 @@ pub fn describe(view: &View, channel: &model::Channel) -> Channel {
     Channel {
         active: channel.stage == Stage::Active,
         remote_pubkey: channel.peer.to_string(),
-        channel_point: terms.funding.to_string(),
+        channel_point: channel.funding.outpoint.to_string(),
         chan_id: channel.id(),
-        capacity: sat(terms.capacity),
+        capacity: sat(channel.funding.capacity),
         local_balance: whole_sat(channel.spendable(Side::Local)),
         remote_balance: whole_sat(channel.spendable(Side::Remote)),
         commit_fee: commit_fee(channel),

@@ -127,8 +127,8 @@ fn summarise(channel: &model::Channel) -> PendingChannel {
     let terms = &channel.terms;
     PendingChannel {
         remote_node_pub: channel.peer.to_string(),
-        channel_point: terms.funding.to_string(),
-        capacity: sat(terms.capacity),
+        channel_point: channel.funding.outpoint.to_string(),
+        capacity: sat(channel.funding.capacity),
         local_balance: whole_sat(channel.spendable(Side::Local)),
         remote_balance: whole_sat(channel.spendable(Side::Remote)),
         local_chan_reserve_sat: sat(terms.local.reserve),

@@ -98,7 +98,7 @@ impl Whole<'_> {
             false => view.with_peer(&id).filter(|channel| channel.is_open()).collect(),
         };
         let others = || graph.channels_of(&id);
-        let capacities = own.iter().map(|channel| channel.terms.capacity);
+        let capacities = own.iter().map(|channel| channel.funding.capacity);
         let capacities = capacities.chain(others().filter_map(|(_, channel)| channel.capacity()));
         let public = own.iter().filter(|it| it.terms.public).map(|it| own_edge(view, it));
         let edges = public.chain(others().map(edge));
@@ -126,7 +126,7 @@ impl Whole<'_> {
     /// Of the announced channels. One of unknown capacity is left out of the sizes.
     pub fn summary(&self) -> NetworkInfo {
         let own = self.view.open_channels().filter(|channel| channel.terms.public);
-        let own = own.map(|it| ([self.view.snapshot.node_id, it.peer], Some(it.terms.capacity)));
+        let own = own.map(|it| ([self.view.snapshot.node_id, it.peer], Some(it.funding.capacity)));
         let others = self.graph.channels(..).map(|(_, it)| (it.ends, it.capacity()));
         let (mut degrees, mut sizes, mut count) = (HashMap::<_, u32>::new(), Vec::new(), 0);
         degrees.insert(self.view.snapshot.node_id, 0);
@@ -207,7 +207,7 @@ pub fn as_any(view: &View, channel: &model::Channel) -> picket_graph::Channel {
     picket_graph::Channel {
         ends: ends.map(|(id, _)| id),
         policies: ends.map(|(_, it)| it.map(policy)),
-        funding: Funding::Unspent(channel.terms.funding, channel.terms.capacity),
+        funding: Funding::Unspent(channel.funding.outpoint, channel.funding.capacity),
         heard_at: 0,
     }
 }

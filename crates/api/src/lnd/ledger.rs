@@ -97,7 +97,7 @@ pub async fn earned_sat(active: &Active) -> Result<[u64; 3], Failure> {
 pub async fn fee_report(active: &Active) -> Result<FeeReportResponse, Status> {
     let report = |channel: &Channel| ChannelFeeReport {
         chan_id: channel.id(),
-        channel_point: channel.terms.funding.to_string(),
+        channel_point: channel.funding.outpoint.to_string(),
         base_fee_msat: channel.policy.fees.base_msat.into(),
         fee_per_mil: channel.policy.fees.rate_ppm.into(),
         fee_rate: f64::from(channel.policy.fees.rate_ppm) / 1e6,

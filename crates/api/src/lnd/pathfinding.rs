@@ -166,8 +166,12 @@ fn edges(
         let mut buffer = balances.funder_cost + balances.feerate.fee(4 * HTLC_WEIGHT);
         if side == Side::Local {
             let incoming = channel.htlcs.iter().filter(|it| it.direction == Direction::Incoming);
-            let ours =
-                terms.fee_buffer(balances.feerate, channel.htlcs.len() + 1, incoming.count());
+            let ours = terms.fee_buffer(
+                channel.funding.capacity,
+                balances.feerate,
+                channel.htlcs.len() + 1,
+                incoming.count(),
+            );
             buffer = buffer.max(ours.checked_sub(balances.funder_cost).unwrap_or_default());
         }
         let kept = sender.reserve + if side == terms.funder { buffer } else { Default::default() };
@@ -179,7 +183,7 @@ fn edges(
     let unbound = Policy {
         disabled: false,
         min_htlc: terms.remote.htlc_minimum,
-        max_htlc: terms.capacity.into(),
+        max_htlc: channel.funding.capacity.into(),
         ..graph::policy(channel.policy)
     };
     let ours = Edge {
@@ -405,7 +409,7 @@ pub async fn build(
 fn described(path: &Path, view: &View, network: &Network) -> crate::proto::lnrpc::Route {
     let mut route = routes::route(path);
     for hop in &mut route.hops {
-        let own = view.with_scid(hop.chan_id).map(|channel| channel.terms.capacity);
+        let own = view.with_scid(hop.chan_id).map(|channel| channel.funding.capacity);
         let other = || network.read(|graph| graph.channel(ShortChannelId(hop.chan_id))?.capacity());
         // As in LND, a channel of unknown size is said to hold the HTLC.
         hop.chan_capacity = own.or_else(other).map_or(hop.amt_to_forward + hop.fee, super::sat);

@@ -20,7 +20,9 @@ pub async fn update(
     let fees = Some(requested_fees(request, instance)?);
     let view = active.view().await?;
     let targets: Vec<_> = match (request.global, &request.chan_point) {
-        (true, None) => view.open_channels().map(|open| (open.terms.funding, Some(open))).collect(),
+        (true, None) => {
+            view.open_channels().map(|open| (open.funding.outpoint, Some(open))).collect()
+        }
         (false, Some(point)) => {
             let funding = parse_point(point)?;
             vec![(funding, view.with_funding(funding))]

@@ -498,9 +498,9 @@ impl Plan {
     /// Whether our channel could hold one more part beside the `others`. The payee keeps every part
     /// until it has all, so none can wait for the room of another.
     fn has_room(&self, view: &View, scid: ShortChannelId, others: &[Path], amount: Msat) -> bool {
-        let Some(Channel { terms, .. }) = view.with_scid(scid.0) else { return true };
+        let Some(Channel { terms, funding, .. }) = view.with_scid(scid.0) else { return true };
         let (limits, going) = &self.limits;
-        let mut bands = Bands::new(Shape::of(terms, limits), limits, *going);
+        let mut bands = Bands::new(Shape::of(terms, funding.capacity, limits), limits, *going);
         let here = others.iter().map(|path| path.hops[0]).filter(|hop| hop.scid == scid);
         here.clone().for_each(|hop| bands.add(hop.amount));
         let slots = terms.local.max_accepted_htlcs.min(terms.remote.max_accepted_htlcs);

@@ -161,7 +161,7 @@ fn a_false_channel_is_not_listed_under_a_real_ones_point() {
     let cluster = Cluster::start(&[Stage::Active, Stage::Opening, Stage::Opening, Stage::Opening]);
     cluster.world.lock().edit = Some(|it| {
         for (impostor, real) in [(1, 0), (2, 3)] {
-            it.channels[impostor].terms.funding = it.channels[real].terms.funding;
+            it.channels[impostor].funding.outpoint = it.channels[real].funding.outpoint;
             it.channels[impostor].terms.funder = picket_channel::Side::Remote;
             it.channels[real].terms.funder = picket_channel::Side::Local;
         }

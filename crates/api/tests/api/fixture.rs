@@ -414,8 +414,9 @@ pub fn take(world: &Mutex<World>, consent: &Consent) -> Result<(), Failure> {
 
 /// 1,000,000 sat that we funded: 600,000.5 ours, 389,999.5 the peer's and 10,000 on its way to us.
 fn channel(index: u64, stage: Stage, fees: Fees) -> Channel {
+    let (key, keys) = Keys::from_seed(&[1; 32]).channel(ChannelKey(0)).public_keys();
     let party = |reserve| Party {
-        keys: Keys::from_seed(&[1; 32]).channel(ChannelKey(0)).basepoints(),
+        keys: keys.clone(),
         dust_limit: Amount::from_sat(546),
         reserve: Amount::from_sat(reserve),
         delay: 144,
@@ -434,12 +435,14 @@ fn channel(index: u64, stage: Stage, fees: Fees) -> Channel {
         updated_unix_s: 7,
     };
     let (amount, hash) = (Msat(10_000_000), PaymentHash([9; 32]));
+    let (outpoint, capacity) = (funding(index), Amount::from_sat(1_000_000));
     Channel {
         key: ChannelKey(index),
         peer: node_id(index as u8 + 1),
+        funding: picket_channel::Funding { outpoint, capacity, local_key: key, remote_key: key },
         terms: Terms {
-            funding: funding(index),
-            capacity: Amount::from_sat(1_000_000),
+            id: picket_channel::ChannelId::of_funding(outpoint),
+            first_capacity: capacity,
             funder: Side::Local,
             pushed: Msat(0),
             public: index != 1,
@@ -607,8 +610,8 @@ impl Node for Scripted {
             let set = |PolicyChange { key, fees, inbound, bounds }| {
                 (world.last_bounds, world.last_inbound) = (bounds, inbound);
                 let fees = *world.fees.entry(key).insert_entry(fees?).get();
-                let Channel { terms, policy, bounds, .. } = channel(key.0, Stage::Active, fees);
-                Some(PolicyInForce { funding: terms.funding, policy, bounds })
+                let Channel { funding, policy, bounds, .. } = channel(key.0, Stage::Active, fees);
+                Some(PolicyInForce { funding: funding.outpoint, policy, bounds })
             };
             changes.into_iter().filter_map(set).collect()
         })

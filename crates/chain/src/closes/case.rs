@@ -65,7 +65,7 @@ impl Case {
     ) {
         let was_withheld = std::mem::take(&mut self.is_withheld);
         let channel = self.enforcer.channel();
-        let (key, funding) = (channel.key(), channel.terms().funding);
+        let (key, funding) = (channel.key(), channel.funding().outpoint);
         if is_asked && channel.closure() == Some(&Closure::Forced) && !self.is_public {
             let (ours, state) = (self.enforcer.commitment().compute_txid(), journal.state());
             let mined = state.trails.get(&key).map(|trail| trail.txid);
@@ -128,7 +128,7 @@ impl Case {
                 // A source that cannot show its mempool gets one block, which may come at once.
                 let (tip, at) = *self.watched_since.get_or_insert((height, Instant::now()));
                 let has_looked = tip != height && at.elapsed() >= LOOKS_WITHIN
-                    || mempools.know(&channel.terms().funding);
+                    || mempools.know(&channel.funding().outpoint);
                 review.awaits_mempools |= !has_looked
                     && channel.closure() == Some(&Closure::Forced)
                     && channel.may_have_agreed_close();
@@ -139,7 +139,7 @@ impl Case {
                     (is_slow, has_looked),
                     review.rates.normal,
                 );
-                let funding = self.enforcer.channel().terms().funding;
+                let funding = self.enforcer.channel().funding().outpoint;
                 review.watched.insert(funding);
                 review.unconfirmed.extend(tx.as_ref().map(|_| funding));
                 review.has_new_close |= self.sent_at.is_none() && tx.is_some();
@@ -223,7 +223,7 @@ impl Case {
         // like a loss of data. Nothing is urgent then, and only we can have signed such a spend.
         let channel = self.enforcer.channel();
         let (may_be_agreed, terms) = (channel.may_have_agreed_close(), channel.terms());
-        let mut spenders = mempools.spenders(&terms.funding).map(|(_, tx)| tx);
+        let mut spenders = mempools.spenders(&channel.funding().outpoint).map(|(_, tx)| tx);
         let agreed = spenders.find(|tx| {
             may_be_agreed && terms.commitment_number(tx).is_none() && self.enforcer.has_signed(tx)
         });
@@ -241,9 +241,9 @@ impl Case {
         };
         // Up to Core 30 no package can replace a commitment that has two descendants, but any can be
         // raised. From Core 31 one whose cluster is full can only be replaced.
-        let (terms, txid) =
-            (self.enforcer.channel().terms(), own.as_ref().map(|tx| tx.compute_txid()));
-        let rivals = mempools.spenders(&terms.funding).filter(|(rival, _)| Some(*rival) != txid);
+        let (funding, txid) =
+            (self.enforcer.channel().funding(), own.as_ref().map(|tx| tx.compute_txid()));
+        let rivals = mempools.spenders(&funding.outpoint).filter(|(rival, _)| Some(*rival) != txid);
         let rivals = rivals.filter_map(|(txid, tx)| Some((txid, self.enforcer.raise(tx, rate)?)));
         let rivals: Vec<_> = rivals.collect();
         // Any one source may be the only one that has the miners' mempool.
@@ -263,15 +263,16 @@ impl Case {
         plan: &Plan,
         since: Height,
     ) -> Close {
-        let (channel, terms) = (self.enforcer.channel(), self.enforcer.channel().terms());
+        let channel = self.enforcer.channel();
+        let (terms, funding) = (channel.terms(), channel.funding());
         Close {
             peer: channel.peer(),
-            funding: terms.funding,
+            funding: funding.outpoint,
             scid: channel
                 .scid()
                 .or(place)
                 .or((channel.on_trust() > Amount::ZERO).then(|| channel.alias())),
-            capacity: terms.capacity,
+            capacity: funding.capacity,
             funder: terms.funder,
             balance: channel.balances().local.floor(),
             since,

@@ -117,7 +117,7 @@ impl Closes {
     pub fn enforce(&mut self, channel: Channel) {
         let key = channel.key();
         if is_set_aside(&Suspect::Close(key.0)) {
-            let funding = channel.terms().funding;
+            let funding = channel.funding().outpoint;
             if self.set_aside.insert(key, channel).is_none() {
                 error!(%funding, "{} is set aside, so no new claim is made on it", Suspect::Close(key.0));
             }

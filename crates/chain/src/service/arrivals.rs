@@ -35,7 +35,7 @@ impl Handle {
             places.push((
                 channel.key(),
                 scid.with_context(|| {
-                    let funding = channel.terms().funding;
+                    let funding = channel.funding().outpoint;
                     format!("channel {funding} is not {FINAL} blocks deep at block {height}")
                 })?,
             ));
@@ -89,12 +89,13 @@ fn look_up(source: &Quorum, channels: &[&Channel], tip: (Height, BlockHash)) -> 
     }
     let mut found = Vec::new();
     for some in channels.chunks(OUTPUTS_AT_ONCE) {
-        let outputs = source.unspent(&Vec::from_iter(some.iter().map(|it| it.terms().funding)))?;
+        let outputs =
+            source.unspent(&Vec::from_iter(some.iter().map(|it| it.funding().outpoint)))?;
         found.extend(some.iter().zip(outputs).map(|(channel, unspent)| {
             let place = channel.scid().and_then(|it| Some((blocks.get(&it.block())?, it)));
             let at_scid = match place {
                 Some((txids, scid)) => txids.get((scid.0 >> 16 & 0xff_ffff) as usize).copied(),
-                None => Some(channel.terms().funding.txid),
+                None => Some(channel.funding().outpoint.txid),
             };
             Found { at_scid, unspent }
         }));

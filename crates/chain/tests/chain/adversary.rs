@@ -49,8 +49,10 @@ impl Game {
         let is_default = limits == Limits::default();
         let (count, most) =
             if is_default { (140, 15_000) } else { (rng.random_range(0..40), 3_000) };
-        let (view, shape) =
-            (world.hosts[US].view().unwrap(), Shape::of(world.channel(US).terms(), &limits));
+        let (view, shape) = (
+            world.hosts[US].view().unwrap(),
+            Shape::of(world.channel(US).terms(), world.channel(US).funding().capacity, &limits),
+        );
         let mut exposures = [US, PEER].map(|_| Exposure::new(shape, &limits, &view));
         let loans = vec![Amount::from_sat(30_000); if can_borrow { 0 } else { 400 }];
         let mut other = Burden::of(&loans, Amount::ZERO, &view.feerates);

@@ -41,13 +41,14 @@ fn the_wallet_does_not_show_the_child_of_a_close_that_was_replaced() {
     world.until("the child", |world| !unconfirmed(world).is_empty());
     world.settle();
 
-    let (terms, mut rival) = (world.channel(US).terms(), world.spender(world.funding).unwrap().tx);
+    let (funding, mut rival) =
+        (world.channel(US).funding(), world.spender(world.funding).unwrap().tx);
     rival.output.iter_mut().for_each(|output| output.value -= Amount::from_sat(10_000));
     let mut signatures = [US, PEER].map(|host| {
         let key = world.hosts[host].keys.channel(KEY).funding;
-        bitcoin::ecdsa::Signature::sighash_all(curve::sign(funding_digest(terms, &rival), &key))
+        bitcoin::ecdsa::Signature::sighash_all(curve::sign(funding_digest(funding, &rival), &key))
     });
-    if terms.local.keys.funding.0 > terms.remote.keys.funding.0 {
+    if funding.local_key.0 > funding.remote_key.0 {
         signatures.reverse();
     }
     let mut witness = rival.input[0].witness.to_vec();
@@ -114,22 +115,22 @@ fn replace_a_commitment_that_has_a_child(arrives_late: bool) -> (World, Amount) 
 fn a_peer_that_asks_fifty_times_our_closing_fee_is_haggled_down() {
     let mut world = World::open(false);
     let [ours, theirs] = [US, PEER].map(|host| world.hosts[host].view().unwrap().close_script);
-    let (terms, key) =
-        (world.channel(US).terms().clone(), world.hosts[PEER].keys.channel(KEY).funding);
+    let (funding, key) =
+        (*world.channel(US).funding(), world.hosts[PEER].keys.channel(KEY).funding);
     let sign = |fee_sat| {
         let output =
             [(CAPACITY / 2 - fee_sat, &ours), (CAPACITY / 2, &theirs)].map(|(sat, script)| TxOut {
                 value: Amount::from_sat(sat),
                 script_pubkey: script.clone(),
             });
-        let input = vec![TxIn { previous_output: terms.funding, ..TxIn::default() }];
+        let input = vec![TxIn { previous_output: funding.outpoint, ..TxIn::default() }];
         let close = Transaction {
             version: Version::TWO,
             lock_time: LockTime::ZERO,
             input,
             output: output.into(),
         };
-        curve::sign(funding_digest(&terms, &close), &key)
+        curve::sign(funding_digest(&funding, &close), &key)
     };
     world.hosts[US].act(|channel, env, effects| channel.shutdown(env, effects));
     world.deliver_to(PEER);

@@ -49,7 +49,7 @@ fn a_commitment_in_the_mempool_gets_the_coin_that_another_channels_small_claim_h
     world.confirm(world.funding);
     world.open_others(1, Amount::from_sat(4_000_000));
     let large = world.lock_in(US, 1_500_000, 20);
-    let funding = world.channel(US).terms().funding;
+    let funding = world.channel(US).funding().outpoint;
     world.hosts[PEER].crash();
     world.set_fees(1, 10, 1);
     world.mine(1);
@@ -390,7 +390,7 @@ fn a_child_whose_commitment_confirmed_without_it_gives_its_coin_to_the_next_clai
         let commitment = world.commitment_of(US);
         let other = world.open_others(1, Amount::from_sat(4_000_000))[0];
         world.lock_in(US, 1_500_000, 14);
-        let mut awaited = world.channel(US).terms().funding;
+        let mut awaited = world.channel(US).funding().outpoint;
         world.hosts[PEER].crash();
         world.set_fees(1, 100, 5);
         world.mine(1);

@@ -26,9 +26,9 @@ impl Channel {
             }
             Event::Accepted { number, feerate, added, removed, signature, htlc_signatures } => {
                 assert!(*number == self.local.number.next() && !self.is_closed(), "{OUT_OF_ORDER}");
-                let htlc_signatures = htlc_signatures.clone();
-                let (number, feerate, signature) = (*number, *feerate, *signature);
-                self.local = Local { number, feerate, signature, htlc_signatures };
+                self.local = Local { number: *number, feerate: *feerate };
+                let signed = &mut self.fundings[0];
+                (signed.signature, signed.htlc_signatures) = (*signature, htlc_signatures.clone());
                 self.revoked_last = true;
                 self.apply_accepted_incoming(added, notices);
                 self.apply_accepted_outgoing(removed, notices);

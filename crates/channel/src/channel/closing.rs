@@ -250,7 +250,7 @@ impl Channel {
             } else {
                 self.send_closing_signed(env, fee, acceptable, &transaction, effects)
             };
-            let complete = with_signatures(&self.terms, transaction, ours, signed.signature);
+            let complete = with_signatures(self.funding(), transaction, ours, signed.signature);
             self.close(Closure::Cooperative(complete), effects);
             return Ok(());
         }
@@ -280,7 +280,7 @@ impl Channel {
     fn share(&self, side: Side) -> Amount {
         match side {
             Side::Local => self.worth().floor(),
-            Side::Remote => (Msat::from(self.terms.capacity) - self.worth()).floor(),
+            Side::Remote => (Msat::from(self.funding().capacity) - self.worth()).floor(),
         }
     }
 
@@ -332,7 +332,7 @@ impl Channel {
     fn closing_with(&self, local: Amount, remote: Amount) -> Transaction {
         let [ours, theirs] = [&self.shutdown, &self.peer_shutdown]
             .map(|script| script.clone().expect("both sides have sent `shutdown`"));
-        build_closing_transaction(local, remote, ours, theirs, self.terms.funding)
+        build_closing_transaction(local, remote, ours, theirs, self.funding().outpoint)
     }
 
     /// The variant that the peer signed. It may give up its own output, and implementations differ
@@ -345,18 +345,21 @@ impl Channel {
         let most_dust = terms.local.dust_limit.max(terms.remote.dust_limit);
         let kept = |payout| (payout >= least_dust).then_some(payout);
         let locals = kept(local).into_iter().chain((local <= most_dust).then_some(Amount::ZERO));
-        let key = terms.remote.keys.funding.key();
+        let key = self.funding().remote_key.key();
         locals
             .flat_map(|local| {
                 let remotes = kept(remote).into_iter().chain([Amount::ZERO]);
                 remotes.map(move |remote| self.closing_with(local, remote))
             })
             .filter(|variant| !variant.output.is_empty())
-            .find(|variant| curve::verify(funding_digest(terms, variant), signature, &key))
+            .find(|variant| curve::verify(funding_digest(self.funding(), variant), signature, &key))
     }
 
     fn sign_closing(&self, env: &Env, transaction: &Transaction) -> Signature {
-        curve::sign(funding_digest(&self.terms, transaction), &env.keys.channel(self.key).funding)
+        curve::sign(
+            funding_digest(self.funding(), transaction),
+            &env.keys.channel(self.key).funding,
+        )
     }
 
     fn send_closing_signed(

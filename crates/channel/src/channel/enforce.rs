@@ -3,7 +3,7 @@
 use bitcoin::secp256k1::SecretKey;
 
 use super::view::View;
-use super::{Channel, Closure, LocalCommitment};
+use super::{Channel, Closure, LocalCommitment, SignedFunding};
 use crate::commitment::{Commitment, Keyring, funding_digest, with_signatures};
 use crate::htlc::IncomingStage;
 use crate::{CommitmentNumber, Effects, Event, HtlcId, Keys, Outcome, RetiredHtlc, curve};
@@ -60,18 +60,19 @@ impl Channel {
         if !self.is_closed() || self.stopped {
             return None;
         }
-        let keyring = Keyring::new(&self.terms, &keys.channel(self.key));
+        let SignedFunding { funding, signature, htlc_signatures } = &self.fundings[0];
+        let keyring = Keyring::new(&self.terms, funding, &keys.channel(self.key));
         let commitment = self.commitment(&keyring, &self.contents(View::Local));
         let unsigned = commitment.transaction.clone();
-        let ours = curve::sign(funding_digest(&self.terms, &unsigned), &keyring.secrets.funding);
-        let signed = with_signatures(&self.terms, unsigned, ours, self.local.signature.into());
-        let htlc_signatures = self.local.htlc_signatures.iter().map(|&each| each.into()).collect();
+        let ours = curve::sign(funding_digest(funding, &unsigned), &keyring.secrets.funding);
+        let signed = with_signatures(funding, unsigned, ours, (*signature).into());
+        let htlc_signatures = htlc_signatures.iter().map(|&each| each.into()).collect();
         Some(LocalCommitment { commitment, signed, htlc_signatures })
     }
 
     /// The peer's one or two unrevoked commitments, oldest first.
     pub fn remote_commitments(&self, keys: &Keys) -> Vec<Commitment> {
-        let keyring = Keyring::new(&self.terms, &keys.channel(self.key));
+        let keyring = Keyring::new(&self.terms, self.funding(), &keys.channel(self.key));
         let views =
             [Some(View::RemoteOldest), self.awaits_revocation().then_some(View::RemoteNewest)];
         let build = |view| self.commitment(&keyring, &self.contents(view));

@@ -9,11 +9,11 @@ use bitcoin::secp256k1::PublicKey;
 use lightning::ln::msgs::CommitmentSigned;
 use serde::{Deserialize, Serialize};
 
-use super::{Channel, verify_commitment};
+use super::{Channel, stored, verify_commitment};
 use crate::commitment::{Commitment, CommitmentKeys, Contents, Derivation, Keyring};
 use crate::curve::{self, Signature, Uncompressed};
 use crate::onion::Agreement;
-use crate::{AddHtlc, ChannelKey, Keys, Message, Terms};
+use crate::{AddHtlc, ChannelKey, Keys, Message};
 
 /// A question, and its answer once that has come. It lives for as long as its channel wants it.
 #[derive(Debug)]
@@ -49,7 +49,7 @@ enum Found {
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Claim {
     key: ChannelKey,
-    terms: Terms,
+    terms: stored::Terms,
     contents: Contents,
     signature: Signature,
     htlc_signatures: Vec<Signature>,
@@ -97,11 +97,12 @@ impl Question {
 impl Claim {
     fn check(&self, keys: &Keys, onions: &[Option<Uncompressed>]) -> Option<Checked> {
         let Self { key, terms, contents, signature, htlc_signatures } = self;
-        let keyring = Keyring::near(terms, &keys.channel(*key), contents.number);
+        let (terms, funding) = &terms.clone().split();
+        let keyring = Keyring::near(terms, funding, &keys.channel(*key), contents.number);
         let point = |number| curve::public_key(&keyring.commitment_secret(number));
         let commitment = Commitment::derive(terms, &keyring, contents, point(contents.number));
         let others = Vec::from_iter(htlc_signatures.iter().map(|&each| each.into()));
-        verify_commitment(terms, &keyring, &commitment, &(*signature).into(), &others).ok()?;
+        verify_commitment(&keyring, &commitment, &(*signature).into(), &others).ok()?;
         // The peer has signed for the point before it, so this host has the channel's true seed.
         let next_point = Uncompressed(point(contents.number.next()));
         let onions = onions.iter().map(|key| Agreement::new(&keys.node_secret(), (*key)?));
@@ -152,7 +153,7 @@ impl Channel {
     fn claim(&self, contents: Contents, signed: &CommitmentSigned) -> Claim {
         Claim {
             key: self.key,
-            terms: self.terms.clone(),
+            terms: stored::Terms::join(&self.terms, self.funding()),
             contents,
             signature: signed.signature.into(),
             htlc_signatures: signed.htlc_signatures.iter().map(|&each| each.into()).collect(),

@@ -62,7 +62,7 @@ impl Channel {
         let contents = self.contents(View::RemoteNewest);
         let balances = [Side::Local, Side::Remote].map(|side| contents.payout(&self.terms, side));
         let htlcs = contents.untrimmed(&self.terms).map(|htlc| htlc.amount.floor());
-        (self.terms.capacity - self.terms.remote_payout(balances, htlcs)).into()
+        (self.funding().capacity - self.terms.remote_payout(balances, htlcs)).into()
     }
 
     /// What the peer would lose to a penalty, if each undecided HTLC went against it.
@@ -70,7 +70,7 @@ impl Channel {
         let owed = self.incoming.iter().filter(|h| !h.is_settled() || h.preimage().is_some());
         let paid =
             self.outgoing.iter().filter(|h| matches!(h.removal, Some(Outcome::Fulfilled(_))));
-        (Msat::from(self.terms.capacity) - self.balance + paid.map(|htlc| htlc.amount).sum())
+        (Msat::from(self.funding().capacity) - self.balance + paid.map(|htlc| htlc.amount).sum())
             .saturating_sub(owed.map(|htlc| htlc.amount).sum())
     }
 }

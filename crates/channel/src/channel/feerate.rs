@@ -79,16 +79,28 @@ impl Limits {
 impl Terms {
     /// What we keep above our reserve as funder, after an offer that makes so many HTLC `outputs`,
     /// while the peer has so many HTLCs `incoming`. It lets the rate double, up to the usual cap.
-    pub fn fee_buffer(&self, feerate: Feerate, outputs: usize, incoming: usize) -> Amount {
+    pub fn fee_buffer(
+        &self,
+        capacity: Amount,
+        feerate: Feerate,
+        outputs: usize,
+        incoming: usize,
+    ) -> Amount {
         let followed = Feerate(feerate.0.saturating_mul(2)).min(USUAL_CAP).max(feerate);
-        spike_cost(feerate, outputs).max(self.crossed_cost(followed, outputs, incoming))
+        spike_cost(feerate, outputs).max(self.crossed_cost(capacity, followed, outputs, incoming))
     }
 
     /// What a commitment costs us if the peer fills its slots before it hears of our update. LND
     /// and Core Lightning give up a channel whose funder cannot pay for that.
-    fn crossed_cost(&self, feerate: Feerate, outputs: usize, incoming: usize) -> Amount {
+    fn crossed_cost(
+        &self,
+        capacity: Amount,
+        feerate: Feerate,
+        outputs: usize,
+        incoming: usize,
+    ) -> Amount {
         let free = usize::from(self.local.max_accepted_htlcs).saturating_sub(incoming);
-        let capped = funder_cost(feerate, outputs) + self.capacity / CROSSING_DIVISOR;
+        let capped = funder_cost(feerate, outputs) + capacity / CROSSING_DIVISOR;
         funder_cost(feerate, outputs + free).min(capped)
     }
 }
@@ -184,7 +196,8 @@ impl Channel {
         let least = env.least_feerate.min(target);
         let from = if is_payable(least) { least.max(current) } else { current };
         let rate = highest(from, target, |rate| {
-            is_payable(rate) && pays(self.terms.crossed_cost(rate, outputs, incoming))
+            is_payable(rate)
+                && pays(self.terms.crossed_cost(self.funding().capacity, rate, outputs, incoming))
         });
         Some(rate).filter(|rate| is_worthwhile(rate) && self.bears(env, *rate, None))
     }

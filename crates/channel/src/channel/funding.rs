@@ -2,14 +2,14 @@
 
 use lightning::ln::msgs::ChannelReady;
 
-use super::{Channel, Counters, Link, Local, Remote, Session};
+use super::{Channel, Counters, Link, Local, Remote, Session, SignedFunding};
 use crate::commitment::Contents;
 use crate::curve::Signature;
 use crate::message::encode;
 use crate::revocations::Revocations;
 use crate::{
-    AnnouncementProof, ChannelKey, ChannelSecrets, CommitmentNumber, Effects, Env, Event, Keys,
-    NodeId, Point, ShortChannelId, Terms, curve,
+    AnnouncementProof, ChannelKey, ChannelSecrets, CommitmentNumber, Effects, Env, Event, Funding,
+    Keys, NodeId, Point, ShortChannelId, Terms, curve,
 };
 
 impl Channel {
@@ -17,7 +17,7 @@ impl Channel {
     pub(crate) fn funded(
         keys: &Keys,
         (key, peer): (ChannelKey, NodeId),
-        terms: Terms,
+        (terms, funding): (Terms, Funding),
         first: &Contents,
         peer_point: Point,
         signature: Signature,
@@ -27,6 +27,7 @@ impl Channel {
             key,
             peer,
             terms,
+            fundings: vec![SignedFunding { funding, signature, htlc_signatures: Vec::new() }],
             alias: keys.alias(key),
             peer_alias: None,
             scid: None,
@@ -34,7 +35,7 @@ impl Channel {
             balance: first.local,
             incoming: Vec::new(),
             outgoing: Vec::new(),
-            local: Local { number, feerate, signature, htlc_signatures: Vec::new() },
+            local: Local { number, feerate },
             remote: Remote {
                 revocations: Revocations::default(),
                 point: peer_point,
@@ -54,7 +55,7 @@ impl Channel {
         }
     }
 
-    /// Records that [`Terms::funding_output`] is deep enough at `scid`, and tells the peer.
+    /// Records that [`Funding::output`] is deep enough at `scid`, and tells the peer.
     /// Repeating it does nothing, unless a reorganisation has moved the output.
     pub fn funding_confirmed(&mut self, env: &Env, scid: ShortChannelId, effects: &mut Effects) {
         // A closed channel needs its place too, to end its trust and for recovery to find it.

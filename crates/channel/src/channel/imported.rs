@@ -8,8 +8,8 @@ use super::{Channel, Counters, is_close_script, verify_commitment};
 use crate::commitment::{Contents, Htlc, Keyring};
 use crate::limits::MAX_HTLCS;
 use crate::{
-    Basepoints, CommitmentNumber, Feerate, Keys, Msat, NodeId, Party, Point, Revocations,
-    ShortChannelId, Side, Terms,
+    Basepoints, ChannelId, CommitmentNumber, Feerate, Funding, Keys, Msat, NodeId, Party, Point,
+    Revocations, ShortChannelId, Side, Terms,
 };
 
 /// All the state of a channel that is ready, with no HTLC and no update under way.
@@ -17,9 +17,11 @@ use crate::{
 pub struct Parts {
     /// The node at the other end.
     pub peer: NodeId,
-    /// What was agreed at opening. [`Terms::pushed`] is ignored.
+    /// What was agreed at opening. The push is ignored, and so is what the funding implies.
     pub terms: Terms,
-    /// Where its funding output is.
+    /// Its funding output.
+    pub funding: Funding,
+    /// Where that is.
     pub scid: ShortChannelId,
     /// The alias that we gave it, if any.
     pub alias: Option<ShortChannelId>,
@@ -56,26 +58,28 @@ fn require(holds: bool, otherwise: &'static str) -> Result<(), Unsound> {
 
 impl Terms {
     /// The keyring of an imported channel, if its terms are possible and its secrets give its keys.
-    pub fn imported_keyring(&self, keys: &Keys) -> Result<Keyring, Unsound> {
+    pub fn imported_keyring(&self, funding: &Funding, keys: &Keys) -> Result<Keyring, Unsound> {
         let missing = Unsound("the imported keys lack it: export the keys again");
-        let secrets = keys.channel(keys.imported_key(self.funding).ok_or(missing)?);
+        let secrets = keys.channel(keys.imported_key(funding.outpoint).ok_or(missing)?);
         require(
-            secrets.basepoints() == self.local.keys,
+            secrets.public_keys() == (funding.local_key, self.local.keys.clone()),
             "its secrets do not give its public keys",
         )?;
-        require(self.funding.vout <= u16::MAX.into(), "its funding output's index is too high")?;
-        require(self.capacity <= Amount::MAX_MONEY, "it holds more coins than exist")?;
-        for party in [&self.local, &self.remote] {
-            party.check(self.capacity)?;
-        }
-        Ok(Keyring::new(self, &secrets))
+        require(
+            funding.outpoint.vout <= u16::MAX.into(),
+            "its funding output's index is too high",
+        )?;
+        require(funding.capacity <= Amount::MAX_MONEY, "it holds more coins than exist")?;
+        self.local.check(funding.local_key, funding.capacity)?;
+        self.remote.check(funding.remote_key, funding.capacity)?;
+        Ok(Keyring::new(self, funding, &secrets))
     }
 }
 
 impl Party {
     /// Only what no implementation agrees to is refused. Our own policy came too late to apply.
-    fn check(&self, capacity: Amount) -> Result<(), Unsound> {
-        let Basepoints { funding, revocation, payment, delayed_payment, htlc } = self.keys;
+    fn check(&self, funding: Point, capacity: Amount) -> Result<(), Unsound> {
+        let Basepoints { revocation, payment, delayed_payment, htlc } = self.keys;
         require_points(&[funding, revocation, payment, delayed_payment, htlc])?;
         require(self.dust_limit < capacity, "a dust limit is not below its capacity")?;
         require(self.reserve < capacity, "a reserve is not below its capacity")?;
@@ -100,27 +104,36 @@ impl Channel {
     ///
     /// Its [first worth](Channel::first_worth) is the balance with which it came.
     pub fn imported(keys: &Keys, parts: Parts) -> Result<Channel, Unsound> {
-        let Parts { peer, mut terms, balance, feerate, local_number, counters, .. } = parts;
-        let keyring = terms.imported_keyring(keys)?;
-        let key = keys.imported_key(terms.funding).expect("it has a keyring");
+        let Parts { peer, mut terms, funding, balance, feerate, local_number, counters, .. } =
+            parts;
+        let keyring = terms.imported_keyring(&funding, keys)?;
+        let key = keys.imported_key(funding.outpoint).expect("it has a keyring");
         require_points(&[peer, parts.point, parts.next_point])?;
         require(peer != keys.node_id(), "its peer is the node itself")?;
-        require(balance <= terms.capacity.into(), "its balance is above its capacity")?;
+        require(balance <= funding.capacity.into(), "its balance is above its capacity")?;
         let counts = [local_number.0, parts.revocations.next().0];
         let mut counts =
             counts.into_iter().chain([counters.incoming_htlcs, counters.outgoing_htlcs]);
         require(counts.all(|it| it < CommitmentNumber::MAX.0), "it counts more updates than fit")?;
         require(
-            parts.scid.0 & 0xffff == u64::from(terms.funding.vout),
+            parts.scid.0 & 0xffff == u64::from(funding.outpoint.vout),
             "its short id names another output than its funding",
         )?;
 
-        let remote = Msat::from(terms.capacity) - balance;
+        let remote = Msat::from(funding.capacity) - balance;
+        (terms.id, terms.first_capacity) =
+            (ChannelId::of_funding(funding.outpoint), funding.capacity);
         terms.pushed = if terms.funder == Side::Local { remote } else { balance };
         let (owner, htlcs) = (Side::Local, Vec::new());
         let ours = Contents { owner, number: local_number, feerate, local: balance, remote, htlcs };
-        let mut channel =
-            Channel::funded(keys, (key, peer), terms, &ours, parts.point, parts.signature.into());
+        let mut channel = Channel::funded(
+            keys,
+            (key, peer),
+            (terms, funding),
+            &ours,
+            parts.point,
+            parts.signature.into(),
+        );
         channel.disconnected();
         channel.alias = parts.alias.unwrap_or(channel.alias);
         (channel.scid, channel.peer_alias) = (Some(parts.scid), parts.peer_alias);
@@ -129,7 +142,7 @@ impl Channel {
         (channel.revoked_last, channel.counters) = (parts.revoked_last, counters);
 
         let commitment = channel.commitment(&keyring, &channel.contents(View::Local));
-        verify_commitment(&channel.terms, &keyring, &commitment, &parts.signature, &[])
+        verify_commitment(&keyring, &commitment, &parts.signature, &[])
             .map_err(|_| Unsound("the peer's signature is not on our commitment"))?;
         Ok(channel)
     }
@@ -143,13 +156,14 @@ impl Channel {
         (is_quiet && !self.is_shutting_down() && !self.is_closed()).then_some(Parts {
             peer: self.peer,
             terms: self.terms.clone(),
+            funding: *self.funding(),
             scid: self.scid?,
             alias: Some(self.alias),
             peer_alias: self.peer_alias,
             balance: self.balance,
             feerate: self.local.feerate,
             local_number: self.local.number,
-            signature: self.local.signature.into(),
+            signature: self.fundings[0].signature.into(),
             revocations: self.remote.revocations.clone(),
             point: self.remote.point,
             next_point: self.remote.next_point?,

@@ -53,6 +53,8 @@ pub struct Channel {
     key: ChannelKey,
     peer: NodeId,
     terms: Terms,
+    /// Never empty. The first is in force.
+    fundings: Vec<SignedFunding>,
     alias: ShortChannelId,
     peer_alias: Option<ShortChannelId>,
     scid: Option<ShortChannelId>,
@@ -82,6 +84,12 @@ pub struct Channel {
 struct Local {
     number: CommitmentNumber,
     feerate: Feerate,
+}
+
+/// A funding, and the peer's signatures on our commitment as a spend of it.
+#[derive(Clone, Debug)]
+struct SignedFunding {
+    funding: Funding,
     signature: Signature,
     htlc_signatures: Vec<Signature>,
 }
@@ -213,7 +221,7 @@ impl Channel {
 
     /// Its name on the wire.
     pub fn id(&self) -> ChannelId {
-        ChannelId::of_funding(self.terms.funding)
+        self.terms.id
     }
 
     /// The node at the other end.
@@ -226,11 +234,17 @@ impl Channel {
         &self.terms
     }
 
-    /// The output that backs it.
-    pub fn funding(&self) -> Funding {
-        let Terms { funding: outpoint, capacity, local, remote, .. } = &self.terms;
-        let (local_key, remote_key) = (local.keys.funding, remote.keys.funding);
-        Funding { outpoint: *outpoint, capacity: *capacity, local_key, remote_key }
+    /// The funding that is in force.
+    pub fn funding(&self) -> &Funding {
+        &self.fundings[0].funding
+    }
+
+    /// The funding that `close` spends, or else the one in force.
+    pub fn funding_of(&self, close: &Transaction) -> &Funding {
+        let mut fundings = self.fundings.iter().map(|it| &it.funding);
+        let is_spent =
+            |it: &&Funding| close.input.iter().any(|by| by.previous_output == it.outpoint);
+        fundings.find(is_spent).unwrap_or(self.funding())
     }
 
     /// Where its funding output is, once that is deep enough.

@@ -108,7 +108,8 @@ impl Channel {
             "more than {} HTLCs were offered",
             ours.max_accepted_htlcs
         );
-        let room = Msat::from(self.terms.capacity) - unsigned.iter().map(|add| add.amount).sum();
+        let room =
+            Msat::from(self.funding().capacity) - unsigned.iter().map(|add| add.amount).sum();
         require!(add.amount <= room, "HTLC {id} exceeds the channel's capacity");
         self.session.adds.push(add);
         self.session.arrivals.push(env.unix_ms);
@@ -245,7 +246,7 @@ impl Channel {
             let keyring = self.keyring(env);
             let commitment = self.commitment(&keyring, &contents);
             let msgs::CommitmentSigned { signature, htlc_signatures, .. } = signed;
-            verify_commitment(&self.terms, &keyring, &commitment, signature, htlc_signatures)?;
+            verify_commitment(&keyring, &commitment, signature, htlc_signatures)?;
         }
 
         let adds = mem::take(&mut self.session.adds);

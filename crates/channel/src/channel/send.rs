@@ -113,7 +113,8 @@ impl Channel {
             self.most_outputs(contents.htlcs.iter().map(|h| h.amount).chain(new.iter().copied()));
         if terms.funder == Side::Local {
             let (incoming, _) = contents.offered_by(Side::Remote);
-            let buffer = terms.fee_buffer(contents.feerate, outputs, incoming);
+            let buffer =
+                terms.fee_buffer(self.funding().capacity, contents.feerate, outputs, incoming);
             return contents.local.saturating_sub((terms.local.reserve + buffer).into());
         }
         // Also for dust, which costs it no fee: LDK force-closes over any HTLC that finds it short.

@@ -12,9 +12,7 @@ use crate::commitment::{
     Commitment, CommitmentKeys, Contents, Keyring, funding_digest, htlc_secret,
 };
 use crate::effects::require;
-use crate::{
-    ChannelId, ChannelSecrets, CommitmentNumber, Env, Point, Terms, Violation, curve, encode,
-};
+use crate::{CommitmentNumber, Env, Point, Terms, Violation, curve, encode};
 
 /// Starting a thread costs about as much as two signatures.
 const SIGNATURES_PER_THREAD: usize = 48;
@@ -40,9 +38,9 @@ impl Signing {
             Some(keys) => Commitment::build(&terms, &keyring, &contents, keys),
             None => Commitment::derive(&terms, &keyring, &contents, point),
         };
-        let (signature, htlc_signatures) = sign_commitment(&terms, &keyring.secrets, &commitment);
-        let channel_id = ChannelId::of_funding(terms.funding).into();
-        let funding_txid = Some(terms.funding.txid);
+        let (signature, htlc_signatures) = sign_commitment(&terms, &keyring, &commitment);
+        let channel_id = terms.id.into();
+        let funding_txid = Some(keyring.funding.outpoint.txid);
         encode(&CommitmentSigned { channel_id, signature, htlc_signatures, funding_txid })
     }
 }
@@ -50,10 +48,10 @@ impl Signing {
 /// Our signature on the peer's `commitment`, and those on its HTLC transactions.
 pub(crate) fn sign_commitment(
     terms: &Terms,
-    secrets: &ChannelSecrets,
+    Keyring { funding, secrets, .. }: &Keyring,
     commitment: &Commitment,
 ) -> (Signature, Vec<Signature>) {
-    let signature = curve::sign(funding_digest(terms, &commitment.transaction), &secrets.funding);
+    let signature = curve::sign(funding_digest(funding, &commitment.transaction), &secrets.funding);
     let secret = htlc_secret(terms, secrets, &commitment.keys.point.into());
     let sign =
         |index: usize| curve::sign(commitment.htlc_digest(&commitment.htlcs[index]), &secret);
@@ -62,7 +60,6 @@ pub(crate) fn sign_commitment(
 
 /// Checks the peer's signature on our `commitment`, and those on its HTLC transactions.
 pub(crate) fn verify_commitment(
-    terms: &Terms,
     keyring: &Keyring,
     commitment: &Commitment,
     signature: &Signature,
@@ -75,7 +72,7 @@ pub(crate) fn verify_commitment(
         outputs.len(),
         htlc_signatures.len()
     );
-    let digest = funding_digest(terms, &commitment.transaction);
+    let digest = funding_digest(&keyring.funding, &commitment.transaction);
     require!(
         curve::verify(digest, signature, &keyring.remote_funding),
         "the signature on commitment {number} is invalid"
@@ -115,9 +112,11 @@ fn spread<T: Send>(count: usize, work: impl Fn(usize) -> T + Sync) -> Vec<T> {
 impl Channel {
     /// The channel's keyring, which is kept for the rest of the connection.
     pub(super) fn keyring(&mut self, env: &Env) -> Arc<Keyring> {
-        let (kept, number) = (&mut self.session.keyring, self.local.number);
+        let (funding, number) = (&self.fundings[0].funding, self.local.number);
+        let kept = &mut self.session.keyring;
         kept.take_if(|keyring| !keyring.is_near(number));
-        let make = || Arc::new(Keyring::near(&self.terms, &env.keys.channel(self.key), number));
+        let make =
+            || Arc::new(Keyring::near(&self.terms, funding, &env.keys.channel(self.key), number));
         kept.get_or_insert_with(make).clone()
     }
 

@@ -2,10 +2,14 @@
 //!
 //! A new field is a new last variant of [`ChannelField`], written only where it is not the default.
 
+mod terms;
+
 use bitcoin::ScriptBuf;
 use picket_format::{Frozen, frozen};
 use serde::{Deserialize, Serialize};
 
+pub use self::terms::Terms;
+use super::SignedFunding;
 use crate::curve::Signature;
 use crate::htlc::{Fate, IncomingStage, OutgoingStage};
 use crate::onion::SharedSecret;
@@ -13,7 +17,7 @@ use crate::revocations::Revocations;
 use crate::{
     AnnouncementProof, Blinding, Carrier, ChannelKey, CloseTerms, Closure, CommitmentNumber,
     Counters, Extras, Feerate, Height, Hold, HtlcId, Msat, NodeId, Outcome, PaymentHash, Point,
-    ShortChannelId, Source, Terms,
+    ShortChannelId, Source,
 };
 
 /// All of a channel's durable state.
@@ -33,36 +37,97 @@ pub enum ChannelField {
     CloseTerms(CloseTerms),
 }
 
-frozen! {
-    /// The base, which is all that level 1 has.
-    pub struct Channel of super::Channel {
-        key: ChannelKey,
-        peer: NodeId,
-        terms: Terms,
-        alias: ShortChannelId,
-        peer_alias: Option<ShortChannelId>,
-        scid: Option<ShortChannelId>,
-        announcement: Option<Box<AnnouncementProof>>,
-        balance: Msat,
-        incoming each: Vec<IncomingHtlc>,
-        outgoing each: Vec<OutgoingHtlc>,
-        local: Local,
-        remote: Remote,
-        revoked_last: bool,
-        counters: Counters,
-        shutdown: Option<ScriptBuf>,
-        peer_shutdown: Option<ScriptBuf>,
-        closure: Option<Box<Closure>>,
-        stopped: bool,
-    } without { close_terms, extras, session }
+/// The base, which is all that level 1 has. It holds one funding, whose output and keys are among
+/// its terms and whose signatures are with our commitment.
+#[derive(Serialize, Deserialize)]
+pub struct Channel {
+    key: ChannelKey,
+    peer: NodeId,
+    terms: Terms,
+    alias: ShortChannelId,
+    peer_alias: Option<ShortChannelId>,
+    scid: Option<ShortChannelId>,
+    announcement: Option<Box<AnnouncementProof>>,
+    balance: Msat,
+    incoming: Vec<IncomingHtlc>,
+    outgoing: Vec<OutgoingHtlc>,
+    local: Local,
+    remote: Remote,
+    revoked_last: bool,
+    counters: Counters,
+    shutdown: Option<ScriptBuf>,
+    peer_shutdown: Option<ScriptBuf>,
+    closure: Option<Box<Closure>>,
+    stopped: bool,
 }
 
-frozen! {
-    struct Local of super::Local {
-        number: CommitmentNumber,
-        feerate: Feerate,
-        signature: Signature,
-        htlc_signatures: Vec<Signature>,
+#[derive(Serialize, Deserialize)]
+struct Local {
+    number: CommitmentNumber,
+    feerate: Feerate,
+    signature: Signature,
+    htlc_signatures: Vec<Signature>,
+}
+
+impl Frozen<super::Channel> for Channel {
+    fn of(live: &super::Channel) -> Self {
+        let [SignedFunding { funding, signature, htlc_signatures }] = &live.fundings[..] else {
+            panic!("the base holds one funding")
+        };
+        let super::Local { number, feerate } = live.local;
+        let (signature, htlc_signatures) = (*signature, htlc_signatures.clone());
+        Channel {
+            key: live.key,
+            peer: live.peer,
+            terms: Terms::join(&live.terms, funding),
+            alias: live.alias,
+            peer_alias: live.peer_alias,
+            scid: live.scid,
+            announcement: live.announcement.clone(),
+            balance: live.balance,
+            incoming: live.incoming.iter().map(Frozen::of).collect(),
+            outgoing: live.outgoing.iter().map(Frozen::of).collect(),
+            local: Local { number, feerate, signature, htlc_signatures },
+            remote: Frozen::of(&live.remote),
+            revoked_last: live.revoked_last,
+            counters: live.counters,
+            shutdown: live.shutdown.clone(),
+            peer_shutdown: live.peer_shutdown.clone(),
+            closure: live.closure.clone(),
+            stopped: live.stopped,
+        }
+    }
+}
+
+// It names every live field, so a new one does not compile until it is stored or left out.
+impl From<Channel> for super::Channel {
+    fn from(base: Channel) -> Self {
+        let (terms, funding) = base.terms.split();
+        let Local { number, feerate, signature, htlc_signatures } = base.local;
+        super::Channel {
+            key: base.key,
+            peer: base.peer,
+            terms,
+            fundings: vec![SignedFunding { funding, signature, htlc_signatures }],
+            alias: base.alias,
+            peer_alias: base.peer_alias,
+            scid: base.scid,
+            announcement: base.announcement,
+            balance: base.balance,
+            incoming: base.incoming.into_iter().map(Into::into).collect(),
+            outgoing: base.outgoing.into_iter().map(Into::into).collect(),
+            local: super::Local { number, feerate },
+            remote: base.remote.into(),
+            revoked_last: base.revoked_last,
+            counters: base.counters,
+            shutdown: base.shutdown,
+            peer_shutdown: base.peer_shutdown,
+            closure: base.closure,
+            stopped: base.stopped,
+            close_terms: Default::default(),
+            extras: Default::default(),
+            session: Default::default(),
+        }
     }
 }
 

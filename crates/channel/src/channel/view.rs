@@ -79,7 +79,7 @@ impl Channel {
             }
         }
         let pending = htlcs.iter().map(|htlc| htlc.amount).sum();
-        let remote = Msat::from(self.terms.capacity) - local - pending;
+        let remote = Msat::from(self.funding().capacity) - local - pending;
         Contents { owner, number, feerate, local, remote, htlcs }
     }
 

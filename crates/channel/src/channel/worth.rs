@@ -26,7 +26,7 @@ impl Channel {
     /// Its worth before any payment.
     pub fn first_worth(&self) -> Msat {
         match self.terms.funder {
-            Side::Local => Msat::from(self.terms.capacity) - self.terms.pushed,
+            Side::Local => Msat::from(self.terms.first_capacity) - self.terms.pushed,
             Side::Remote => self.terms.pushed,
         }
     }
@@ -35,7 +35,11 @@ impl Channel {
     pub fn on_trust(&self) -> Amount {
         let is_unused = self.counters.incoming_htlcs + self.counters.outgoing_htlcs == 0;
         let is_at_stake = self.scid.is_none() && !(self.is_closed() && is_unused);
-        if self.terms.is_zero_conf() && is_at_stake { self.terms.capacity } else { Amount::ZERO }
+        if self.terms.is_zero_conf() && is_at_stake {
+            self.funding().capacity
+        } else {
+            Amount::ZERO
+        }
     }
 
     /// What an unrevoked commitment settles.

@@ -9,14 +9,16 @@ use bitcoin::secp256k1::{PublicKey, SecretKey};
 use lightning::ln::chan_utils::build_commitment_secret;
 
 use super::scripts::{P2wsh, anchor_script, to_remote_script};
-use crate::{ChannelSecrets, CommitmentNumber, Point, Side, Terms, curve};
+use crate::{ChannelSecrets, CommitmentNumber, Funding, Point, Side, Terms, curve};
 
 /// The commitment secrets whose indices differ only in these bits derive from one root.
 const RUN_BITS: u64 = 0b11_1111;
 
-/// One channel's secrets, its basepoints in parsed form, and the outputs that never change.
+/// One channel's secrets, its basepoints in parsed form, and the outputs that are the same on all
+/// the commitments of one funding.
 pub struct Keyring {
     pub(crate) secrets: ChannelSecrets,
+    pub(crate) funding: Funding,
     pub(super) local: Bases,
     pub(super) remote: Bases,
     pub(super) local_revocation: Point,
@@ -42,31 +44,35 @@ pub(super) struct Base {
 }
 
 impl Keyring {
-    /// The keyring of the channel with these terms and secrets.
-    pub fn new(terms: &Terms, secrets: &ChannelSecrets) -> Keyring {
-        Keyring::near(terms, secrets, CommitmentNumber(0))
+    /// The keyring of the channel with these terms and secrets, for its commitments that spend `funding`.
+    pub fn new(terms: &Terms, funding: &Funding, secrets: &ChannelSecrets) -> Keyring {
+        Keyring::near(terms, funding, secrets, CommitmentNumber(0))
     }
 
     /// As [`Keyring::new`], and quick to give the secrets of our commitments near `number`.
     pub(crate) fn near(
         terms: &Terms,
+        funding: &Funding,
         secrets: &ChannelSecrets,
         number: CommitmentNumber,
     ) -> Keyring {
-        let [local, remote] = [&terms.local.keys, &terms.remote.keys].map(|keys| Bases {
+        let sides =
+            [(&terms.local.keys, funding.local_key), (&terms.remote.keys, funding.remote_key)];
+        let [local, remote] = sides.map(|(keys, funding_key)| Bases {
             delayed_payment: Base::from(keys.delayed_payment),
             htlc: Base::from(keys.htlc),
-            anchor: P2wsh::of(&anchor_script(&keys.funding)),
+            anchor: P2wsh::of(&anchor_script(&funding_key)),
             to_remote: P2wsh::of(&to_remote_script(&keys.payment)),
         });
         let run = number.secret_index() & !RUN_BITS;
         Keyring {
             secrets: secrets.clone(),
+            funding: *funding,
             local,
             remote,
             local_revocation: terms.local.keys.revocation,
             remote_revocation: Base::from(terms.remote.keys.revocation),
-            remote_funding: terms.remote.keys.funding.key(),
+            remote_funding: funding.remote_key.key(),
             obscuring_factor: terms.obscuring_factor(),
             run: (run, build_commitment_secret(&secrets.commitment_seed, run)),
         }

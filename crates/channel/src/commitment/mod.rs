@@ -29,7 +29,9 @@ pub use revoked::RevokedCommitment;
 pub use scripts::{anchor_script, funding_script, htlc_script, to_local_script, to_remote_script};
 
 use self::scripts::P2wsh;
-use crate::{CommitmentNumber, Direction, Feerate, Height, HtlcId, Msat, PaymentHash, Side, Terms};
+use crate::{
+    CommitmentNumber, Direction, Feerate, Funding, Height, HtlcId, Msat, PaymentHash, Side, Terms,
+};
 
 /// The value of each of a commitment's two anchor outputs.
 pub const ANCHOR: Amount = Amount::from_sat(330);
@@ -196,7 +198,7 @@ impl Commitment {
             output.push(paid);
             htlcs.extend(htlc.map(|(htlc, script)| HtlcOutput { htlc, vout, script }));
         }
-        let transaction = numbered_spend(terms, keyring, contents.number, output);
+        let transaction = numbered_spend(keyring, contents.number, output);
         let txid = transaction.compute_txid();
         Commitment {
             owner,
@@ -248,16 +250,11 @@ fn balance_outputs(
 }
 
 /// The spend of the funding output that hides `number`.
-fn numbered_spend(
-    terms: &Terms,
-    keyring: &Keyring,
-    number: CommitmentNumber,
-    output: Vec<TxOut>,
-) -> Transaction {
+fn numbered_spend(keyring: &Keyring, number: CommitmentNumber, output: Vec<TxOut>) -> Transaction {
     let obscured = number.0 ^ keyring.obscuring_factor;
     let sequence = Sequence(0x80 << 24 | (obscured >> 24) as u32);
     let lock_time = 0x20 << 24 | obscured as u32 & 0xff_ffff;
-    spend(terms.funding, sequence, lock_time, output)
+    spend(keyring.funding.outpoint, sequence, lock_time, output)
 }
 
 fn spend(input: OutPoint, sequence: Sequence, lock_time: u32, output: Vec<TxOut>) -> Transaction {
@@ -275,8 +272,8 @@ fn digest(spend: &Transaction, script: &Script, value: Amount, kind: EcdsaSighas
 }
 
 /// What each side signs to spend the funding output with `spend`.
-pub fn funding_digest(terms: &Terms, spend: &Transaction) -> [u8; 32] {
-    digest(spend, &terms.funding_script(), terms.capacity, EcdsaSighashType::All)
+pub fn funding_digest(funding: &Funding, spend: &Transaction) -> [u8; 32] {
+    digest(spend, &funding.script(), funding.capacity, EcdsaSighashType::All)
 }
 
 /// Whether `tx` spends the `funding` output, which holds `capacity`, with a signature by `key`. A
@@ -298,17 +295,17 @@ pub fn has_signed(tx: &Transaction, funding: OutPoint, capacity: Amount, key: &P
 
 /// Completes `spend` of the funding output with both sides' signatures.
 pub fn with_signatures(
-    terms: &Terms,
+    funding: &Funding,
     mut spend: Transaction,
     local: Signature,
     remote: Signature,
 ) -> Transaction {
-    let local_first = terms.local.keys.funding < terms.remote.keys.funding;
+    let local_first = funding.local_key < funding.remote_key;
     let mut witness = Witness::from_slice(&[[]]);
     for signature in if local_first { [local, remote] } else { [remote, local] } {
         witness.push_ecdsa_signature(&bitcoin::ecdsa::Signature::sighash_all(signature));
     }
-    witness.push(terms.funding_script());
+    witness.push(funding.script());
     spend.input[0].witness = witness;
     spend
 }

@@ -47,6 +47,6 @@ impl<'a> RevokedCommitment<'a> {
         let owner = (Side::Remote, P2wsh::of(&self.to_local_script()));
         outputs.extend(balance_outputs(terms, keyring, owner, [theirs, ours], htlcs.len()));
         outputs.sort();
-        numbered_spend(terms, keyring, number, outputs).compute_txid()
+        numbered_spend(keyring, number, outputs).compute_txid()
     }
 }

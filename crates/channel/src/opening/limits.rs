@@ -7,7 +7,7 @@ use crate::channel::is_close_script;
 use crate::commitment::funder_cost;
 use crate::effects::require;
 use crate::limits::{MAX_HTLCS, MIN_CAPACITY_SAT};
-use crate::{ChannelKey, Env, Feerate, Msat, NodeId, Party, Side, Terms, Violation};
+use crate::{ChannelKey, Env, Feerate, Funding, Msat, NodeId, Party, Side, Terms, Violation};
 
 /// Outputs below this are left out of our commitments.
 pub(crate) const DUST_LIMIT_SAT: u64 = 546;
@@ -35,8 +35,9 @@ impl Opening {
             Msat::from(capacity).saturating_sub(push) >= funder_cost(feerate, 0).into(),
             "after the amount pushed, the funder cannot pay the commitment fee"
         );
+        let (local_key, keys) = env.keys.channel(key).public_keys();
         let ours = Party {
-            keys: env.keys.channel(key).basepoints(),
+            keys,
             dust_limit: Amount::from_sat(DUST_LIMIT_SAT),
             reserve: (capacity / 100).max(MIN_RESERVE),
             delay: limits.contest_delay_for(capacity),
@@ -48,9 +49,12 @@ impl Opening {
             max_in_flight: limits.in_flight_for(capacity),
             upfront_script: None,
         };
+        let id = env.keys.temporary_id(key);
+        let funding =
+            Funding { outpoint: OutPoint::null(), capacity, local_key, remote_key: local_key };
         let terms = Terms {
-            funding: OutPoint::null(),
-            capacity,
+            id,
+            first_capacity: capacity,
             funder,
             pushed: push,
             public,
@@ -60,14 +64,24 @@ impl Opening {
             remote: ours,
         };
         let awaiting = if funder == Side::Local { Step::Accept } else { Step::Answer };
-        let id = env.keys.temporary_id(key);
         let (temporary_id, peer_point) = (id, peer);
-        Ok(Opening { key, peer, temporary_id, id, feerate, terms, zero_conf, peer_point, awaiting })
+        Ok(Opening {
+            key,
+            peer,
+            temporary_id,
+            id,
+            feerate,
+            terms,
+            funding,
+            zero_conf,
+            peer_point,
+            awaiting,
+        })
     }
 
     /// Whether the operator's policy lets the peer open this channel.
     pub(super) fn check_policy(&self, env: &Env) -> Result<(), Violation> {
-        let (limits, sat) = (env.limits, self.terms.capacity.to_sat());
+        let (limits, sat) = (env.limits, self.funding.capacity.to_sat());
         let (least, most) = (limits.min_capacity_sat, limits.max_capacity_sat);
         require!(limits.admits(self.peer), "this node does not accept channels from you");
         require!(sat >= least, "a channel must hold at least {least} sat");
@@ -76,9 +90,9 @@ impl Opening {
     }
 
     pub(super) fn check_peer(&self, env: &Env) -> Result<(), Violation> {
-        let (terms, limits) = (&self.terms, env.limits);
+        let (terms, capacity, limits) = (&self.terms, self.funding.capacity, env.limits);
         let (ours, theirs) = (&terms.local, &terms.remote);
-        let highest = limits.dust_limit_for(terms.capacity);
+        let highest = limits.dust_limit_for(capacity);
         require!(
             (MIN_DUST_LIMIT..=highest).contains(&theirs.dust_limit),
             "the dust limit must be {} to {} sat",
@@ -90,7 +104,7 @@ impl Opening {
             ours.reserve.min(theirs.reserve) >= dust_limit,
             "each reserve must be at least both dust limits"
         );
-        require!(ours.reserve <= terms.capacity / 5, "the reserve is over a fifth of the capacity");
+        require!(ours.reserve <= capacity / 5, "the reserve is over a fifth of the capacity");
         require!(
             ours.delay <= limits.max_own_delay_blocks,
             "`to_self_delay` must be at most {} blocks",
@@ -100,7 +114,7 @@ impl Opening {
             (1..=MAX_HTLCS).contains(&theirs.max_accepted_htlcs),
             "`max_accepted_htlcs` must be 1 to {MAX_HTLCS}"
         );
-        require!(theirs.htlc_minimum < terms.capacity.into(), "`htlc_minimum_msat` is too high");
+        require!(theirs.htlc_minimum < capacity.into(), "`htlc_minimum_msat` is too high");
         // Our `channel_update` names both, and BOLT 7 forbids a maximum below the minimum.
         require!(
             theirs.htlc_minimum <= theirs.max_in_flight,

@@ -16,8 +16,8 @@ use crate::commitment::{Commitment, Contents, Keyring};
 use crate::effects::require;
 use crate::message::encode;
 use crate::{
-    Channel, ChannelId, ChannelKey, CommitmentNumber, Effects, Env, Feerate, Message, Msat, NodeId,
-    Point, Side, Terms, Violation, curve,
+    Channel, ChannelId, ChannelKey, CommitmentNumber, Effects, Env, Feerate, Funding, Message,
+    Msat, NodeId, Point, Side, Terms, Violation, curve,
 };
 
 const FIRST: CommitmentNumber = CommitmentNumber(0);
@@ -32,6 +32,7 @@ pub struct Opening {
     feerate: Feerate,
     /// Filled in as the messages arrive.
     terms: Terms,
+    funding: Funding,
     /// Whether the channel type has `option_zeroconf`.
     zero_conf: bool,
     peer_point: Point,
@@ -78,7 +79,7 @@ impl Opening {
 
     /// What [`Channel::on_trust`] will be.
     pub fn on_trust(&self) -> Amount {
-        if self.terms.is_zero_conf() { self.terms.capacity } else { Amount::ZERO }
+        if self.terms.is_zero_conf() { self.funding.capacity } else { Amount::ZERO }
     }
 
     /// The node's own name for the channel.
@@ -108,7 +109,7 @@ impl Opening {
             (Step::Accept, Message::AcceptChannel(accept)) => self.on_accept(env, &accept),
             (Step::FundingCreated, Message::FundingCreated(created)) => {
                 let vout = created.funding_output_index.into();
-                self.terms.funding = OutPoint::new(created.funding_txid, vout);
+                self.place(OutPoint::new(created.funding_txid, vout));
                 let channel = self.funded(env, &created.signature)?;
                 let (channel_id, signature) = (channel.id().into(), self.sign_first(env));
                 effects.messages.push(encode(&msgs::FundingSigned { channel_id, signature }));
@@ -140,20 +141,24 @@ impl Opening {
         let Ok(funding_output_index) = funding.vout.try_into() else {
             return Err(Violation::Fail("the funding output's index is over 65,535".into()));
         };
-        self.terms.funding = funding;
+        self.place(funding);
         effects.messages.push(encode(&msgs::FundingCreated {
             temporary_channel_id: self.id.into(),
             funding_txid: funding.txid,
             funding_output_index,
             signature: self.sign_first(env),
         }));
-        (self.id, self.awaiting) = (ChannelId::of_funding(funding), Step::FundingSigned);
+        (self.id, self.awaiting) = (self.terms.id, Step::FundingSigned);
         Ok(())
+    }
+
+    fn place(&mut self, funding: OutPoint) {
+        (self.funding.outpoint, self.terms.id) = (funding, ChannelId::of_funding(funding));
     }
 
     fn first_contents(&self, owner: Side) -> Contents {
         let (kept, pushed) =
-            (Msat::from(self.terms.capacity) - self.terms.pushed, self.terms.pushed);
+            (Msat::from(self.funding.capacity) - self.terms.pushed, self.terms.pushed);
         let (local, remote) =
             if self.terms.funder == Side::Local { (kept, pushed) } else { (pushed, kept) };
         Contents { owner, number: FIRST, feerate: self.feerate, local, remote, htlcs: Vec::new() }
@@ -161,19 +166,19 @@ impl Opening {
 
     fn sign_first(&self, env: &Env) -> Signature {
         let (secrets, contents) = (env.keys.channel(self.key), self.first_contents(Side::Remote));
-        let keyring = Keyring::new(&self.terms, &secrets);
+        let keyring = Keyring::new(&self.terms, &self.funding, &secrets);
         let commitment =
             Commitment::derive(&self.terms, &keyring, &contents, self.peer_point.key());
-        sign_commitment(&self.terms, &secrets, &commitment).0
+        sign_commitment(&self.terms, &keyring, &commitment).0
     }
 
     fn funded(&self, env: &Env, signature: &Signature) -> Result<Box<Channel>, Violation> {
         let (secrets, contents) = (env.keys.channel(self.key), self.first_contents(Side::Local));
         let point = curve::public_key(&secrets.commitment_secret(FIRST));
-        let keyring = Keyring::new(&self.terms, &secrets);
+        let keyring = Keyring::new(&self.terms, &self.funding, &secrets);
         let commitment = Commitment::derive(&self.terms, &keyring, &contents, point);
-        verify_commitment(&self.terms, &keyring, &commitment, signature, &[])?;
-        let (names, terms) = ((self.key, self.peer), self.terms.clone());
+        verify_commitment(&keyring, &commitment, signature, &[])?;
+        let (names, terms) = ((self.key, self.peer), (self.terms.clone(), self.funding));
         let signature = (*signature).into();
         Ok(Box::new(Channel::funded(env.keys, names, terms, &contents, self.peer_point, signature)))
     }

@@ -30,7 +30,6 @@ macro_rules! peer_party {
     ($fields:expr, $reserve:expr, $delay:expr) => {
         Party {
             keys: Basepoints {
-                funding: $fields.funding_pubkey.into(),
                 revocation: $fields.revocation_basepoint.into(),
                 payment: $fields.payment_basepoint.into(),
                 delayed_payment: $fields.delayed_payment_basepoint.into(),
@@ -58,7 +57,7 @@ macro_rules! our_fields {
             htlc_minimum_msat: ours.htlc_minimum.0,
             to_self_delay: $opening.terms.remote.delay,
             max_accepted_htlcs: ours.max_accepted_htlcs,
-            funding_pubkey: ours.keys.funding.key(),
+            funding_pubkey: $opening.funding.local_key.key(),
             revocation_basepoint: ours.keys.revocation.key(),
             payment_basepoint: ours.keys.payment.key(),
             delayed_payment_basepoint: ours.keys.delayed_payment.key(),
@@ -113,6 +112,7 @@ impl Opening {
         opening.check_policy(env)?;
         opening.temporary_id = fields.temporary_channel_id.into();
         opening.id = opening.temporary_id;
+        opening.funding.remote_key = fields.funding_pubkey.into();
         opening.peer_point = fields.first_per_commitment_point.into();
         let terms = &mut opening.terms;
         terms.alias_only = alias_only;
@@ -198,10 +198,11 @@ impl Opening {
         terms.local.reserve = Amount::from_sat(accept.channel_reserve_satoshis);
         terms.local.delay = fields.to_self_delay;
         terms.minimum_depth = terms.minimum_depth.max(fields.minimum_depth);
+        self.funding.remote_key = fields.funding_pubkey.into();
         self.peer_point = fields.first_per_commitment_point.into();
         self.check_peer(env)?;
         self.awaiting = Step::Wallet;
-        Ok(Progress::NeedsFunding(self.terms.funding_output()))
+        Ok(Progress::NeedsFunding(self.funding.output()))
     }
 }
 

@@ -265,8 +265,11 @@ impl Hub {
             let secret = channel.revocation_secret(number);
             assert_eq!(secret.is_some(), number < unrevoked);
             let Some(point) = secret.as_ref().map(curve::public_key) else { continue };
-            let keys =
-                CommitmentKeys::remote(&Keyring::new(channel.terms(), &secrets), point, true);
+            let keys = CommitmentKeys::remote(
+                &Keyring::new(channel.terms(), channel.funding(), &secrets),
+                point,
+                true,
+            );
             let mut rebuilt: Vec<_> = (records.iter())
                 .filter(|record| (record.first..=record.last).contains(&number))
                 .map(|record| {

@@ -72,7 +72,8 @@ fn the_history_gives_every_script_of_a_real_cheat() {
         let mut channels = proved.channels.iter().map(|it| &it.channel);
         let channel =
             channels.find(|it| it.funding().outpoint == cheat.input[0].previous_output).unwrap();
-        let (terms, keyring) = (channel.terms(), channel.terms().imported_keyring(&keys).unwrap());
+        let (terms, funding) = (channel.terms(), channel.funding());
+        let keyring = terms.imported_keyring(funding, &keys).unwrap();
         let number = terms.commitment_number(&cheat).unwrap();
         let built = RevokedCommitment::new(
             terms,
@@ -101,13 +102,13 @@ fn the_history_bounds_what_a_real_cheat_gives_to_miners() {
     let (proved, past) = Move::of_hub().prove().unwrap();
     for cheat in CHAIN["revoked"].as_array().unwrap() {
         let cheat: Transaction = deserialize_hex(cheat["transaction"].as_str().unwrap()).unwrap();
-        let mut all_terms = proved.channels.iter().map(|it| it.channel.terms());
-        let terms = all_terms.find(|it| it.funding == cheat.input[0].previous_output).unwrap();
+        let mut fundings = proved.channels.iter().map(|it| it.channel.funding());
+        let funding = fundings.find(|it| it.outpoint == cheat.input[0].previous_output).unwrap();
         let paid = cheat.output.iter().map(|it| it.value).filter(|it| *it != ANCHOR);
-        let burnt = terms.capacity - paid.sum();
+        let burnt = funding.capacity - paid.sum();
         let bounds = past.iter().filter_map(|it| match it {
-            Past::Revoked(it) if it.funding == terms.funding => {
-                Some(terms.capacity - it.least_payout?.floor())
+            Past::Revoked(it) if it.funding == funding.outpoint => {
+                Some(funding.capacity - it.least_payout?.floor())
             }
             _ => None,
         });

@@ -169,7 +169,8 @@ async fn held_up(active: &Active) -> Vec<HeldUp> {
 /// The channels that are not closed: how many surely count, and those that await our funding.
 fn count_channels(shard: &mut Shard) -> (usize, Vec<(ChannelKey, Txid)>) {
     let open = || shard.state().links().map(|link| &link.channel).filter(|it| !it.is_closed());
-    let awaited = open().filter_map(|it| Some((it.key(), awaited_funding(it.terms(), it.scid())?)));
+    let awaited = open()
+        .filter_map(|it| Some((it.key(), awaited_funding(it.terms(), it.funding(), it.scid())?)));
     let awaited = Vec::from_iter(awaited);
     (open().count() - awaited.len(), awaited)
 }

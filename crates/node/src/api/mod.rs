@@ -87,7 +87,7 @@ impl Ties {
         let chain = &self.active().chain;
         let agreed = self.on_owner(key, move |shard| {
             let channel = &shard.state().link(key)?.channel;
-            Some((snapshot::agreed_close(channel)?, channel.terms().funding))
+            Some((snapshot::agreed_close(channel)?, channel.funding().outpoint))
         })?;
         let is_held = |txid, funding| {
             let holds = move |it: &picket_chain::Rpc| {

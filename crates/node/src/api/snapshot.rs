@@ -54,7 +54,7 @@ pub async fn take(Active { workers, chain, .. }: &Active) -> Snapshot {
     }
     chain.with_state(|chain| {
         for channel in &mut snapshot.channels {
-            channel.is_given_up = awaited_funding(&channel.terms, channel.scid)
+            channel.is_given_up = awaited_funding(&channel.terms, &channel.funding, channel.scid)
                 .is_some_and(|txid| chain.lacks_funding(channel.key, txid));
         }
     });
@@ -143,6 +143,7 @@ fn channel(shard: &Shard, link: &Link) -> Channel {
         key: channel.key(),
         peer: channel.peer(),
         terms: channel.terms().clone(),
+        funding: *channel.funding(),
         scid: channel.scid(),
         alias: channel.alias(),
         peer_alias: channel.peer_alias(),
@@ -177,7 +178,7 @@ pub fn stage(shard: &Shard, link: &Link) -> Stage {
 
 /// Ours and the peer's.
 pub fn policies(shard: &Shard, link: &Link) -> (Policy, Option<Policy>) {
-    let (min_htlc, max_htlc) = link.bounds().range(link.channel.terms());
+    let (min_htlc, max_htlc) = link.bounds().range(link.channel.terms(), link.channel.funding());
     let ours = Policy {
         fees: link.policy().unwrap_or(shard.settings().policy),
         min_htlc,

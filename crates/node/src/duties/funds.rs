@@ -5,7 +5,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use bitcoin::Txid;
-use picket_channel::{ChannelKey, Msat, ShortChannelId, Side, Terms};
+use picket_channel::{ChannelKey, Funding, Msat, ShortChannelId, Side, Terms};
 use picket_router::{Funds, Shard};
 
 use crate::active::Active;
@@ -38,12 +38,18 @@ async fn count(active: &Active) -> Funds {
 /// The open channels that await a funding of ours, with what each is worth.
 fn awaited(shard: &Shard) -> Vec<(ChannelKey, Txid, Msat)> {
     let open = shard.state().links().map(|link| &link.channel).filter(|it| !it.is_closed());
-    open.filter_map(|it| Some((it.key(), awaited_funding(it.terms(), it.scid())?, it.worth())))
-        .collect()
+    open.filter_map(|it| {
+        Some((it.key(), awaited_funding(it.terms(), it.funding(), it.scid())?, it.worth()))
+    })
+    .collect()
 }
 
 /// The channel's funding, if that is the wallet's to make and has not confirmed. While the chain
 /// service lacks it, the channel is in no list and no count.
-pub fn awaited_funding(terms: &Terms, scid: Option<ShortChannelId>) -> Option<Txid> {
-    (terms.funder == Side::Local && scid.is_none()).then_some(terms.funding.txid)
+pub fn awaited_funding(
+    terms: &Terms,
+    funding: &Funding,
+    scid: Option<ShortChannelId>,
+) -> Option<Txid> {
+    (terms.funder == Side::Local && scid.is_none()).then_some(funding.outpoint.txid)
 }

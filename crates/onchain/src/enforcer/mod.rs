@@ -107,26 +107,28 @@ impl Enforcer {
     pub fn later_commitment(&self, tx: &Transaction) -> Option<CommitmentNumber> {
         let (channel, terms) = (&self.channel, self.channel.terms());
         let number = terms.commitment_number(tx).filter(|it| *it > channel.local_number())?;
-        Input::delayed(terms, &self.keys.channel(channel.key()), tx, tx).first().map(|_| number)
+        Input::delayed((terms, channel.funding_of(tx)), &self.keys.channel(channel.key()), tx, tx)
+            .first()
+            .map(|_| number)
     }
 
     /// Whether `tx` has our signature for the funding output. A source can call anything its spend.
     pub fn has_signed(&self, tx: &Transaction) -> bool {
-        let terms = self.channel.terms();
-        has_signed(tx, terms.funding, terms.capacity, &terms.local.keys.funding.key())
+        let funding = self.channel.funding_of(tx);
+        has_signed(tx, funding.outpoint, funding.capacity, &funding.local_key.key())
     }
 
     /// The child that can pay for the unconfirmed commitment `tx`, be it ours, the peer's or revoked.
     /// Any of them lets the HTLCs be decided, at the going `rate`.
     pub fn raise(&self, tx: &Transaction, rate: FeeRate) -> Option<Claim> {
-        let (channel, terms) = (&self.channel, self.channel.terms());
-        let (number, txid) = (terms.commitment_number(tx)?, tx.compute_txid());
+        let (channel, funding) = (&self.channel, self.channel.funding_of(tx));
+        let (number, txid) = (channel.terms().commitment_number(tx)?, tx.compute_txid());
         let is_ours = self.commitment.as_ref().is_some_and(|ours| ours.commitment.txid == txid);
         if !is_ours && !self.has_signed(tx) {
             return None;
         }
         let may_be_revoked = !is_ours && channel.revocation_secret(number).is_some();
-        let script = anchor_script(&terms.local.keys.funding);
+        let script = anchor_script(&funding.local_key);
         let input = match position(tx, &script) {
             Some(vout) => Input {
                 outpoint: OutPoint::new(txid, vout),
@@ -145,10 +147,10 @@ impl Enforcer {
             }
             None => return None,
         };
-        let parent = Parent::closing(tx.clone(), terms.capacity)?;
+        let parent = Parent::closing(tx.clone(), funding.capacity)?;
         // A delay can lose the HTLCs, but only locks up the balance. A cheat forfeits everything, so
         // it cannot make its commitment too heavy to be worth raising.
-        let forfeit = if may_be_revoked { terms.capacity - parent.fee } else { Amount::ZERO };
+        let forfeit = if may_be_revoked { funding.capacity - parent.fee } else { Amount::ZERO };
         let locked = channel.balances().local.floor().max(deadlines::undecided(channel, rate));
         Some(self.for_htlcs(Claim::child_of(parent, input, locked), forfeit, rate))
     }
@@ -157,7 +159,7 @@ impl Enforcer {
     /// the close left in a commitment of the peer's gives it the deadline that ours would have.
     pub fn raise_agreed(&self, tx: &Transaction, share: Input, rate: FeeRate) -> Option<Claim> {
         let (parent, locked) =
-            (Parent::closing(tx.clone(), self.channel.terms().capacity)?, share.value);
+            (Parent::closing(tx.clone(), self.channel.funding_of(tx).capacity)?, share.value);
         Some(self.for_htlcs(Claim::child_of(parent, share, locked), Amount::ZERO, rate))
     }
 

@@ -105,7 +105,8 @@ fn cooperative(
     is_own: impl Fn(&TxOut) -> bool,
 ) {
     let (terms, worth, outputs) = (channel.terms(), channel.worth(), &trail.tx.output);
-    let (ours, theirs) = (worth.floor(), (Msat::from(terms.capacity) - worth).floor());
+    let (ours, theirs) =
+        (worth.floor(), (Msat::from(channel.funding_of(&trail.tx).capacity) - worth).floor());
     settlement.add(Kind::Remainder, msat(ours) - msat(worth));
     let is_promised = |it: &TxOut| channel.delivery_script() == Some(&it.script_pubkey);
     let promised = outputs.iter().filter(|it| is_promised(it) && !is_own(it));

@@ -115,10 +115,10 @@ pub struct Shape {
 }
 
 impl Shape {
-    /// Of a channel with these terms.
-    pub fn of(terms: &Terms, limits: &Limits) -> Self {
-        let most_dust = limits.dust_htlcs_for(terms);
-        Self { capacity: terms.capacity, dust_limit: terms.dust_limit(), most_dust }
+    /// Of a channel with these terms and this capacity.
+    pub fn of(terms: &Terms, capacity: Amount, limits: &Limits) -> Self {
+        let most_dust = limits.dust_htlcs_for(terms, capacity);
+        Self { capacity, dust_limit: terms.dust_limit(), most_dust }
     }
 }
 

@@ -89,7 +89,9 @@ fn the_commitment_of_a_peer_that_copied_our_payment_key_is_not_taken_for_ours() 
     terms.remote.keys.payment = terms.local.keys.payment;
     close.output.extend([b"HTLC", b"peer"].map(|it| paying(70_000, Script::from_bytes(it))));
     let trail = picket_onchain::Trail::new(close, NOW);
-    let case = Case::new((&terms, keys().channel(KEY)), trail, Vec::new(), &keys()).unwrap();
+    let funding = &list.channels[&KEY].funding;
+    let case =
+        Case::new((&terms, funding, keys().channel(KEY)), trail, Vec::new(), &keys()).unwrap();
     assert_eq!(case.left(&[], &[].into())[0].why, Why::InNoCopyWithBalance);
 }
 

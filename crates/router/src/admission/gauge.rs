@@ -130,7 +130,9 @@ impl Admission {
     pub(super) fn gauge(&self, context: &Context, direction: Direction) -> Gauge {
         let (key, channel) = (context.key, context.channel());
         let limits = &context.settings.limits;
-        let shape = channel.map(|channel| Shape::of(channel.terms(), limits)).unwrap_or_default();
+        let shape = channel
+            .map(|channel| Shape::of(channel.terms(), channel.funding().capacity, limits))
+            .unwrap_or_default();
         let mut exposure = Exposure::new(shape, limits, context.chain);
         let (line, claimed) = (self.inward.get(&key), self.claimed(key));
         let is_left_out = |id| {
@@ -197,7 +199,7 @@ impl Directory {
             for direction in DIRECTIONS {
                 let htlcs = at_stake(channel, direction, waits).into_iter().map(Msat::floor);
                 let htlcs = Vec::from_iter(htlcs.filter(|amount| *amount >= channel.dust_limit()));
-                burdens.lane(direction).set(key, channel.terms().capacity, &htlcs);
+                burdens.lane(direction).set(key, channel.funding().capacity, &htlcs);
             }
         }
     }

@@ -29,7 +29,7 @@ impl Move {
     }
 
     fn burn(&self, channel: &Channel) -> Msat {
-        let capacity = Msat::from(channel.terms().capacity);
+        let capacity = Msat::from(channel.funding().capacity);
         capacity.saturating_sub(*self.least_payouts.get(&channel.key()).unwrap_or(&capacity))
     }
 }
@@ -59,7 +59,7 @@ impl Arrival {
                 rate_ppm: update.rate_ppm,
                 expiry_delta: update.expiry_delta.max(least_expiry_delta),
             });
-            let (least, most) = link.bounds.range(self.channel.terms());
+            let (least, most) = link.bounds.range(self.channel.terms(), self.channel.funding());
             link.bounds = Bounds {
                 min: Some(update.htlc_minimum).filter(|it| *it > least),
                 max: Some(update.htlc_maximum).filter(|it| *it < most),

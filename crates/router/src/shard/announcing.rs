@@ -214,7 +214,7 @@ impl Shard {
         });
         // A chain source that lags after a takeover does not make an announced channel private.
         let was_public = link.update.is_some_and(|last| last.public);
-        let (htlc_minimum, htlc_maximum) = link.bounds.range(terms);
+        let (htlc_minimum, htlc_maximum) = link.bounds.range(terms, link.channel.funding());
         Some(Update {
             scid: scid.filter(|_| channel.is_ready() && !channel.is_closed())?,
             timestamp: unix_s,

@@ -136,7 +136,7 @@ impl Shard {
         self.deadlines.blocked = busy.filter(|key| is_blocked(&self.state.links[key])).collect();
         for key in self.deadlines.blocked.difference(&before) {
             tracing::error!(
-                channel = %self.state.links[key].channel.terms().funding,
+                channel = %self.state.links[key].channel.funding().outpoint,
                 "an HTLC is near or past its deadline, but this channel's state may be old and its peer \
                  has not confirmed it; reach the peer, or vouch for the state if it is the latest"
             );

@@ -31,7 +31,7 @@ impl Shard {
     /// Leaves it to the peer to close a channel whose state it has proved old, as LND left it.
     pub(super) fn give_up_refuted(&mut self, key: ChannelKey) {
         tracing::error!(
-            channel = %self.state.links[&key].channel.terms().funding,
+            channel = %self.state.links[&key].channel.funding().outpoint,
             "LND had lost updates of this channel before it moved in, so its peer is asked to close it"
         );
         // Unlike a stop, this is never undone, and nothing broadcasts our commitment after it.

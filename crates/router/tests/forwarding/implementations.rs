@@ -271,9 +271,10 @@ fn after_paying_a_funder_under_its_reserve() -> Fixture {
     node.open_by_peer(RECEIVER, Proposal { push, ..halved() });
     node.confirm(RECEIVER, scid(RECEIVER));
     // Only 0.5.0 and earlier accepted such a channel, so the reserve is raised in the log.
-    let funder = node.channel(RECEIVER).terms().remote.clone();
-    let [old, new] = [funder.clone(), Party { reserve: Amount::from_sat(16_000), ..funder }]
-        .map(|party| postcard::to_stdvec(&party).unwrap());
+    let (terms, funding) = (node.channel(RECEIVER).terms(), node.channel(RECEIVER).funding());
+    let remote = Party { reserve: Amount::from_sat(16_000), ..terms.remote.clone() };
+    let [old, new] = [terms, &Terms { remote, ..terms.clone() }]
+        .map(|it| postcard::to_stdvec(&picket_channel::stored::Terms::join(it, funding)).unwrap());
     for record in &mut node.log {
         if let Some(at) = record.windows(old.len()).position(|bytes| bytes == old) {
             record[at..][..old.len()].copy_from_slice(&new);
@@ -395,7 +396,10 @@ fn a_small_channel_that_we_fund_has_only_slots_whose_fee_is_kept_back() {
         let (terms, rate) = (terms_as_funder(capacity_sat), Feerate(2_500));
         let crossed =
             commitment::funder_cost(rate, 1 + usize::from(terms.local.max_accepted_htlcs));
-        assert!(terms.fee_buffer(rate, 1, 0) >= crossed, "{capacity_sat} sat");
+        assert!(
+            terms.fee_buffer(terms.first_capacity, rate, 1, 0) >= crossed,
+            "{capacity_sat} sat"
+        );
     }
 }
 
@@ -403,9 +407,10 @@ fn a_small_channel_that_we_fund_has_only_slots_whose_fee_is_kept_back() {
 #[test]
 fn a_channel_that_we_fund_forwards_no_more_dust_than_ldk_takes_beside_a_new_rate() {
     let terms = terms_as_funder(16_000_000);
-    assert_eq!(Limits::default().dust_htlcs_for(&terms), Msat(25_000_000));
+    let capacity = terms.first_capacity;
+    assert_eq!(Limits::default().dust_htlcs_for(&terms, capacity), Msat(25_000_000));
     let theirs = Terms { funder: Side::Remote, ..terms };
-    assert_eq!(Limits::default().dust_htlcs_for(&theirs), Msat(40_000_000));
+    assert_eq!(Limits::default().dust_htlcs_for(&theirs, capacity), Msat(40_000_000));
 }
 
 #[test]

@@ -4,9 +4,9 @@ use bitcoin::absolute::LockTime;
 use bitcoin::transaction::Version;
 use bitcoin::{Amount, OutPoint, Sequence, Transaction, TxIn, TxOut};
 use picket_channel::commitment::{funding_digest, to_remote_script, with_signatures};
-use picket_channel::{ChannelKey, Height, Keys, Terms, curve};
+use picket_channel::{ChannelKey, Height, Keys, curve};
 use picket_config::Config;
-use picket_recovery::{ChannelList, FILE_NAME};
+use picket_recovery::{ChannelList, FILE_NAME, Listed};
 use picket_testbed::Host;
 
 use crate::stage::{Stage, output, with_peers};
@@ -15,8 +15,8 @@ const KEY: ChannelKey = ChannelKey(5);
 const BALANCE: u64 = 3_000_000;
 
 /// The peer's commitment.
-fn close(terms: &Terms, both: [&Keys; 2]) -> Transaction {
-    let (previous_output, sequence) = (terms.funding, Sequence(0x8000_0000));
+fn close(Listed { terms, funding, .. }: &Listed, both: [&Keys; 2]) -> Transaction {
+    let (previous_output, sequence) = (funding.outpoint, Sequence(0x8000_0000));
     let script_pubkey = to_remote_script(&terms.local.keys.payment).to_p2wsh();
     let tx = Transaction {
         version: Version::TWO,
@@ -25,8 +25,8 @@ fn close(terms: &Terms, both: [&Keys; 2]) -> Transaction {
         output: vec![TxOut { value: Amount::from_sat(BALANCE), script_pubkey }],
     };
     let [ours, theirs] =
-        both.map(|keys| curve::sign(funding_digest(terms, &tx), &keys.channel(KEY).funding));
-    with_signatures(terms, tx, ours, theirs)
+        both.map(|keys| curve::sign(funding_digest(funding, &tx), &keys.channel(KEY).funding));
+    with_signatures(funding, tx, ours, theirs)
 }
 
 fn wait_until_status(stage: &Stage, text: &str, is_wanted: bool) {
@@ -47,12 +47,12 @@ fn a_channel_that_only_the_list_has_raises_an_alert_and_its_close_is_swept() {
             list.channels.values().next().cloned()
         });
         let (ours, theirs) = (configs[0].keys().unwrap(), Keys::from_seed(&[9; 32]));
-        listed.terms.local.keys = ours.channel(KEY).basepoints();
-        listed.terms.remote.keys = theirs.channel(KEY).basepoints();
-        let funding = stage.chain.fund(vec![listed.terms.funding_output()]).unwrap();
-        listed.terms.funding = OutPoint::new(funding.compute_txid(), 0);
+        (listed.funding.local_key, listed.terms.local.keys) = ours.channel(KEY).public_keys();
+        (listed.funding.remote_key, listed.terms.remote.keys) = theirs.channel(KEY).public_keys();
+        let funding = stage.chain.fund(vec![listed.funding.output()]).unwrap();
+        listed.funding.outpoint = OutPoint::new(funding.compute_txid(), 0);
         listed.since = Height(stage.height());
-        let close = close(&listed.terms, [&ours, &theirs]);
+        let close = close(&listed, [&ours, &theirs]);
         stage.mine(10);
         list.channels.insert(KEY, listed);
         stage.eventually("the alert", || {

@@ -39,6 +39,7 @@ fn safe_of_hub() -> (Safe, ChannelList) {
             peer: it.peer(),
             since: it.scid().unwrap().block(),
             terms: it.terms().clone(),
+            funding: *it.funding(),
         };
         list.channels.insert(it.key(), listed.into());
     }

@@ -326,7 +326,7 @@ fn prepare(folder: &Path, host: Host, recorded: &Recorded) {
     assert_eq!(node_id.to_string(), recorded.node_id);
     let mut list = ChannelList::default();
     list.merge_file(&config.node_dir().join("channels.json"), &config.cluster.id).unwrap();
-    let listed: Vec<_> = list.channels.values().map(|channel| channel.terms.funding).collect();
+    let listed: Vec<_> = list.channels.values().map(|channel| channel.funding.outpoint).collect();
     assert!(recorded.open.iter().all(|funding| listed.contains(funding)), "{listed:?}");
 
     // Hosts that share one network stack have nowhere to move an address to.

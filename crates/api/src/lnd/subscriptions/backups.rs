@@ -45,7 +45,7 @@ impl Watcher for Fundings {
 async fn unclosed(lnd: &Lnd) -> Result<HashSet<OutPoint>, Status> {
     let view = lnd.view().await?;
     let channels = view.snapshot.channels.iter().filter(|it| it.stage != Stage::Closed);
-    Ok(channels.map(|channel| channel.terms.funding).collect())
+    Ok(channels.map(|channel| channel.funding.outpoint).collect())
 }
 
 /// This host's file, once it has every channel that had committed before the call.

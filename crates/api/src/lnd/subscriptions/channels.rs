@@ -82,8 +82,8 @@ impl Channels {
         if was == Some(now) {
             return;
         }
-        self.0.insert(channel.key, (now, channel.terms.funding));
-        let point = channel_point(channel.terms.funding);
+        self.0.insert(channel.key, (now, channel.funding.outpoint));
+        let point = channel_point(channel.funding.outpoint);
         if was.is_none() {
             let (txid, output_index) = (point.funding_txid_bytes.clone(), point.output_index);
             events.push(Event::PendingOpenChannel(PendingUpdate { txid, output_index }));
