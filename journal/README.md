@@ -61,10 +61,12 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 |---|---|
 | [channel-engine](channel-engine.md) | Our own channel state machine, on LDK's parts |
 | [ldk-hub](ldk-hub.md) † | The design that we turned down, built for comparison |
+| [fundings](fundings.md) | A channel's fixed terms and its list of fundings, and what splicing must add |
 | [forwarding](forwarding.md) | Exactly once across shards; checkpoints inside the log |
 | [channel-limits](channel-limits.md) | What a channel may lose to fees and dust, the state's size, and replayed onions |
 | [on-chain](on-chain.md) | Claims, penalties and fee bidding. The next entry replaces its fixed reserve |
 | [claims-under-attack](claims-under-attack.md) | Rival commitments, which claim gets a coin, and the fee reserve |
+| [standing-batches](standing-batches.md) | When a claim that is out takes in further outputs, and a property test of fees |
 | [attack-audit](attack-audit.md) | An independent review, by a model, against the known attacks |
 | [attack-audit-0.5.0](attack-audit-0.5.0.md) | A second review by a model: a reflected opening, loops, and padded commitments |
 | [unclaimable-htlcs](unclaimable-htlcs.md) | Budgets for small HTLCs and a short wallet, and a full store or disk |
