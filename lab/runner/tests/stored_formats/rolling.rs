@@ -277,8 +277,10 @@ fn the_raise_replaces_each_connection_once_if_it_adds_a_feature_even_with_a_succ
             peers.sort();
             peers
         };
-        scenario.eventually("the raise", || ask(&folder, "upgrade finish").ok());
-        scenario.take_over();
+        scenario.while_at_rest(5, || {
+            scenario.eventually("the raise", || ask(&folder, "upgrade finish").ok());
+            scenario.take_over();
+        });
         let adds_a_feature = features(LAST_LEVEL) != features(Level::NEWEST);
         let replaced = Vec::from_iter((0..5).filter(|_| adds_a_feature));
         let are_back = || reconnected().len() >= replaced.len();
