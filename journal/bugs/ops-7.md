@@ -34,7 +34,7 @@ That costs one entry for each election, 12 kB of the store, and up to 20 bytes a
 **Disks that 0.5.0 wrote last** have no reign, and at first took any snapshot. Setting each aside would have raised an alert in ordinary upgrades. But the node's log
 names its own history: a holder is a random number, and the takeover records say where each epoch ended. So a member also judges a snapshot as an instance judges a
 store by its mark (`crates/store/src/descent.rs`). If the snapshot's log lacks its head or its halt, it stops. If neither the log nor the reigns can tell, the disk is set aside, and so kept.
-`a_snapshot_replaces_a_disk_of_0_5_0_only_if_it_has_all_of_its_log` runs the real 0.5.0, and ends with "it is overwritten" without this. `no_reign_is_kept` fails the simulated case.
+`a_snapshot_replaces_a_disk_of_0_5_0_only_if_it_has_all_of_its_log` opens disks that the real 0.5.0 wrote, and ends with "it is overwritten" without this. `no_reign_is_kept` fails the simulated case.
 
 **Two leads, by reading.**
 - *A member that is loading appended another history's entries.* True (`signatures_unread`). It then ended in that history's reign, so a later snapshot passed for its descendant. Each write

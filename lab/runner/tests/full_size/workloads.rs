@@ -1,6 +1,7 @@
 //! The shipped workloads, with their loads and faults unchanged.
 
-use picket_lab::{Measure, Node, Verdict, Workload};
+use picket_lab::Measure::*;
+use picket_lab::{Node, Verdict, Workload};
 use picket_testbed::isolated;
 
 fn passes(name: &str) {
@@ -43,11 +44,12 @@ fn zones() {
     const ENDED_SHARE: f64 = 0.04;
     isolated(|| {
         let workload: Workload = crate::shipped("zones").parse().unwrap();
-        // Packets are delayed only while some outage is expected.
+        let times = [OutageP99S, PaymentsP50S, PaymentsP99S, PaymentsOver10S];
+        let workload = times.into_iter().fold(workload, |it, time| it.expecting(time, None));
+        // Packets are delayed only while some wait is expected.
         let workload = workload
-            .expecting(Measure::OutageP50S, Some(10.0))
-            .expecting(Measure::OutageP99S, None)
-            .expecting(Measure::ConnectionsEndedShare, Some(ENDED_SHARE));
+            .expecting(OutageP50S, Some(10.0))
+            .expecting(ConnectionsEndedShare, Some(ENDED_SHARE));
         crate::assert_holds(&crate::run(workload, Node::default(), |_, _| {}));
     });
 }
