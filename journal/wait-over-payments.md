@@ -35,6 +35,23 @@ would flatter the fault. Other files keep the medians, and take no longer than b
 
 A payment that was abandoned counts as endless, like one that the node failed. Time without a majority is not taken off.
 
+## The noise
+
+One run of each file on 0.8.0, on 16 cores that did nothing else. Its faults were replaced by six of `lose_packets` with a share
+of 0. Each caught 800 to 1,000 payments.
+
+| Traffic | p50 | p99 | The sample of channels, p50 / p99 |
+|---|---|---|---|
+| `exchanges.toml` | 0.00 | 0.17, 0.17, 0.17, 0.21, 0.23, 0.34 | 0.02 to 0.07 / 0.24 to 0.86 |
+| `lossy.toml`, without its loss | 0.00 to 0.01 | **0.38, 0.44, 0.46, 0.47, 0.49, 0.49** | 0.00 to 0.06 / 0.23 to 0.59 |
+
+**The second misses the aim at p99.** Its figures are about one round trip of the far peers, 450 ms, who have an end of a tenth of its
+payments. The likely cause, which was not traced: the two runs draw different jitter, so an update that just catches a round in one just
+misses it in the other. The median of several control runs would remove only the control's half of that, and each costs a whole run.
+Jitter that follows from the seed and the time alone might remove more, and was not tried.
+
+On a machine with three times as much work as cores, the same run read 7 s at p50, and the lab called it invalid.
+
 ## Warming up
 
 For 90 s after a start, the node treats a queue as the backlog of an outage, and lets forwards wait that it would
