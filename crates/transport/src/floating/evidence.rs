@@ -20,6 +20,8 @@ pub(super) struct Report {
     pub selected: Option<u32>,
     /// Whether the peer sent it after it had heard from this instance.
     pub is_fresh: bool,
+    /// Whether all that a predecessor sent had reached the peer by then, or was lost.
+    pub is_final: bool,
 }
 
 pub(super) struct Evidence {
@@ -38,14 +40,15 @@ impl Evidence {
 
     /// Returns the verdict, if this settles it.
     pub fn handle_report(&mut self, report: Report) -> Option<Verdict> {
-        let Report { acknowledged, selected, is_fresh } = report;
+        let Report { acknowledged, selected, is_fresh, is_final } = report;
         if is_after(acknowledged, self.end) || selected.is_some_and(|end| is_after(end, self.end)) {
             return Some(Verdict::Broken);
         }
         let lacking = self.end.wrapping_sub(acknowledged) as usize;
         let Some(had) = self.output.len().checked_sub(lacking) else {
-            // Output that was not logged may still be on its way to the peer.
-            return is_fresh.then_some(Verdict::Broken);
+            // Output that was not logged may still be on its way. If it was lost, all that we send
+            // lies beyond a hole, so the peer never echoes it.
+            return (is_fresh || is_final).then_some(Verdict::Broken);
         };
         self.acknowledged = self.acknowledged.max(had);
         (lacking == 0 && is_fresh).then_some(Verdict::Whole)
@@ -70,7 +73,12 @@ mod tests {
     use super::*;
 
     fn verdict(acknowledged: u32, selected: Option<u32>, is_fresh: bool) -> Option<Verdict> {
-        Evidence::new(vec![0; 10], 4).handle_report(Report { acknowledged, selected, is_fresh })
+        Evidence::new(vec![0; 10], 4).handle_report(Report {
+            acknowledged,
+            selected,
+            is_fresh,
+            is_final: false,
+        })
     }
 
     #[test]
@@ -90,12 +98,26 @@ mod tests {
     }
 
     #[test]
+    fn time_alone_shows_that_unlogged_output_was_lost_and_never_that_the_log_is_the_latest() {
+        let late = |acknowledged| {
+            let report = Report { acknowledged, selected: None, is_fresh: false, is_final: true };
+            Evidence::new(vec![0; 10], 20).handle_report(report)
+        };
+        assert_eq!([9, 10, 20].map(late), [Some(Verdict::Broken), None, None]);
+    }
+
+    #[test]
     fn output_goes_a_window_at_a_time_and_again_from_the_last_ack() {
         let mut evidence = Evidence::new(vec![0; 100_000], 100_000);
         let mut poll = |ack: Option<u32>| {
             match ack {
                 Some(acknowledged) => {
-                    evidence.handle_report(Report { acknowledged, selected: None, is_fresh: true });
+                    evidence.handle_report(Report {
+                        acknowledged,
+                        selected: None,
+                        is_fresh: true,
+                        is_final: true,
+                    });
                 }
                 None => evidence.begin_round(),
             }

@@ -155,17 +155,22 @@ impl Trial {
             self.gap_since.get_or_insert(now);
         }
         if !self.may_send && !segment.is_copy {
-            let fresh_from = |(first, _)| first + self.subject.tcp.round_trip() + STRAGGLERS;
             match beyond {
                 0 => {
                     self.may_send = true;
                     self.tell(Verdict::MaySend);
                 }
-                ..0 if self.probed.is_none_or(|probed| now < fresh_from(probed)) => {}
+                ..0 if !self.has_no_stragglers(now) => {}
                 _ => return Some(Verdict::Broken),
             }
         }
         (self.may_send && self.is_input_whole).then_some(Verdict::Whole)
+    }
+
+    /// Whether a segment that comes `now` was sent after the predecessor's last had reached the peer.
+    fn has_no_stragglers(&self, now: Instant) -> bool {
+        self.probed
+            .is_some_and(|(first, _)| now >= first + self.subject.tcp.round_trip() + STRAGGLERS)
     }
 
     fn hear_stream(&mut self, segment: Segment, now: Instant) -> Option<Verdict> {
@@ -175,7 +180,8 @@ impl Trial {
             false => self.probed.is_some_and(|(first, _)| now >= first + tcp.round_trip() / 2),
         };
         let Segment { acknowledged, selected, is_copy, .. } = segment;
-        let report = Report { acknowledged, selected, is_fresh: is_answer && !is_copy };
+        let (is_fresh, is_final) = (is_answer && !is_copy, self.has_no_stragglers(now) && !is_copy);
+        let report = Report { acknowledged, selected, is_fresh, is_final };
         let verdict = self.evidence.as_mut()?.handle_report(report);
         if verdict == Some(Verdict::Whole) {
             self.tell(Verdict::MaySend);

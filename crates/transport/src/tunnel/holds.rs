@@ -69,8 +69,12 @@ impl Held {
     }
 
     /// The node's own packets and the kernel's have two clocks, and a peer drops a segment whose
-    /// timestamp has gone back.
+    /// timestamp has gone back. The node's also have the ACK that it inherited, and a peer need not
+    /// heed the rest of a header whose ACK has gone back.
     fn keep_order(&mut self, segment: &mut Segment) {
+        if is_after(self.acknowledged, segment.acknowledged()) {
+            segment.set_acknowledged(self.acknowledged, 0);
+        }
         let Some((stamp, echo)) = segment.timestamps() else { return };
         match self.timestamp {
             Some(last) if is_after(last, stamp) => segment.set_timestamps(last, echo),
@@ -300,6 +304,13 @@ mod tests {
         it.pass(packet(9, (0, &[0; 100]), &[]));
         it.log(1, 9);
         assert_eq!(it.commit(1), [(9, 200, 500, vec![])]);
+    }
+
+    #[test]
+    fn an_ack_never_goes_back() {
+        let mut it = Connection::new();
+        it.log(0, 200);
+        assert_eq!([200, 0].map(|ack| it.ack(ack)), [Some(200); 2]);
     }
 
     #[test]

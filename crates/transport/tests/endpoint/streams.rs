@@ -336,6 +336,21 @@ fn an_old_log_sends_nothing_new_even_through_a_second_takeover() {
 }
 
 #[test]
+fn a_peer_that_lacks_gossip_which_was_not_logged_is_reset() {
+    isolated(|| {
+        let (mut cluster, peer, conn) = Cluster::start(true);
+        cut("input", FROM_NODE);
+        cluster.node.send(&peer, conn, 0, &[1; 3_000]);
+        let committed = cluster.commit(&peer);
+        cluster.lose_host();
+        mend();
+        cluster.succeed(committed, &peer);
+        expect_reset(&peer);
+        cluster.expect_counted(0, 1);
+    });
+}
+
+#[test]
 fn a_session_is_withdrawn_while_its_worker_says_so_and_its_input_is_still_acknowledged() {
     isolated(|| {
         let (mut cluster, mut peer, conn) = Cluster::start(true);
