@@ -255,7 +255,7 @@ impl Worker {
             .filter(|_| is_logged)
             .and_then(|it| it.advance(&mut self.shard, io));
         let output = self.shard.log_turn(streams, |record, _, _| self.logged = io.append(record));
-        if !output.disconnects.is_empty() {
+        if self.streams.is_some() && !output.disconnects.is_empty() {
             return Err("the node hung up on an honest peer".into());
         }
         // A standby answers the first errand of each turn, and only after the next turn.
