@@ -315,3 +315,25 @@ fn a_peer_raises_the_fee_rate_and_closes_in_both_ways() {
         );
     });
 }
+
+#[test]
+fn a_peer_that_gets_no_time_does_not_take_that_for_the_nodes_silence() {
+    const TIMEOUT: Duration = Duration::from_secs(8);
+    isolated(|| {
+        let mut setup = Setup::with_peers(2);
+        setup.peers[0].silence_timeout = TIMEOUT;
+        let lab = &Scenario::start(setup);
+        let (mut stall, began) = (Some(TIMEOUT + Duration::from_secs(1)), Instant::now());
+        let script = move |direction, message: &mut Message| {
+            if let (Direction::FromNode, Message::UpdateFulfillHTLC(_)) = (direction, message) {
+                std::thread::sleep(stall.take().unwrap_or_default());
+            }
+            Verdict::Pass
+        };
+        lab.swarm.set_script(PeerIndex(0), Some(Box::new(script)));
+        (0..2).for_each(|_| lab.pay(0, 1, AMOUNT_SAT));
+        let has_left = |it: &Observation| matches!(it.event, Event::Disconnected { .. });
+        assert!(began.elapsed() > TIMEOUT);
+        assert!(!lab.history().iter().any(|it| it.at > began && has_left(it)));
+    });
+}
