@@ -173,6 +173,33 @@ Left as they are:
 - An instance makes [handshake keys](node-cost.md#handshake-keys) when it starts. A former active does that while
   its successor recovers.
 
+## A second look
+
+At 2,000 a second the lab took twice the active's CPU. We profiled `busy.toml`'s peers at 500 a second for 20 s, with no faults, on a machine whose load was about 90.
+
+| Of the lab's CPU time | Share |
+|---|---|
+| The peers | About half. Half of that is curve work, and a tenth is the kernel |
+| Unnamed threads, above all those that hold packets back. Four fifths of it is the kernel, which delivers each packet in the thread that writes it | A quarter |
+| The audit of the store; the capture | 0.07 cores; 0.01 in 0.8.0's lab, and 0.03 with [whole packets and ACKs](lab-streams.md) in a less optimised build |
+
+So even peers that cost nothing would only halve it. That is why a run can now be [split into parts](lab-parts.md).
+
+CPU time could not rank changes there: the same build took 1.5 and 2.9 ms an attempt in two runs. So we counted the peers' instructions with callgrind, over 116 attempts on eight
+channels, set-up included. One run had all three changes and one had none, and each row is the cost of its own function.
+
+| Change | Millions before | After | Of the whole |
+|---|---|---|---|
+| ECDH goes the way of any other multiple: in variable time, and remembered, since a payer derives its onion's secrets more than once | 283 | 144 | 5.8% |
+| Sums of two points are remembered, and made with the newer library | 162 | 110 | 2.2% |
+| Multiples of the node's points are made with the newer library | 366 | 359 | 0.3% |
+| All of a peer | 2,382 | 2,190 | **8.1%** |
+
+We did not see that gain in CPU time, where it is within the noise. What is left is flat: multiples of points 16%, of the generator 15%, verifying 14% and ECDH 7%. LDK also spends 2% on
+printing transactions for a log that drops them, and has no switch for that.
+
+We had guessed that verifying was the largest part, and thought of doing it with the node's own secrets as hints. At 14% that is not worth the peers' independence. Verifying is still not wrapped.
+
 ## How the cores are shared
 
 - The peers' threads run at niceness 5, because real peers would not take the hosts' cores. Below seven cores

@@ -1,4 +1,4 @@
-//! Multiplies the generator, with a newer libsecp256k1 than LDK's.
+//! Adds and multiplies points, with a newer libsecp256k1 than LDK's.
 //!
 //! The node does much the same. The peers share no code with it, so that a fault in either shows.
 
@@ -7,10 +7,10 @@ use std::sync::LazyLock;
 use std::sync::atomic::AtomicPtr;
 use std::sync::atomic::Ordering::Relaxed;
 
-use bitcoin::secp256k1::SecretKey;
+use bitcoin::secp256k1::{PublicKey, SecretKey};
 use secp256k1_sys as ffi;
 
-use super::Opaque;
+use super::{Opaque, Scalar};
 
 const DIGIT_BITS: usize = 11;
 const DIGITS: usize = 256usize.div_ceil(DIGIT_BITS);
@@ -38,7 +38,7 @@ fn context() -> *const ffi::Context {
 }
 
 /// Adds from one to `DIGITS` points. `None` if they cancel out.
-fn sum(points: &[Opaque]) -> Option<Opaque> {
+pub(super) fn sum(points: &[Opaque]) -> Option<Opaque> {
     let pointers: [_; DIGITS] = array::from_fn(|at| points.as_ptr().wrapping_add(at).cast());
     let (pointers, mut sum) = (&pointers[..points.len()], [0; 64]);
     // SAFETY: the context lives, and each pointer is to a point of the library's size.
@@ -47,6 +47,22 @@ fn sum(points: &[Opaque]) -> Option<Opaque> {
         ffi::secp256k1_ec_pubkey_combine(context(), sum, pointers.as_ptr(), pointers.len())
     };
     (status == 1).then_some(sum)
+}
+
+/// `factor` times any point. `None` for a factor that is out of range.
+pub(super) fn product(mut point: Opaque, factor: &Scalar) -> Option<Opaque> {
+    // SAFETY: the context lives, and the point and the factor have the library's sizes.
+    let status = unsafe {
+        ffi::secp256k1_ec_pubkey_tweak_mul(context(), point.as_mut_ptr().cast(), factor.as_ptr())
+    };
+    (status == 1).then_some(point)
+}
+
+/// A tag, and then the two coordinates.
+pub(super) fn uncompressed(point: &Opaque) -> [u8; 65] {
+    // SAFETY: the library made this point.
+    let key = unsafe { bitcoin::secp256k1::ffi::PublicKey::from_array_unchecked(*point) };
+    PublicKey::from(key).serialize_uncompressed()
 }
 
 /// `factor` times the generator, as the sum of one known multiple for each digit.

@@ -1,6 +1,6 @@
 //! Makes the curve operations under LDK cheaper. Points come out the same, and signatures as valid.
 //!
-//! LDK takes no curve from its host, so the linker puts three functions between it and
+//! LDK takes no curve from its host, so the linker puts five functions between it and
 //! libsecp256k1 (see `link.rs`). Verifying a signature does not pass through them. They guard no
 //! secret against timing, as the peers have no real coins.
 
@@ -12,6 +12,7 @@ mod shortcuts;
 use std::cell::RefCell;
 use std::ffi::{c_int, c_void};
 
+use bitcoin::secp256k1::ffi::EcdhHashFn;
 use secp256k1_sys::NonceFn;
 
 use self::shortcuts::Shortcuts;
@@ -56,6 +57,24 @@ unsafe extern "C" {
     #[link_name = "__real_rustsecp256k1_v0_10_0_ec_pubkey_tweak_mul"]
     fn plain_multiply(context: *const c_void, point: &mut Opaque, factor: &Scalar) -> c_int;
 
+    #[link_name = "__real_rustsecp256k1_v0_10_0_ec_pubkey_combine"]
+    fn plain_sum(
+        context: *const c_void,
+        sum: &mut Opaque,
+        points: *const &Opaque,
+        count: usize,
+    ) -> c_int;
+
+    #[link_name = "__real_rustsecp256k1_v0_10_0_ecdh"]
+    fn plain_shared_secret(
+        context: *const c_void,
+        output: *mut u8,
+        point: &Opaque,
+        secret: &Scalar,
+        hash: EcdhHashFn,
+        data: *mut c_void,
+    ) -> c_int;
+
     #[link_name = "__real_rustsecp256k1_v0_10_0_ecdsa_sign"]
     fn plain_sign(
         context: *const c_void,
@@ -84,10 +103,45 @@ unsafe extern "C" fn multiply(
     point: &mut Opaque,
     factor: &Scalar,
 ) -> c_int {
+    let result = try_shortcut(|shortcuts| shortcuts.multiply(point, factor));
     // SAFETY: these are the arguments that the caller meant for this function.
-    let plain = |point: &mut Opaque| unsafe { plain_multiply(context, point, factor) };
-    let product = |mut point| (plain(&mut point) == 1).then_some(point);
-    answer(try_shortcut(|shortcuts| shortcuts.multiply(point, factor, product)), point, plain)
+    answer(result, point, |point| unsafe { plain_multiply(context, point, factor) })
+}
+
+#[unsafe(export_name = "__wrap_rustsecp256k1_v0_10_0_ec_pubkey_combine")]
+unsafe extern "C" fn sum(
+    context: *const c_void,
+    sum: &mut Opaque,
+    points: *const &Opaque,
+    count: usize,
+) -> c_int {
+    // SAFETY: the caller passes that many points.
+    let result = match unsafe { std::slice::from_raw_parts(points, count) } {
+        &[first, second] => try_shortcut(|shortcuts| shortcuts.sum(first, second)),
+        _ => None,
+    };
+    // SAFETY: these are the arguments that the caller meant for this function.
+    answer(result, sum, |sum| unsafe { plain_sum(context, sum, points, count) })
+}
+
+#[unsafe(export_name = "__wrap_rustsecp256k1_v0_10_0_ecdh")]
+unsafe extern "C" fn shared_secret(
+    context: *const c_void,
+    output: *mut u8,
+    point: &Opaque,
+    secret: &Scalar,
+    hash: EcdhHashFn,
+    data: *mut c_void,
+) -> c_int {
+    match try_shortcut(|shortcuts| shortcuts.multiply(point, secret)).zip(hash) {
+        Some((product, hash)) => {
+            let bytes = generator::uncompressed(&product);
+            // SAFETY: the caller's function takes the two coordinates, and its own output and data.
+            unsafe { hash(output, bytes[1..].as_ptr(), bytes[33..].as_ptr(), data) }
+        }
+        // SAFETY: these are the arguments that the caller meant for this function.
+        None => unsafe { plain_shared_secret(context, output, point, secret, hash, data) },
+    }
 }
 
 #[unsafe(export_name = "__wrap_rustsecp256k1_v0_10_0_ecdsa_sign")]
@@ -109,6 +163,7 @@ unsafe extern "C" fn sign(
 
 #[cfg(test)]
 mod tests {
+    use bitcoin::secp256k1::ecdh::SharedSecret;
     use bitcoin::secp256k1::{Message, Scalar, Secp256k1, SecretKey};
 
     use super::*;
@@ -134,7 +189,11 @@ mod tests {
                 let digest = Message::from_digest(*bytes);
                 let signature = curve.sign_ecdsa(&digest, &secret);
                 assert_eq!(curve.verify_ecdsa(&digest, &signature, &key), Ok(()));
-                (key, products, with_data)
+                let other = SecretKey::from_slice(&[7; 32]).unwrap();
+                let shared = [secret, other].map(|it| SharedSecret::new(&key, &it).secret_bytes());
+                let sums =
+                    [key, key.negate(&curve), other.public_key(&curve)].map(|it| it.combine(&key));
+                (key, products, with_data, shared, sums)
             });
             results.collect::<Vec<_>>()
         };

@@ -17,6 +17,8 @@ pub(super) struct Shortcuts {
     keys: Recent<Scalar, Opaque>,
     /// By factor: a point, and its multiple.
     products: Recent<Scalar, (Opaque, Opaque)>,
+    /// By the second point, which is the one that LDK varies: the first, and their sum.
+    sums: Recent<Opaque, (Opaque, Opaque)>,
     secrets: Recent<Opaque, SecretKey>,
 }
 
@@ -25,6 +27,7 @@ impl Shortcuts {
         Self {
             keys: Recent::new(RESULTS),
             products: Recent::new(RESULTS),
+            sums: Recent::new(RESULTS),
             secrets: Recent::new(SECRETS),
         }
     }
@@ -42,27 +45,29 @@ impl Shortcuts {
         Some(())
     }
 
-    /// A multiple of a point with a known secret is one of the generator. Others go to `plain`.
-    pub fn multiply(
-        &mut self,
-        point: &Opaque,
-        factor: &Scalar,
-        plain: impl FnOnce(Opaque) -> Option<Opaque>,
-    ) -> Option<Opaque> {
+    /// A multiple of a point with a known secret is one of the generator.
+    pub fn multiply(&mut self, point: &Opaque, factor: &Scalar) -> Option<Opaque> {
         let product = match (self.products.get(factor), self.secrets.get(point)) {
             (Some((known, product)), _) if known == *point => product,
             (_, Some(secret)) => {
                 let factor = secp256k1::Scalar::from_be_bytes(*factor).ok()?;
                 generator::multiple(&secret.mul_tweak(&factor).ok()?)?
             }
-            _ => plain(*point)?,
+            _ => generator::product(*point, factor)?,
         };
         self.products.insert(*factor, (*point, product));
         Some(product)
     }
 
+    pub fn sum(&mut self, first: &Opaque, second: &Opaque) -> Option<Opaque> {
+        let known = self.sums.get(second).filter(|(known, _)| known == first);
+        let sum = known.map(|(_, sum)| sum).or_else(|| generator::sum(&[*first, *second]))?;
+        self.sums.insert(*second, (*first, sum));
+        Some(sum)
+    }
+
     #[cfg(test)]
     pub fn have_multiplied(&self) -> bool {
-        !self.keys.is_empty() && !self.products.is_empty()
+        !self.keys.is_empty() && !self.products.is_empty() && !self.sums.is_empty()
     }
 }
