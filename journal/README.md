@@ -157,6 +157,7 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [lab-peers](lab-peers.md), [lab-cost](lab-cost.md) †, [lab-faults](lab-faults.md) †, [lab-judging](lab-judging.md) † | How the lab plays peers, strikes hosts and judges |
 | [lab-streams](lab-streams.md) | Finding two contents at one place in a stream, and ACKs of uncommitted input |
 | [wait-over-payments](wait-over-payments.md) | A control run says what each payment would have taken without the fault |
+| [lab-parts](lab-parts.md) | Spreading one run's peers over several machines |
 | [lab-round-trips](lab-round-trips.md) | Delays on packets, a stateful firewall, and 43,000 offline peers |
 
 ### Replaced designs

@@ -32,4 +32,5 @@ The hosts' traffic with each other and with the lab is now dropped in the kernel
 
 One instance's packets can pass each other at two relays, so the second rule compares only across an epoch's whole span of doubt. An ACK that is ahead by one is excused, since it may be that of a FIN.
 
-A session at rest has the kernel's own ACKs, so there this is only a count. That is how the test makes it fail with no deliberate fault.
+A session at rest has the kernel's own ACKs, so there this is only a count, and its test needs no deliberate fault. Where ACKs are held it is a safety check, which catches `ack_before_commit`.
+The second rule has failed only on made-up packets.

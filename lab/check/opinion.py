@@ -4,7 +4,12 @@ import closes
 from finding import Result
 from record import Json, Record
 
-AUDITS = ("superseded_messages", "uncommitted_messages", "cheats_unpunished")
+AUDITS = (
+    "conflicting_segments",
+    "superseded_messages",
+    "uncommitted_messages",
+    "cheats_unpunished",
+)
 LOST = "accepted_lost"
 
 

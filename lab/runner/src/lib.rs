@@ -26,6 +26,7 @@ pub use age::{Age, Past, archive as lone_archive};
 pub use cluster::{Cluster, Node, Setup, executable};
 pub use demo::demo;
 pub use judge::Verdict;
+pub use load::part::Part;
 pub use machine::affordable_scale;
 pub use report::Report;
 pub use run::{Options, run, run_beside};

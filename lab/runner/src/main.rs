@@ -17,6 +17,15 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Run one workload. Exits with 0 if it passed, 1 if it failed, 2 if invalid or not run
     Run(Box<RunArgs>),
+    /// Judge a run by the reports of all its parts. Exits as `run` does
+    Merge {
+        /// What each `run --part` wrote
+        #[arg(value_name = "PART.json", required = true)]
+        parts: Vec<PathBuf>,
+        /// Write the report here as JSON, and a page with plots beside it
+        #[arg(long, value_name = "FILE")]
+        report: Option<PathBuf>,
+    },
     /// Open 4,000 channels, forward 400 payments a second, kill and freeze the active, and judge
     Demo {
         /// Write the report here as JSON, and a page with plots beside it
@@ -41,7 +50,7 @@ struct RunArgs {
     #[arg(long, value_name = "SHARE", default_value_t = 1.0, value_parser = share)]
     scale: f64,
     /// Have this go on beside the load. What came of it is the report's last note
-    #[arg(long, value_name = "ACT")]
+    #[arg(long, value_name = "ACT", conflicts_with = "part")]
     beside: Option<Act>,
     #[command(flatten)]
     options: Options,
@@ -55,6 +64,7 @@ fn share(text: &str) -> Result<f64> {
 fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Run(args) => run(*args),
+        Command::Merge { parts, report } => merge(&parts, report),
         Command::Demo { report } => demo(report),
         Command::Bench(args) => picket_lab::bench::bench(args).map(|()| 0),
         Command::Scale => {
@@ -67,6 +77,13 @@ fn main() -> ExitCode {
         eprintln!("picket-lab: {error:#}");
         2
     }))
+}
+
+fn merge(parts: &[PathBuf], path: Option<PathBuf>) -> Result<u8> {
+    let report = Report::merge(parts).unwrap_or_else(|error| Report::not_run(&error));
+    path.map(|path| report.write(&path)).transpose()?;
+    println!("{report}");
+    Ok(report.exit_code())
 }
 
 fn demo(path: Option<PathBuf>) -> Result<u8> {

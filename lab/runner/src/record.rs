@@ -17,6 +17,8 @@ use crate::{Msat, Seconds};
 pub struct Record {
     pub workload: Workload,
     pub population: Population,
+    /// For a part: the name of its run, and that run's limits.
+    pub met: Option<(u64, BTreeMap<Measure, f64>)>,
     /// When the drain ended.
     pub end: Seconds,
     /// Every payment that was not skipped, samples included, in the order of their start.
@@ -63,6 +65,7 @@ impl Record {
             workload,
             population,
             payments: Vec::new(),
+            met: None,
             skipped: 0,
             twins: None,
             faults: Vec::new(),
@@ -367,6 +370,8 @@ pub struct Costs {
     pub messages_checked: u64,
     /// Messages of a superseded instance that were on the wire before its successor's epoch.
     pub messages_on_the_wire: u64,
+    pub bytes_compared: u64,
+    pub early_acks: u64,
     pub lab_cpu: Seconds,
     pub set_up: Seconds,
     pub audit: Seconds,

@@ -51,7 +51,7 @@ fn a_takeover_is_measured_and_plotted() {
         run(&format!("{SMALL}takeovers = 0\nprotected_after_s = 60\n{fault}"));
     assert_eq!((status == 0, report["measured"]["takeovers"].as_f64()), (false, Some(1.0)));
     let measured = report["measured"].as_object().unwrap();
-    assert_eq!(measured.len(), 30);
+    assert_eq!(measured.len(), 31);
     // Without relays, every connection enters at the active's host.
     let unmeasured = measured.iter().filter(|(_, value)| !value.is_number());
     assert_eq!(Vec::from_iter(unmeasured.map(|(name, _)| name)), ["outage_elsewhere_p50_s"]);
@@ -152,4 +152,44 @@ fn a_repeated_fault_keeps_its_target_and_has_one_clock() {
 fn churn_slow_readers_cheats_and_overlapping_faults_break_no_promise() {
     let (_, report, _) = run(include_str!("every_field.toml"));
     assert_eq!(report["verdict"], "passed", "{:#}", report["reasons"]);
+}
+
+/// The parts are processes beside the hosts here, each with an address of its own.
+#[test]
+fn a_run_in_three_parts_has_every_peer_and_one_report() {
+    picket_testbed::isolated(|| {
+        let hosts = picket_lab::Scenario::with_peers(2);
+        let config = hosts.testbed.config_path(picket_testbed::Host::ALL[0]);
+        let folder = tempfile::tempdir().unwrap();
+        fs::write(folder.path().join("workload.toml"), SMALL).unwrap();
+        let lab = |arguments: &str| {
+            let mut command = Command::new(env!("CARGO_BIN_EXE_picket-lab"));
+            command.args(arguments.split(' ')).current_dir(&folder);
+            command
+        };
+        let parts = [1, 2, 3].map(|part| {
+            let chain = picket_testbed::CHAIN_ADDRESS;
+            let mut command = lab(&format!(
+                "run workload.toml --report {part}.json --part {part}/3 --chain {chain} \
+                 --peers-address 10.11.0.{part} --attach"
+            ));
+            command.arg(config.ancestors().nth(2).unwrap()).spawn().unwrap()
+        });
+        parts.into_iter().for_each(|mut part| _ = part.wait().unwrap());
+        let merged = |parts: &str| {
+            lab(&format!("merge {parts} --report whole.json")).status().unwrap();
+            serde_json::from_slice::<Value>(&fs::read(folder.path().join("whole.json")).unwrap())
+        };
+
+        let whole = merged("1.json 2.json 3.json").unwrap();
+        assert_eq!((&whole["run"]["peers"], &whole["run"]["channels"]), (&44.into(), &60.into()));
+        assert!(
+            whole["expected"].as_object().unwrap().keys().all(|it| whole["measured"][it] == 0.0)
+        );
+        for part in whole["parts"].as_array().unwrap() {
+            assert!(part["run"]["signatures_checked"].as_u64() > Some(0));
+            assert!(part["run"]["messages_checked"].as_u64() > Some(0));
+        }
+        assert_eq!(merged("1.json 3.json").unwrap()["verdict"], "not_run");
+    });
 }

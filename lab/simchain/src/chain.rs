@@ -21,6 +21,8 @@ pub(crate) struct Chain {
     pub quotes: HashMap<usize, Quote>,
     /// Whether blocks come by the clock.
     pub mining: bool,
+    /// What labs have left for each other.
+    pub notices: Vec<(String, Uptime)>,
     pub services: HashMap<usize, Service>,
     pub requests: Vec<Request<Uptime>>,
     pub broadcasts: Vec<Broadcast<Uptime>>,
@@ -35,6 +37,7 @@ impl Chain {
             fees: Fees::default(),
             quotes: HashMap::new(),
             mining: true,
+            notices: Vec::new(),
             services: HashMap::new(),
             requests: Vec::new(),
             broadcasts: Vec::new(),

@@ -71,6 +71,12 @@ impl Client {
         self.call(Call::BecomeMainnet)
     }
 
+    /// Leaves a notice for other labs, unless it is there. Returns all, in order, with their times.
+    pub fn pin(&self, notice: &str) -> Result<Vec<(String, Instant)>> {
+        let aged: Vec<(String, Duration)> = self.call(Call::Pin(notice.into()))?;
+        Ok(aged.into_iter().map(|(notice, age)| (notice, Instant::now() - age)).collect())
+    }
+
     /// The newest block.
     pub fn tip(&self) -> Result<Tip> {
         self.call(Call::Tip)

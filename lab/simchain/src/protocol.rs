@@ -35,6 +35,7 @@ pub(crate) enum Call {
     SetNextCoinbase(Transaction),
     Network,
     BecomeMainnet,
+    Pin(String),
 }
 
 /// The newest block.

@@ -221,6 +221,13 @@ fn answer_lab(chain: &mut Chain, call: Call, at: Uptime) -> Response {
         Call::SetService(endpoint, service) => reply(chain.set_service(endpoint, service)),
         Call::SetNextCoinbase(tx) => reply(chain.ledger.next_coinbase.replace(tx)),
         Call::SetNextTime(time) => reply(chain.ledger.next_time.replace(time)),
+        Call::Pin(notice) => {
+            if chain.notices.iter().all(|(pinned, _)| *pinned != notice) {
+                chain.notices.push((notice, at));
+            }
+            let aged = chain.notices.iter().map(|(it, since)| (it, at.saturating_sub(*since)));
+            reply(Vec::from_iter(aged))
+        }
         Call::Requests => reply(&chain.requests),
         Call::Broadcasts => reply(&chain.broadcasts),
     }

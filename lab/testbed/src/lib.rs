@@ -34,7 +34,8 @@ pub use address::{
 pub use cores::{CorePlan, Cores};
 pub use fault::{Action, Direction, Fault, Repeat, Service, Side, Struck, Target};
 pub use findings::{
-    Audit, CommittedChannel, Content, EpochSeen, Lack, Outage, SentMessage, Tally, Usage,
+    Audit, CommittedChannel, Content, EpochSeen, Lack, Outage, SentMessage, StreamContents, Tally,
+    Usage,
 };
 pub use hosts::heritage::{Heritage, hold_epoch};
 pub use hosts::newcomer::Newcomer;

@@ -333,6 +333,11 @@ impl Testbed {
         audit
     }
 
+    /// Judges all that the node has sent in its streams. This holds after a `safety_only` fault too.
+    pub fn stream_contents(&self) -> crate::StreamContents {
+        self.view.stream_contents()
+    }
+
     /// The node's channels as committed now.
     pub fn committed_channels(&self) -> Result<Vec<CommittedChannel>> {
         self.view.committed_channels()

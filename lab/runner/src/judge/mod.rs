@@ -31,7 +31,7 @@ use strum::IntoEnumIterator;
 
 pub use self::clock::{Timing, allowance, clock_start};
 pub use self::completion::{DISTURBED_FOR, own_through_ms};
-pub use self::validity::late_share;
+pub use self::validity::{late_share, objections};
 use crate::record::Record;
 use crate::report::figure;
 use crate::workload::Measure;
@@ -90,17 +90,27 @@ pub fn a_few(cases: &[String]) -> String {
 }
 
 pub fn judge(record: &Record) -> Judgement {
-    let mut reasons = validity::objections(record);
+    conclude(objections(record), &record.workload.expect, |measure| check(record, measure))
+}
+
+/// Holds what `find` says of each measure against its limit. `reasons` make the run invalid.
+pub fn conclude(
+    mut reasons: Vec<String>,
+    limits: &BTreeMap<Measure, f64>,
+    find: impl Fn(Measure) -> Finding,
+) -> Judgement {
     let valid = reasons.is_empty();
     let (mut measured, mut cases, mut unsafe_node) = (BTreeMap::new(), BTreeMap::new(), false);
     for measure in Measure::iter() {
-        let Finding { value, examples } = check(record, measure);
+        let Finding { value, examples } = find(measure);
         let value_was_taken = value.is_some();
         measured.insert(measure, value);
         if measure.is_safety() && !examples.is_empty() {
             cases.insert(measure, examples.clone());
         }
-        let Some(&limit) = record.workload.expect.get(&measure) else { continue };
+        // No workload can do without this check.
+        let always = (measure == Measure::ConflictingSegments && value_was_taken).then_some(0.0);
+        let Some(limit) = limits.get(&measure).copied().or(always) else { continue };
         if !measure.holds(value, limit) {
             let bound = if measure.is_minimum() { "at least" } else { "at most" };
             let value = value.map_or("not measured".into(), |x| figure(Some(x)));
@@ -123,6 +133,7 @@ fn check(record: &Record, measure: Measure) -> Finding {
         Measure::RevokedBroadcasts
         | Measure::ConflictingSignatures
         | Measure::InvalidSignatures
+        | Measure::ConflictingSegments
         | Measure::SupersededMessages
         | Measure::UncommittedMessages => stale_state::breaches(record, measure),
         Measure::AcceptedLost => accepted::lost(record),
@@ -192,6 +203,15 @@ mod tests {
         let named = "payment 0 (at 1.000 s, channel 0 to 1) is still unresolved, though its receiver \
                      settled it; channel 1 closed at 1.50 s";
         assert_eq!(judge(&record).cases[&Measure::AcceptedLost], [named]);
+    }
+
+    #[test]
+    fn two_contents_at_one_place_fail_a_run_that_expects_nothing() {
+        let mut record = made_up::record("");
+        record.breaches.entry(Measure::ConflictingSegments).or_default();
+        assert_eq!(judge(&record).verdict, Verdict::Passed);
+        record.breaches.entry(Measure::ConflictingSegments).or_default().count = 1;
+        assert_eq!(judge(&record).verdict, Verdict::Failed);
     }
 
     #[test]

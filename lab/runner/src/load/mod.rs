@@ -3,6 +3,7 @@
 pub mod arrivals;
 pub mod churn;
 pub mod ledger;
+pub mod part;
 pub mod popularity;
 pub mod population;
 pub(crate) mod routing;

@@ -18,6 +18,8 @@ pub enum End {
 
 /// How often an end is drawn again before the payment is skipped.
 const REDRAWS: u32 = 20;
+/// How often a part draws to find a channel of its own. A hot set may leave it none.
+const DRAWS_IN_PART: usize = 2_000;
 
 /// The rankings and the hot set that hold at one time.
 pub struct Popularity<'a> {
@@ -27,7 +29,7 @@ pub struct Popularity<'a> {
     /// By class. A class without channels has none.
     rank_weights: Vec<Option<WeightedIndex<f64>>>,
     period: usize,
-    /// By end, class and rank.
+    /// By end, class and rank. These and `hot` are channels of the whole run.
     rankings: [Vec<Vec<usize>>; 2],
     hot: Vec<usize>,
 }
@@ -63,13 +65,22 @@ impl<'a> Popularity<'a> {
         }
     }
 
+    /// Whether a payment falls to this part. All parts draw the same channel for its more
+    /// concentrated end, so one has it, and each channel is that end as often as in a whole run.
+    pub fn is_ours(&self, rng: &mut impl Rng) -> bool {
+        let hot_side = self.workload.popularity.hot_set.as_ref().map(|hot| hot.side);
+        let end = if hot_side == Some(HotSide::Out) { End::Out } else { End::In };
+        let whole = self.population.whole.as_deref();
+        whole.is_none_or(|(_, places)| places[self.draw_of_whole(end, rng)].is_some())
+    }
+
     /// The channels in and out, of different peers and both `usable`; `None` skips the payment.
     pub fn draw_ends(
         &self,
         rng: &mut impl Rng,
         usable: impl Fn(End, usize) -> bool,
     ) -> Option<[usize; 2]> {
-        let mut ends = [self.draw(End::In, rng), self.draw(End::Out, rng)];
+        let mut ends = [self.draw(End::In, rng)?, self.draw(End::Out, rng)?];
         let mut redraws = [0; 2];
         loop {
             let [from, to] = ends.map(|channel| self.population.channels[channel].peer);
@@ -85,11 +96,20 @@ impl<'a> Popularity<'a> {
                 return None;
             }
             redraws[again as usize] += 1;
-            ends[again as usize] = self.draw(again, rng);
+            ends[again as usize] = self.draw(again, rng)?;
         }
     }
 
-    fn draw(&self, end: End, rng: &mut impl Rng) -> usize {
+    fn draw(&self, end: End, rng: &mut impl Rng) -> Option<usize> {
+        match self.population.whole.as_deref() {
+            None => Some(self.draw_of_whole(end, rng)),
+            Some((_, places)) => {
+                (0..DRAWS_IN_PART).find_map(|_| places[self.draw_of_whole(end, rng)])
+            }
+        }
+    }
+
+    fn draw_of_whole(&self, end: End, rng: &mut impl Rng) -> usize {
         if let Some(hot) = &self.workload.popularity.hot_set
             && hot.side != [HotSide::Out, HotSide::In][end as usize]
             && rng.random_bool(hot.share)
@@ -103,8 +123,9 @@ impl<'a> Popularity<'a> {
 
     fn shuffle(&mut self) {
         let mut rng = self.workload.seed.rng(Purpose::Rankings, self.period);
+        let whole = self.population.whole.as_deref().map_or(self.population, |(whole, _)| whole);
         let mut shuffled = |class: usize| {
-            let mut channels: Vec<usize> = self.population.channels_of_class(class).collect();
+            let mut channels: Vec<usize> = whole.channels_of_class(class).collect();
             channels.shuffle(&mut rng);
             channels
         };
@@ -150,6 +171,30 @@ mod tests {
         assert_eq!(used(&early, End::Out).len(), 2);
         assert!(used(&early, End::In).len() > 30);
         assert_ne!(used(&early, End::Out), used(&late, End::Out));
+    }
+
+    #[test]
+    fn each_payment_falls_to_one_part_and_the_busiest_payer_is_as_busy_as_in_a_whole_run() {
+        let whole = example("popularity = { zipf = 1.5 }");
+        let (mut played, mut paid) = ([0; 2_000], [0; 52]);
+        for part in ["1/3", "2/3", "3/3"] {
+            let workload = whole.clone().in_part(part.parse().unwrap());
+            let population = Population::draw(&workload);
+            let popularity = Popularity::new(&workload, &population);
+            for (index, times) in played.iter_mut().enumerate() {
+                let mut rng = workload.seed.rng(Purpose::Payment, index);
+                if popularity.is_ours(&mut rng) {
+                    let [from, _] = popularity.draw_ends(&mut rng, |_, _| true).unwrap();
+                    let places = &population.whole.as_ref().unwrap().1;
+                    paid[places.iter().position(|it| *it == Some(from)).unwrap()] += 1;
+                    *times += 1;
+                }
+            }
+        }
+        assert_eq!(played, [1; 2_000]);
+        let busiest = (0..52).max_by_key(|it| paid[*it]).unwrap();
+        let alone = draws("{ zipf = 1.5 }", 0.0).iter().filter(|it| it[0] == busiest).count();
+        assert!(alone > 300 && alone.abs_diff(paid[busiest]) < alone / 4, "{alone}, {paid:?}");
     }
 
     #[test]

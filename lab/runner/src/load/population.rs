@@ -1,6 +1,7 @@
 //! The peers and channels that a workload describes, drawn from its seed.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use rand::Rng;
 use rand::seq::index;
@@ -9,7 +10,7 @@ use super::churn::{self, Absence};
 use super::seed::Purpose;
 use crate::units::Span;
 use crate::workload::{PeerClass, Workload};
-use crate::{Msat, Seconds};
+use crate::{Msat, Part, Seconds};
 
 /// How many waits before a dial are drawn for each peer, which then picks among them.
 const REDIAL_DRAWS: usize = 16;
@@ -21,6 +22,8 @@ pub struct Population {
     pub channels: Vec<Channel>,
     /// The channels in groups, those first that make the best partners for a sampled one.
     pub partners: Vec<Vec<usize>>,
+    /// If this is a part: the whole, and the index here of each of its channels.
+    pub whole: Option<Arc<(Population, Vec<Option<usize>>)>>,
 }
 
 #[derive(Clone, Debug)]
@@ -68,8 +71,23 @@ impl Population {
             let owners = peers.chain(extra);
             population.channels.extend(owners.map(|peer| Channel::draw(class, peer, &mut rng)));
         }
+        if let Some(part) = workload.part {
+            population = population.into_part(part);
+        }
         population.rank_partners(workload);
         population
+    }
+
+    fn into_part(self, part: Part) -> Self {
+        let peers = self.peers.iter().enumerate().filter(|(index, _)| part.has(*index));
+        let (peers, mut channels) = (peers.map(|(_, peer)| peer.clone()).collect(), Vec::new());
+        let places = Vec::from_iter(self.channels.iter().map(|channel| {
+            part.has(channel.peer).then(|| {
+                channels.push(Channel { peer: channel.peer / usize::from(part.of), ..*channel });
+                channels.len() - 1
+            })
+        }));
+        Self { peers, channels, partners: Vec::new(), whole: Some(Arc::new((self, places))) }
     }
 
     /// The lowest round trip comes first. Within it, so do the peers that add least of their own

@@ -2,6 +2,7 @@
 
 mod bars;
 mod faults;
+mod merge;
 mod page;
 mod phases;
 pub mod plot;
@@ -17,9 +18,10 @@ use serde::Serialize;
 use strum::IntoEnumIterator;
 
 use self::faults::FaultReport;
+use self::merge::PartOfRun;
 pub(crate) use self::totals::Spread;
 use self::totals::{Second, Totals};
-use crate::judge::{Judgement, judge};
+use crate::judge::{Judgement, judge, objections};
 use crate::record::Record;
 use crate::workload::Tier;
 use crate::{Measure, Verdict};
@@ -48,6 +50,11 @@ pub struct Report {
     /// The last lines that Picket logged on each host.
     pub logs: Vec<String>,
     timeline: Vec<Second>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    part: Option<PartOfRun>,
+    /// The reports that this one was merged from.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    parts: Vec<serde_json::Value>,
 }
 
 impl Report {
@@ -77,6 +84,10 @@ impl Report {
             notes,
             logs: record.logs.clone(),
             timeline: totals::timeline(record),
+            part: record.workload.part.zip(record.met.clone()).map(|(part, (run, expected))| {
+                PartOfRun { part, run, expected, objections: objections(record) }
+            }),
+            parts: Vec::new(),
         }
     }
 
@@ -96,6 +107,8 @@ impl Report {
             notes: Vec::new(),
             logs: Vec::new(),
             timeline: Vec::new(),
+            part: None,
+            parts: Vec::new(),
         }
     }
 

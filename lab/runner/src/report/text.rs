@@ -4,6 +4,7 @@ use std::fmt;
 
 use super::faults::Part;
 use super::{Report, figure};
+use crate::Measure;
 use crate::judge::a_few;
 
 impl fmt::Display for Report {
@@ -34,6 +35,9 @@ impl fmt::Display for Report {
             writeln!(f, "through the node, less waits for revocations: {p50} ms, {p99} ms at p99")?;
             for line in run.time_spent.main_wait().into_iter().chain(run.time_spent.limits()) {
                 writeln!(f, "{}", plain(&line))?;
+            }
+            if run.early_acks > 0 {
+                writeln!(f, "{} ACKs were ahead of the log", run.early_acks)?;
             }
             let seconds = run.seconds.iter().map(|(service, count)| format!("{count} s {service}"));
             writeln!(f, "{}", seconds.collect::<Vec<_>>().join(", "))?;
@@ -82,7 +86,7 @@ impl fmt::Display for Report {
             writeln!(f, "{}", format!("  {measure:<24}{value:>9}  {limit:<9}{holds}").trim_end())?;
         }
         for (measure, cases) in &self.cases {
-            if !self.expected.contains_key(measure) {
+            if !self.expected.contains_key(measure) && *measure != Measure::ConflictingSegments {
                 writeln!(f, "{measure} has no limit here, and is not 0{}", plain(&a_few(cases)))?;
             }
         }

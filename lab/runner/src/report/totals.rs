@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::waits::Spending;
 use crate::judge::service::{self, Service};
@@ -11,7 +11,7 @@ use crate::record::{Payment, Record};
 use crate::units::Span;
 
 /// The median, the 99th percentile and the worst of some times.
-#[derive(Clone, Copy, Debug, Default, Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Spread {
     pub p50: Option<f64>,
     pub p99: Option<f64>,
@@ -29,7 +29,7 @@ impl Spread {
     }
 }
 
-#[derive(Debug, Default, Serialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Totals {
     pub channels: usize,
     pub peers: usize,
@@ -47,10 +47,15 @@ pub struct Totals {
     /// The time through the node, less its waits for the next peer's revocation.
     pub own_through_ms: Spread,
     /// Of all payments between healthy peers, and over the load.
+    #[serde(skip_deserializing)]
     pub time_spent: Spending,
     pub signatures_checked: u64,
     pub messages_checked: u64,
     pub superseded_messages_on_the_wire: u64,
+    /// Bytes that the node sent again, and that were compared with the first sending.
+    pub bytes_compared: u64,
+    /// Times when it had acknowledged input that a successor would lack.
+    pub early_acks: u64,
     pub store_bytes_per_attempt: Option<f64>,
     /// Heads, keys and the like, beside those bytes of records.
     pub store_framing_bytes_per_attempt: Option<f64>,
@@ -92,6 +97,8 @@ impl Totals {
             signatures_checked: costs.signatures_checked,
             messages_checked: costs.messages_checked,
             superseded_messages_on_the_wire: costs.messages_on_the_wire,
+            bytes_compared: costs.bytes_compared,
+            early_acks: costs.early_acks,
             store_bytes_per_attempt: per_attempt(costs.store_written_bytes),
             store_framing_bytes_per_attempt: per_attempt(costs.store_framing_bytes),
             node_cpu_to_crypto_floor: costs
@@ -108,7 +115,7 @@ impl Totals {
 }
 
 /// One second of the run.
-#[derive(Debug, Serialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Second {
     pub service: Service,
     pub attempted: usize,

@@ -59,7 +59,10 @@ pub fn complete(
         .ok();
     record.costs.messages_on_the_wire = hosts.on_the_wire;
     record.costs.messages_checked = hosts.messages_checked;
+    record.costs.early_acks = hosts.early_acks.count;
     record.ineffective.extend(hosts.blind_spots);
+    let streams = cluster.testbed.stream_contents();
+    record.costs.bytes_compared = streams.bytes_compared;
 
     let peers = cluster.swarm.audit()?;
     record.costs.signatures_checked = peers.signatures_checked;
@@ -67,6 +70,7 @@ pub fn complete(
         (Measure::RevokedBroadcasts, tally(&peers.revoked_broadcasts)),
         (Measure::ConflictingSignatures, tally(&peers.conflicting_signatures)),
         (Measure::InvalidSignatures, tally(&peers.invalid_signatures)),
+        (Measure::ConflictingSegments, streams.conflicts),
         (Measure::SupersededMessages, hosts.superseded),
         (Measure::UncommittedMessages, hosts.uncommitted),
     ]);

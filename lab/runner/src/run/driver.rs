@@ -18,7 +18,7 @@ use crate::load::routing::routing;
 use crate::load::seed::Purpose;
 use crate::record::{Payment, Record, View};
 use crate::units::Span;
-use crate::{Cluster, Msat, Seconds, Workload, judge};
+use crate::{Cluster, Msat, Part, Seconds, Workload, judge};
 
 const EXPIRY_BLOCKS: u32 = 1_500;
 /// Holds that are still running when the load ends are released over this time.
@@ -214,6 +214,9 @@ impl<'a> Driver<'a> {
 
         let fee = self.fee(amount);
         self.popularity.move_to(arrival.at);
+        if !self.popularity.is_ours(&mut rng) {
+            return;
+        }
         let fits = |end, channel: usize| {
             let peer = self.record.population.channels[channel].peer;
             self.record.present(peer, Span::new(arrival.at, arrival.at))
@@ -281,12 +284,13 @@ impl<'a> Driver<'a> {
     fn pay(&mut self, payment: Payment, hold: Seconds) {
         let (id, route) = (self.record.payments.len(), payment.route);
         let (from, to) = (ChannelIndex(route.from), ChannelIndex(route.to));
+        let name = PaymentId(id as u64 | Part::salt(self.workload.part));
         self.cluster.swarm.pay(picket_peers::Payment {
             answer: payment.intent,
             hold: duration(hold),
             expiry_blocks: EXPIRY_BLOCKS,
             routing: routing(self.workload, id),
-            ..picket_peers::Payment::new(PaymentId(id as u64), from, to, route.amount.0)
+            ..picket_peers::Payment::new(name, from, to, route.amount.0)
         });
         self.ledger.begin(route);
         self.open.insert(id, route);

@@ -7,6 +7,7 @@ mod driver;
 mod faults;
 mod floor;
 mod invoices;
+mod meeting;
 mod progress;
 mod recorder;
 mod sampling;
@@ -31,7 +32,7 @@ use self::transcript::Transcript;
 use crate::load::arrivals;
 use crate::load::population::Population;
 use crate::record::{Cheat, Record};
-use crate::{Cluster, Measure, Node, Report, Seconds, Setup, Workload};
+use crate::{Cluster, Measure, Node, Part, Report, Seconds, Setup, Workload};
 
 /// How to run a workload.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -48,6 +49,9 @@ pub struct Options {
     /// Run this shell command in the lab's network, from the load's start to the drain's end
     #[arg(long, value_name = "COMMAND", requires = "transcript")]
     pub client: Option<String>,
+    /// With --attach: play this part of the peers, as in 2/4, once all parts are ready
+    #[arg(long, value_name = "N/OF", requires = "attach", conflicts_with = "transcript")]
+    pub part: Option<Part>,
 }
 
 /// Runs `workload` and judges it. Unless it attaches to other machines, the caller must be inside
@@ -123,7 +127,8 @@ fn record(
         options.node.attach.is_none() || workload.faults.is_empty(),
         "the lab cannot strike hosts on other machines; remove [[faults]] and strike them yourself"
     );
-    let began = Instant::now();
+    let (began, whole) = (Instant::now(), workload);
+    let workload = &options.part.into_iter().fold(whole.clone(), Workload::in_part);
     let population = Population::draw(workload);
     let arrivals = arrivals::schedule(workload);
     let mut record = Record::new(workload.clone(), population.clone());
@@ -143,6 +148,11 @@ fn record(
     setup::take_places(&cluster, &record)?;
     if workload.default_limits {
         wallet::fund_to_reserve(&cluster, workload)?;
+    }
+    if let Some(part) = options.part {
+        let (together, run) = meeting::meet(&cluster.chain, part, whole)?;
+        record.met = Some((run, whole.expect.clone()));
+        thread::sleep(together.saturating_duration_since(Instant::now()));
     }
 
     let rehearsing = record.samples.last().map_or(0.0, |first| -first.at_s);

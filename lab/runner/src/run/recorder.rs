@@ -3,9 +3,9 @@
 use picket_peers::{ClosureKind, Event, Observation, Step};
 
 use super::Clock;
-use crate::Seconds;
 use crate::record::{Connection, Payment, Record};
 use crate::units::Span;
+use crate::{Part, Seconds};
 
 /// Records `seen`, and returns the payment that it ended, if any.
 pub fn write(record: &mut Record, seen: Observation, clock: Clock) -> Option<usize> {
@@ -13,7 +13,7 @@ pub fn write(record: &mut Record, seen: Observation, clock: Clock) -> Option<usi
     let connections = &mut record.connections[seen.peer.0];
     match seen.event {
         Event::Payment(id, step) => {
-            let id = id.0 as usize;
+            let id = (id.0 ^ Part::salt(record.workload.part)) as usize;
             let was_open = record.payments[id].ended.is_none();
             take_step(&mut record.payments[id], step, at, clock);
             return (was_open && record.payments[id].ended.is_some()).then_some(id);

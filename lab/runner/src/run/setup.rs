@@ -35,6 +35,10 @@ pub fn early_leavers(record: &Record) -> Vec<bool> {
 pub fn check_fit(record: &Record) -> Result<()> {
     let peers = &record.population.peers;
     ensure!(
+        record.workload.part.is_none() || peers.len() >= 2,
+        "this part has fewer than two peers; use fewer parts"
+    );
+    ensure!(
         peers.len() <= PEER_ADDRESSES,
         "the workload has {} peers, and the lab's network has addresses for {PEER_ADDRESSES}",
         peers.len()
@@ -90,7 +94,7 @@ pub fn describe(record: &Record, node: Node) -> Setup {
         age: workload.age,
         default_limits: workload.default_limits,
         faults: workload.faults.clone(),
-        seed: workload.seed.0 as u64,
+        seed: workload.seed.0 as u64 ^ crate::Part::salt(workload.part),
         ..Setup::default()
     }
 }

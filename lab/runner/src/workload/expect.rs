@@ -16,6 +16,8 @@ pub enum Measure {
     ConflictingSignatures,
     /// Signatures and revocation secrets from the node that do not verify.
     InvalidSignatures,
+    /// TCP segments that gave a place in a stream a second content.
+    ConflictingSegments,
     /// Messages that left an instance after a later epoch was committed.
     SupersededMessages,
     /// Messages that left before a quorum had committed their update.

@@ -53,6 +53,9 @@ pub struct Workload {
     /// How many channels are sampled at each fault. Only scaling changes it.
     #[serde(skip, default = "sampled_channels")]
     pub(crate) sampled_channels: usize,
+    /// What this process plays of it, if not all.
+    #[serde(skip)]
+    pub(crate) part: Option<crate::Part>,
 }
 
 fn sampled_channels() -> usize {
@@ -241,6 +244,13 @@ impl Workload {
             self.name += &format!(" (scaled to {share})");
         }
         self
+    }
+
+    /// What one part plays. Only the whole has a rate to reach.
+    pub(crate) fn in_part(mut self, part: crate::Part) -> Self {
+        self.cheats.iter_mut().for_each(|cheats| cheats.peers = part.share(cheats.peers));
+        self.sampled_channels = part.share(self.sampled_channels).max(FEWEST_SAMPLED);
+        Self { part: Some(part), ..self.expecting(Measure::CompletedPerS, None) }
     }
 
     /// The same workload with another `limit` for `measure`, or none.

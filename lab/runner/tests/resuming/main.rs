@@ -114,7 +114,7 @@ fn a_send_that_the_log_does_not_know_is_caught_with_no_takeover() {
 
 #[test]
 fn a_successor_that_sends_where_its_predecessor_did_is_caught() {
-    caught("resume_a_byte_early,resume_untried", KILLS, Measure::UncommittedMessages, "used twice");
+    caught("resume_a_byte_early,resume_untried", KILLS, Measure::ConflictingSegments, "used twice");
 }
 
 #[test]
