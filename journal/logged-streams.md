@@ -19,8 +19,10 @@ Only the second was built, because it is the one that is plainly safe. The first
 largest parts to refer to, and not to copy, are the onion of each outgoing HTLC, an unsigned `update_add_htlc` that
 `Accepted` then holds again, and attribution data.
 
-Gossip is the exception. Each subscriber gets the same megabytes, so beyond 2 KiB in a turn only the length is logged.
-The successor then needs the peer to have those bytes already, which is what a rest needed of all output.
+Gossip is the exception. Each subscriber gets the same megabytes, so beyond an allowance only the length is logged.
+The successor then needs the peer to have those bytes already, which is what a rest needed of all output. The limit was
+first 2 KiB a turn and no more, with the room for all sessions divided evenly among the workers. [One run](bugs/stream-with-a-hole.md) then lost 33
+sessions to unlogged output. Which limit did that is not known, so both were widened, and each case is now logged at the level `debug`.
 
 ## What a successor needs besides bytes
 

@@ -50,6 +50,8 @@ pub(crate) struct Shared {
     /// Descriptors that peers may use.
     pub sockets: usize,
     pub kept_peers: AtomicUsize,
+    /// What the log keeps for all workers' streams.
+    pub stream_bytes: AtomicUsize,
     pub resolver: Resolver,
     spare_keys: Receiver<KeyPair>,
 }
@@ -88,6 +90,7 @@ pub fn endpoints(options: Options, workers: usize) -> io::Result<Vec<Prepared>> 
         workers: handles,
         sockets: open_files()?.saturating_sub(RESERVED_FILES),
         kept_peers: AtomicUsize::new(0),
+        stream_bytes: AtomicUsize::new(0),
         resolver: Resolver::new(),
         spare_keys: keep_keys_ready()?,
         options,

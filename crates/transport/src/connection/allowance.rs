@@ -1,6 +1,7 @@
 //! How much a peer may add to the log with input that changes no channel.
 //!
-//! Beyond it the session is offered to no successor for a while, which costs only that peer.
+//! Beyond it the session is offered to no successor for a while, which costs only that peer. A
+//! worker has one more, for the gossip that it sends to all of them.
 
 use std::time::Instant;
 
@@ -13,16 +14,18 @@ const BYTES_PER_EFFECT: usize = 4 << 10;
 const PLACE_BYTES: usize = 40;
 const SAVED_BYTES: usize = 300;
 
-pub(super) struct Allowance {
+pub struct Allowance {
     bytes: usize,
     earned_at: Instant,
 }
 
-impl Allowance {
-    pub fn new(now: Instant) -> Self {
-        Self { bytes: MOST_BYTES, earned_at: now }
+impl Default for Allowance {
+    fn default() -> Self {
+        Self { bytes: MOST_BYTES, earned_at: Instant::now() }
     }
+}
 
+impl Allowance {
     /// For the time since the last call, and for so many `effects` on channels.
     pub fn earn(&mut self, now: Instant, effects: usize) {
         let waited = now - std::mem::replace(&mut self.earned_at, now);

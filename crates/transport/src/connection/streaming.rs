@@ -17,8 +17,8 @@ use crate::outbox::Flushed;
 use crate::socket::{Offsets, unread_bytes};
 use crate::tunnel::Hold;
 
-/// Gossip, onion messages and pongs beyond this in one turn are logged only by their length. A takeover
-/// then ends the session if the peer has yet to receive them.
+/// Gossip, onion messages and pongs beyond this in one turn are logged only while the worker's own
+/// allowance lasts, and then by their length. A takeover ends the session if the peer lacks those.
 const MOST_CHATTER_BYTES: usize = 2 << 10;
 /// While more output than this is logged, the log is told each second how much the peer has.
 const IDLE_OUTPUT_BYTES: usize = 4 << 10;
@@ -77,7 +77,7 @@ impl Streaming {
             proof: Proof::Logged(Position::default()),
             offered: None,
             position: Position::default(),
-            allowance: Allowance::new(Instant::now()),
+            allowance: Allowance::default(),
             has_effects: false,
         }
     }
@@ -198,24 +198,38 @@ impl Connection {
 
     /// Gives the turn's messages their places, and says what its record must hold. With no `bequest`,
     /// or one that takes more than `room` bytes, no successor may carry the session on.
-    pub fn advance(&mut self, bequest: Option<Bequest>, room: usize) -> Result<Step, Ended> {
+    pub fn advance(
+        &mut self,
+        bequest: Option<Bequest>,
+        (room, of_worker): (usize, &mut Allowance),
+    ) -> Result<Step, Ended> {
         let Some(streaming) = self.streaming_mut() else { return Ok(Step::Nothing) };
         let chatter_bytes = streaming.place()?;
+        let is_paid = chatter_bytes <= MOST_CHATTER_BYTES
+            || streaming.is_on_trial()
+            || of_worker.spend(chatter_bytes, false).is_some();
+        let chatter_bytes = is_paid.then_some(chatter_bytes.min(MOST_CHATTER_BYTES));
         let was_offered = streaming.is_offered();
         let bequest = bequest.filter(|_| self.phase == Phase::Live && self.kept);
+        let has_bequest = bequest.is_some();
         let step = bequest.and_then(|bequest| self.offer(bequest, chatter_bytes, room));
         let streaming = self.streaming_mut().expect("it was just seen");
         streaming.has_effects = false;
-        Ok(step.unwrap_or_else(|| {
-            streaming.offered = None;
-            if was_offered { Step::Withdraw } else { Step::Nothing }
-        }))
+        if let Some(step) = step {
+            return Ok(step);
+        }
+        streaming.offered = None;
+        if was_offered {
+            tracing::debug!(address = %self.address, has_bequest, "withdrew a session");
+        }
+        Ok(if was_offered { Step::Withdraw } else { Step::Nothing })
     }
 
+    /// `chatter` is what the session pays for the turn's, or `None` if that is not to be logged.
     fn offer(
         &mut self,
         Bequest { memo, notes }: Bequest,
-        chatter: usize,
+        chatter: Option<usize>,
         room: usize,
     ) -> Option<Step> {
         let Cipher::Stream(streaming, decryptor) = &self.cipher else { return None };
@@ -234,8 +248,11 @@ impl Connection {
         let new_frame = Frame { bytes: frame.bytes[kept_frame..].to_vec(), ..*frame };
         let pieces = Piece::between(old.map_or(&[], |it| &it.notes), &notes);
         let room = room.checked_sub(frame.bytes.len() + size_of(&notes))?;
-        let room = if chatter > MOST_CHATTER_BYTES && !streaming.is_on_trial() { 0 } else { room };
-        let (kept_output, output) = self.output_to_log(streaming, room)?;
+        let (kept_output, output) = self.output_to_log(streaming, chatter.map_or(0, |_| room))?;
+        if output.len() < streaming.unlogged.len() {
+            let (address, bytes) = (self.address, streaming.unlogged.len());
+            tracing::debug!(%address, bytes, room, ?chatter, "output is logged only by its length");
+        }
 
         let saved_anew = old.is_none_or(|it| it.saved != saved).then(|| Box::new(saved.clone()));
         let is_same = |it: &Offered| it.place == place && it.output_bytes == kept_output;
@@ -243,7 +260,7 @@ impl Connection {
             return Some(Step::Nothing);
         }
         let input_bytes = pieces.iter().flatten().map(Piece::new_bytes).sum::<usize>();
-        let cost = input_bytes + new_frame.bytes.len() + chatter.min(output.len());
+        let cost = input_bytes + new_frame.bytes.len() + chatter.unwrap_or(0);
         let ended_notes = old.map_or(0, |it| it.notes.len().saturating_sub(notes.len()));
         let (frame_bytes, output_bytes) = (frame.bytes.len(), kept_output + output.len());
         let advance = Advance {

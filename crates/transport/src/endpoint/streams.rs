@@ -4,13 +4,15 @@
 //! streams, appends that with its own record, and then [releases](Endpoint::release) them.
 
 use std::collections::HashSet;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
 use bitcoin::secp256k1::PublicKey;
 use picket_log::Position;
 
 use super::Endpoint;
 use crate::ConnId;
-use crate::connection::{Phase, Step};
+use crate::connection::{Allowance, Phase, Step};
 use crate::floating::{Advances, Bequest};
 
 /// The log keeps at most this much of one session's output, notes and half a frame.
@@ -29,6 +31,9 @@ pub(super) struct Streams {
     advanced: Vec<ConnId>,
     /// What the log keeps for them. Those that have ended count until the next sweep.
     logged_bytes: usize,
+    /// How much of that the other workers have been told of.
+    reported_bytes: usize,
+    allowance: Allowance,
 }
 
 impl Streams {
@@ -105,22 +110,26 @@ impl Endpoint {
     /// `bequest` says what a successor must be told of a peer, if one could carry its session on.
     pub fn advance(&mut self, bequest: impl Fn(&PublicKey) -> Option<Bequest>) -> Advances {
         let (mut steps, mut has_output) = (Vec::new(), false);
-        let share = ALL_BYTES / self.shared.workers.len();
+        let Streams { logged_bytes, reported_bytes, allowance, .. } = &mut self.streams;
+        allowance.earn(Instant::now(), 0);
+        let before = std::mem::replace(reported_bytes, *logged_bytes);
+        let growth = logged_bytes.wrapping_sub(before);
+        let of_others = self.shared.stream_bytes.fetch_add(growth, Relaxed) - before;
         for conn in Vec::from_iter(self.streams.moved.drain()) {
             let Some(connection) = self.connections.get_mut(conn) else { continue };
             let Some(before) = connection.streaming().map(|it| it.logged_bytes()) else { continue };
-            let is_short = self.streams.logged_bytes > share;
+            let is_short = of_others + self.streams.logged_bytes > ALL_BYTES;
             let room = if is_short { SESSION_BYTES_IF_SHORT } else { SESSION_BYTES };
-            let advance =
-                match connection.advance(connection.peer.as_ref().and_then(&bequest), room) {
-                    Ok(Step::Nothing) => None,
-                    Ok(Step::Withdraw) => Some(None),
-                    Ok(Step::Advance(advance)) => Some(Some(advance)),
-                    Err(why) => {
-                        self.end(conn, why);
-                        continue;
-                    }
-                };
+            let bequest = connection.peer.as_ref().and_then(&bequest);
+            let advance = match connection.advance(bequest, (room, &mut self.streams.allowance)) {
+                Ok(Step::Nothing) => None,
+                Ok(Step::Withdraw) => Some(None),
+                Ok(Step::Advance(advance)) => Some(Some(advance)),
+                Err(why) => {
+                    self.end(conn, why);
+                    continue;
+                }
+            };
             let after = connection.streaming().map_or(0, |it| it.logged_bytes());
             self.streams.logged_bytes = (self.streams.logged_bytes + after).saturating_sub(before);
             has_output |= advance.is_some() && !connection.outbox.is_empty();

@@ -25,6 +25,7 @@ const SECRET: [u8; 32] = [7; 32];
 const RELAY: SocketAddrV4 = SocketAddrV4::new(ADDRESS, 9742);
 const PING: [u8; 6] = [0, 18, 0, 1, 0, 0];
 const PONG: [u8; 5] = [0, 19, 0, 1, 0];
+const MUCH_GOSSIP: usize = 20;
 const ALL: Position = Position(u64::MAX - 1);
 
 /// A message of a channel's kind, which is logged however large it is.
@@ -109,6 +110,13 @@ impl Cluster {
     fn expect_counted(&self, resumed: u64, reset: u64) {
         let counted = || self.node.floating.as_ref().unwrap().inherited();
         wait_until("the sessions are counted", || counted() == Inherited { resumed, reset });
+    }
+
+    /// More in one turn than a worker's allowance ever pays for.
+    fn send_much_gossip(&self, peer: &Peer, conn: ConnId) {
+        self.node.on(&peer.id, move |endpoint| {
+            (0..MUCH_GOSSIP).for_each(|_| assert!(endpoint.place(conn, &mut vec![1; 60_000])));
+        });
     }
 
     fn talk(&self, peer: &mut Peer, conn: ConnId) {
@@ -241,17 +249,17 @@ fn input_that_was_read_and_never_committed_comes_again() {
     });
 }
 
-fn sends_output_that_committed_and_never_arrived(sizes: &[usize]) {
+fn sends_output_that_committed_and_never_arrived(messages: &[Vec<u8>]) {
     isolated(|| {
         let (mut cluster, mut peer, conn) = Cluster::start(true);
         cut("input", FROM_NODE);
-        sizes.iter().for_each(|&size| cluster.node.send(&peer, conn, 0, &update(size, 1)));
+        messages.iter().for_each(|message| cluster.node.send(&peer, conn, 0, message));
         let committed = cluster.commit(&peer);
         cluster.lose_host();
         mend();
         let (conn, _) = cluster.succeed(committed, &peer);
         cluster.node.send(&peer, conn, 0, &NOTE);
-        sizes.iter().for_each(|&size| assert_eq!(peer.receive().unwrap(), update(size, 1)));
+        messages.iter().for_each(|message| assert_eq!(peer.receive().unwrap(), *message));
         assert_eq!(peer.receive().unwrap(), NOTE);
         cluster.expect_counted(1, 0);
     });
@@ -259,12 +267,17 @@ fn sends_output_that_committed_and_never_arrived(sizes: &[usize]) {
 
 #[test]
 fn a_successor_sends_a_message_that_committed_and_never_arrived() {
-    sends_output_that_committed_and_never_arrived(&[9]);
+    sends_output_that_committed_and_never_arrived(&[update(9, 1)]);
 }
 
 #[test]
 fn so_it_does_with_several_windows_of_them() {
-    sends_output_that_committed_and_never_arrived(&[60_000; 3]);
+    sends_output_that_committed_and_never_arrived(&[1, 2, 3].map(|fill| update(60_000, fill)));
+}
+
+#[test]
+fn so_it_does_with_a_little_gossip_among_them() {
+    sends_output_that_committed_and_never_arrived(&[update(9, 1), vec![1; 9_000], update(9, 2)]);
 }
 
 #[test]
@@ -340,7 +353,7 @@ fn a_peer_that_lacks_gossip_which_was_not_logged_is_reset() {
     isolated(|| {
         let (mut cluster, peer, conn) = Cluster::start(true);
         cut("input", FROM_NODE);
-        cluster.node.send(&peer, conn, 0, &[1; 3_000]);
+        cluster.send_much_gossip(&peer, conn);
         let committed = cluster.commit(&peer);
         cluster.lose_host();
         mend();
@@ -387,12 +400,12 @@ fn junk_from_a_peer_does_not_fill_the_log() {
 }
 
 #[test]
-fn gossip_to_a_peer_is_logged_by_its_length_and_the_session_goes_on() {
+fn much_gossip_to_a_peer_is_logged_by_its_length_and_the_session_goes_on() {
     isolated(|| {
         let (mut cluster, mut peer, conn) = Cluster::start(true);
         cluster.node.keeper.commit(ALL);
-        cluster.node.send(&peer, conn, 0, &[1; 60_000]);
-        assert_eq!(peer.receive().unwrap().len(), 60_000);
+        cluster.send_much_gossip(&peer, conn);
+        (0..MUCH_GOSSIP).for_each(|_| assert_eq!(peer.receive().unwrap().len(), 60_000));
         assert!(cluster.log.bytes() < 2_000);
         cluster.lose_host();
         let (conn, _) = cluster.succeed(cluster.log.so_far(), &peer);
