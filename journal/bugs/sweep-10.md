@@ -15,4 +15,4 @@ Logging only the place was rejected. It would miss a close before the watch, and
 
 **Test.** `a_funding_that_confirms_before_it_is_handed_or_signed_for_opens_its_channel`.
 
-**Cost.** The lines of those blocks are reversed and booked again, as in a reorganisation.
+**Cost.** The lines of those blocks are reversed and booked again, as in a reorganisation. [Teller 5](teller-5.md) ended that for most cases.

@@ -206,6 +206,12 @@ pub(crate) enum Record {
     Outside(outside::Change),
     /// It takes level 3.
     Trusted(ChannelKey, Trusted),
+    /// A connected block also holds these funding outputs, and these lines. It takes level 4.
+    Amended {
+        block: Height,
+        places: Vec<(ChannelKey, ShortChannelId)>,
+        lines: Vec<Line>,
+    },
 }
 
 impl State {
@@ -335,7 +341,7 @@ impl State {
                 self.fundings.remove(&key);
                 self.awaited.remove(&key);
                 self.trusted.remove(&key);
-                // Anybody can open a channel and never fund it, so that leaves no trace unless it was used.
+                // Anybody can open a channel and never fund it, so that leaves no trace unless it was trusted.
                 let is_void = |close: &Close| {
                     close.progress.kind == Some(CloseKind::NeverFunded)
                         && !close.scid.is_some_and(ShortChannelId::is_alias)
@@ -351,6 +357,11 @@ impl State {
             Record::Filed(keys) => keys.iter().for_each(|key| _ = self.closes.remove(key)),
             Record::Imported(places) => self.fundings.extend(places),
             Record::Trusted(key, trusted) => drop(self.trusted.insert(key, trusted)),
+            Record::Amended { block, places, lines } => {
+                places.iter().for_each(|(key, _)| _ = self.awaited.remove(key));
+                self.fundings.extend(places);
+                self.booked.entry(block).or_default().extend(lines);
+            }
             Record::Books(step) => self.books.change(step),
             Record::Pruned(pruning) => pruning.apply(self),
             Record::Revealed(index) => self.revealed = Some(index),

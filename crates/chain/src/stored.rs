@@ -54,6 +54,8 @@ enum Record<'a> {
     Outside(Cow<'a, outside::Change>),
     // Level 3 begins here.
     Trusted(ChannelKey, Cow<'a, Trusted>),
+    // Level 4 begins here.
+    Amended(Height, Cow<'a, [(ChannelKey, ShortChannelId)]>, Cow<'a, [Line]>),
 }
 
 frozen! {
@@ -134,6 +136,9 @@ impl Live {
             Live::Pruned(pruning) => Record::Pruned(Borrowed(pruning)),
             Live::Filed(keys) => Record::Filed(Borrowed(keys)),
             Live::Outside(change) => Record::Outside(Borrowed(change)),
+            Live::Amended { block, places, lines } => {
+                Record::Amended(*block, Borrowed(places), Borrowed(lines))
+            }
             Live::Trusted(key, trusted) => Record::Trusted(*key, Borrowed(trusted)),
             Live::Imported(places) => Record::Imported(Borrowed(places)),
         })
@@ -182,6 +187,9 @@ impl Live {
             Record::Pruned(pruning) => Live::Pruned(pruning.into_owned()),
             Record::Filed(keys) => Live::Filed(keys.into_owned()),
             Record::Outside(change) => Live::Outside(change.into_owned()),
+            Record::Amended(block, places, lines) => {
+                Live::Amended { block, places: places.into_owned(), lines: lines.into_owned() }
+            }
             Record::Trusted(key, trusted) => Live::Trusted(key, trusted.into_owned()),
             Record::Imported(places) => Live::Imported(places.into_owned()),
         })

@@ -107,6 +107,12 @@ impl<'a> Classifier<'a> {
         block
     }
 
+    /// What fundings from outside, at these `places`, add to their block.
+    pub fn fund(mut self, block: Height, places: &[(ChannelKey, ShortChannelId)]) -> Vec<Line> {
+        self.funded.extend(places.iter().copied());
+        self.block(block, None, places.iter().map(|(key, _)| *key)).0.lines
+    }
+
     /// The blocks from before the books were opened: the wallet's, and those that a reorganisation
     /// could take a channel's funding out of.
     pub fn past(&self) -> Vec<picket_history::Block> {

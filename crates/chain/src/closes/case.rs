@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::{Duration, Instant};
 
-use bitcoin::{Amount, FeeRate, Transaction};
+use bitcoin::{FeeRate, Transaction};
 use picket_channel::{Closure, Height, HtlcId, Outcome, PaymentHash, Preimage, ShortChannelId};
 use picket_onchain::deadlines::{COOPERATIVE, REORG, is_buried};
 use picket_onchain::{Claim, CloseKind, Enforcer, Evidence, Finding, Plan, Trail};
@@ -268,10 +268,7 @@ impl Case {
         Close {
             peer: channel.peer(),
             funding: funding.outpoint,
-            scid: channel
-                .scid()
-                .or(place)
-                .or((channel.on_trust() > Amount::ZERO).then(|| channel.alias())),
+            scid: channel.scid().or(place).or(terms.is_zero_conf().then(|| channel.alias())),
             capacity: funding.capacity,
             funder: terms.funder,
             balance: channel.balances().local.floor(),

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::{Duration, Instant};
 
 use bitcoin::Amount;
-use picket_channel::ChannelKey;
+use picket_channel::{ChannelKey, Height, ShortChannelId};
 use picket_format::Level;
 use picket_history::clock::unix_ms;
 use picket_history::{Booking, Kind, Line};
@@ -61,6 +61,13 @@ impl Running {
         if may_prune {
             self.prune();
         }
+    }
+
+    /// Logs fundings that a block which is connected already turns out to hold, with their lines.
+    pub(super) fn book_funded(&self, block: Height, places: Vec<(ChannelKey, ShortChannelId)>) {
+        let lines = self.classified(|it| it.fund(block, &places));
+        let bookings = lines.iter().cloned().map(Booking::Line).collect();
+        self.journal.book(Record::Amended { block, places, lines }, bookings);
     }
 
     fn prune(&mut self) {

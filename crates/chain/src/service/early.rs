@@ -1,26 +1,37 @@
 //! Fundings that an outside wallet has broadcast, and that confirmed before their channels were watched.
 //!
 //! The peer is asked to sign as soon as a block shows one, since it will not wait for long.
-//! Once such a channel has its commitment, the chain is read again from the funding's block. That
-//! logs and books it like any other, and finds a close that has come since.
+//! Once such a channel has its commitment, the blocks from the funding's on are read again, and the
+//! funding is added to its block. If it has been spent since, or is the wallet's, those blocks have other
+//! lines too. They are then undone and connected again.
 
 use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bitcoin::{Block, BlockHash, OutPoint, Transaction};
-use picket_channel::Height;
+use picket_channel::{ChannelKey, Height, ShortChannelId};
+use picket_format::Level;
 use picket_onchain::Finding;
 use picket_onchain::deadlines::REORG;
 use tracing::{info, warn};
 
 use super::{Running, TICK};
 use crate::Handle;
-use crate::follower::{Branch, Next};
+use crate::follower::Next;
 use crate::outside::{Change, Handed};
-use crate::state::Record;
+use crate::state::{Record, spent_by};
 
 const CAUGHT_UP_WITHIN: Duration = Duration::from_secs(10);
+
+/// How far the search for an early funding has come.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Search {
+    /// It is at this position in its block, and unspent up to this one.
+    Unspent(u32, (Height, BlockHash)),
+    Spent,
+    Over,
+}
 
 impl Handle {
     /// The examined block that holds `tx`, which pays channels, if one does.
@@ -90,33 +101,80 @@ impl Running {
         }
     }
 
-    /// The start of the blocks to read again, if one holds a funding that the scan has passed over.
+    /// Reads on after a funding that the scan has passed over. Gives blocks only if they are to be undone.
     pub(super) fn missed_blocks(&mut self) -> Result<Next> {
-        let state = self.journal.state();
-        let mut ended = state.outside.handed.values().filter_map(|it| Some((it.ended?, it)));
-        let missed = ended.find_map(|(block, handed)| {
-            let channel = handed.channels.iter().find(|(key, at)| {
-                !state.is_funded(*key)
-                    && !self.sought.contains(key)
-                    && self.fundings.get(*key).is_some_and(|watch| watch.outpoint == *at)
-            });
-            Some((block, *channel?))
-        });
-        let Some((block, (key, at))) = missed else { return Ok(Next::Nothing) };
-        let mut before = state.recent.clone();
-        drop(state);
-        before.retain(|(height, _)| *height < block);
-        let branch = match (!before.is_empty()).then(|| self.follower.next(&before)).transpose()? {
-            Some(Next::Branch(branch)) => Some(branch),
-            Some(later) => return Ok(later),
-            None => None,
+        let Some((key, block, handed)) = self.missed_funding() else { return Ok(Next::Nothing) };
+        let (search, txid) = (self.sought.get(&key).copied(), handed.tx.compute_txid());
+        let mut read = self.journal.state().recent.clone();
+        let resumed = match search {
+            Some(Search::Unspent(position, last)) if read.contains(&last) => Some((position, last)),
+            _ => None,
         };
-        self.sought.insert(key);
+        let last = resumed.map_or(Height(block.0.saturating_sub(1)), |(_, (height, _))| height);
+        let unread = read.split_off(read.partition_point(|(height, _)| *height <= last));
+        if read.is_empty() || unread.is_empty() {
+            resumed.inspect(|(position, _)| self.add_to_block(&handed, block, *position));
+            self.sought.insert(key, Search::Over);
+            return Ok(Next::Nothing);
+        }
+        let branch = match self.follower.next(&read)? {
+            Next::Branch(branch) => branch,
+            later => return Ok(later),
+        };
+        let find = || (0..).zip(&branch.blocks[0].txdata).find(|it| it.1.compute_txid() == txid);
         // It may have been a rival that ended the transaction.
-        let has_it =
-            |it: &Branch| it.blocks[0].txdata.iter().any(|tx| tx.compute_txid() == at.txid);
-        let note =
-            |_: &_| info!(funding = %at, %block, "reading again from an early funding's block");
-        Ok(branch.filter(has_it).inspect(note).map_or(Next::Nothing, Next::Branch))
+        let Some(position) = resumed.map(|it| it.0).or_else(|| Some(find()?.0)) else {
+            self.sought.insert(key, Search::Over);
+            return Ok(Next::Nothing);
+        };
+        if resumed.is_none() && (search == Some(Search::Spent) || !self.may_add(&handed.tx, block))
+        {
+            info!(%txid, %block, "connecting the blocks again from an early funding's");
+            self.sought.insert(key, Search::Over);
+            return Ok(Next::Branch(branch));
+        }
+        let ours = branch.blocks.iter().zip(unread).take_while(|(it, at)| it.block_hash() == at.1);
+        for (examined, at) in ours {
+            let mut spent = examined.txdata.iter().flat_map(spent_by);
+            if spent.any(|spent| handed.channels.iter().any(|(_, funding)| *funding == spent)) {
+                self.sought.insert(key, Search::Spent);
+                break;
+            }
+            self.sought.insert(key, Search::Unspent(position, at));
+        }
+        // The sources may be leaving the node's chain, and claims must not wait for that.
+        Ok(if self.sought.get(&key).copied() == search { Next::Nothing } else { Next::Awaited })
+    }
+
+    /// A watched channel whose transaction has ended unseen, and the block in which that was. The
+    /// transaction comes with only its unfunded channels.
+    fn missed_funding(&self) -> Option<(ChannelKey, Height, Handed)> {
+        let state = self.journal.state();
+        state.outside.handed.values().find_map(|handed| {
+            let block = handed.ended?;
+            let unfunded =
+                handed.channels.iter().copied().filter(|(key, _)| !state.is_funded(*key));
+            let (key, _) = unfunded.clone().find(|(key, at)| {
+                self.sought.get(key) != Some(&Search::Over)
+                    && self.fundings.get(*key).is_some_and(|watch| watch.outpoint == *at)
+            })?;
+            Some((key, block, Handed { channels: unfunded.collect(), ..handed.clone() }))
+        })
+    }
+
+    /// Whether `tx` only adds lines to its block, and a reorganisation would then reverse them.
+    fn may_add(&self, tx: &Transaction, block: Height) -> bool {
+        self.journal.allows(Level::FOUR)
+            && !self.spends_wallet(tx)
+            && self.journal.state().booked.contains_key(&block)
+    }
+
+    fn add_to_block(&mut self, handed: &Handed, block: Height, position: u32) {
+        let txid = handed.tx.compute_txid();
+        let watched = self.fundings.funded_by(&handed.tx, &txid);
+        let watched = watched.filter(|it| handed.channels.contains(&(it.key, it.outpoint)));
+        let place = |vout| ShortChannelId::new(block, position, vout as u16);
+        self.book_funded(block, watched.map(|it| (it.key, place(it.outpoint.vout))).collect());
+        self.reviewed = None;
     }
 }

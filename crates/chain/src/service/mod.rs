@@ -85,7 +85,7 @@ pub(crate) struct Running {
     batches: batches::Batches,
     drafts: Vec<drafts::Draft>,
     /// The channels whose fundings this instance has looked for in a past block.
-    sought: HashSet<ChannelKey>,
+    sought: HashMap<ChannelKey, early::Search>,
     look: trusting::Look,
     closes: Closes,
     wallet: Wallet,
@@ -195,7 +195,7 @@ impl Service {
             fundings,
             batches: Default::default(),
             drafts: Vec::new(),
-            sought: HashSet::new(),
+            sought: HashMap::new(),
             look: None,
             closes: Closes::new(journal.clone(), keys),
             journal,

@@ -1,7 +1,7 @@
 //! An outside wallet broadcasts a funding, which confirms before its channel has a commitment.
 
 use bitcoin::{Amount, OutPoint, Script, TxOut};
-use picket_history::Books;
+use picket_history::{Booking, Books};
 use picket_simchain::faucet;
 
 use crate::world::{CAPACITY, DEPOSIT, PEER, US, World};
@@ -85,8 +85,7 @@ fn known_bug_a_peer_that_signs_after_it_has_read_the_block_never_sees_the_fundin
 }
 
 #[test]
-#[should_panic(expected = "known bug teller 5")]
-fn known_bug_reading_an_early_fundings_block_again_books_a_deposit_anew() {
+fn an_early_funding_undoes_no_block_and_books_no_deposit_anew() {
     let mut world = World::new(false);
     let mut lines = 0;
     let deposits = |world: &World| {
@@ -97,12 +96,40 @@ fn known_bug_reading_an_early_fundings_block_again_books_a_deposit_anew() {
         world.offer_address(US, output.clone());
         world.chain.mine_with(vec![faucet::transaction(vec![output])]).unwrap();
         world.deposit(US, 70_000);
-        world.mine(1);
+        world.mine(20);
         lines = deposits(world);
         world.hosts[US].funded.take().unwrap().unwrap()
     });
     assert_eq!(lines, 1);
     world.mine(1);
     world.until("its place", |world| world.channel(US).scid().is_some());
-    assert_eq!(deposits(&world), 1, "known bug teller 5");
+    assert_eq!(deposits(&world), 1);
+    assert!(
+        !world.hosts[US].ties.bookings.lock().iter().any(|it| matches!(it, Booking::Undone(..)))
+    );
+}
+
+#[test]
+fn a_close_that_came_before_an_early_funding_was_watched_is_swept() {
+    let mut world = World::new(false);
+    let mut funding = None;
+    world.funding = world.fund_with(Amount::from_sat(CAPACITY), |world, output| {
+        world.offer_address(US, output.clone());
+        let tx = funding.insert(faucet::transaction(vec![output]));
+        world.hosts[US].service().hand(tx.clone(), true).unwrap();
+        *world.hosts[US].ties.is_store_stalled.lock() = true;
+        OutPoint::new(tx.compute_txid(), 0)
+    });
+    // As if the peer's signature were still on its way.
+    let (close, channel) = (world.commitment_of(PEER), world.hosts[US].channel.take());
+    world.hosts[US].take_over_with_a_new_gate();
+    for tx in [funding.unwrap(), close] {
+        world.chain.mine_with(vec![tx]).unwrap();
+        world.mine(3);
+    }
+    world.hosts[US].channel = channel;
+    world.hosts[US].take_over();
+    world.until("the close", |world| world.hosts[US].closes().len() == 1);
+    world.block();
+    assert!(world.hosts[US].wallet().to_sat() > DEPOSIT + CAPACITY / 2 - 5_000);
 }

@@ -243,6 +243,25 @@ fn a_funding_of_ours_that_the_wallet_has_given_up_fails_its_htlcs_and_is_listed_
     assert_eq!(kinds, [Some(CloseKind::NeverFunded)]);
 }
 
+/// That final close takes it off every host's list, where it would look like one that the store has lost.
+#[test]
+fn an_unused_channel_whose_funding_is_given_up_leaves_a_final_close_only_if_it_was_trusted() {
+    for is_trusted in [true, false] {
+        let mut world = World::new(false);
+        (world.zero_conf, world.push) = (is_trusted, Amount::ZERO);
+        sign_only(&mut world);
+        world.exchange();
+        world.hosts[US].crash();
+        world.mine(0);
+        world.mine(FUNDING);
+        world.until("the channel to be dropped", |world| world.hosts[PEER].is_resolved);
+        world.hosts[PEER].take_over();
+        world.mine(1);
+        let kinds = Vec::from_iter(world.hosts[PEER].closes().values().map(|it| it.progress.kind));
+        assert_eq!(kinds, Vec::from_iter(is_trusted.then_some(Some(CloseKind::NeverFunded))));
+    }
+}
+
 #[test]
 fn whenever_a_funding_confirms_the_balance_reaches_the_wallet() {
     for_each_seed(4, |seed| {
