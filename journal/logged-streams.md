@@ -68,6 +68,13 @@ expects an answer, nothing is owed and no packet is added.
 
 That gives up one gain below level 4: input that a crashed instance had acknowledged and not logged still ends its session.
 
+## How it was tested
+
+Each of seven mutants of the transport failed at least one of its tests on real kernels: no hold, no replay, no logged
+output, no trial, no allowance, no image, and unproven bytes that pass for proven. An eighth, which logged all gossip,
+survived until a test was added for it. With LND 0.21.2, 60 takeovers of seven kinds ended no connection and failed none
+of 1,154 payments.
+
 ## What is left
 
 - Openings, queries for gossip, early `announcement_signatures` and doubt still withdraw a session.
