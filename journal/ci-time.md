@@ -67,7 +67,9 @@ A rolling upgrade starts from 0.8.0 at level 3, so only that program is built.
 
 `make repeat` runs the changed tests 50 times, in four copies on four cores. Its first use found two faults.
 
-- The test of the raise lost one connection in 1 run of 10. By reading, it took over amid pings and blocks, as in [ci 30](bugs/ci-30.md). It now waits for rest.
+- The test of the raise, as first moved to 0.8.0, also demanded that a kill end no connection, which the old one never did. The first payer's ended in 1 run of 10. We guessed at pings and blocks,
+  and waited for rest: 24 runs passed, and then 2 of 4 failed at a load of 170, where the takeover followed a stall. That is what [ci 30](bugs/ci-30.md) leaves. The first failure had no stall, and is untraced.
+  The test now kills only after a raise that adds a feature, as the old one did.
 - The command itself passed a copy whose first round had failed, because nextest's stress mode exits with the status of the last round. It now reads the count of rounds that passed.
 
 In that first round both copies of one roll had a payment failed by the node. The machine's disk was full just then, which we take for the cause. The eight later runs passed.

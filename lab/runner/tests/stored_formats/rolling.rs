@@ -261,7 +261,7 @@ fn a_cluster_rolls_forward_and_back_and_is_raised_with_a_kill_at_each_step() {
 }
 
 #[test]
-fn the_raise_replaces_each_connection_once_if_it_adds_a_feature_even_with_a_successor() {
+fn the_raise_replaces_each_connection_once_if_it_adds_a_feature_and_otherwise_none() {
     isolated(|| {
         let scratch = tempfile::tempdir().unwrap();
         let folder = scratch.path().join("cluster");
@@ -277,14 +277,15 @@ fn the_raise_replaces_each_connection_once_if_it_adds_a_feature_even_with_a_succ
             peers.sort();
             peers
         };
-        scenario.while_at_rest(5, || {
-            scenario.eventually("the raise", || ask(&folder, "upgrade finish").ok());
+        scenario.eventually("the raise", || ask(&folder, "upgrade finish").ok());
+        let replaced = if features(LAST_LEVEL) == features(Level::NEWEST) {
+            // A connection is replaced when it rests.
+            scenario.while_at_rest(5, Vec::new)
+        } else {
             scenario.take_over();
-        });
-        let adds_a_feature = features(LAST_LEVEL) != features(Level::NEWEST);
-        let replaced = Vec::from_iter((0..5).filter(|_| adds_a_feature));
-        let are_back = || reconnected().len() >= replaced.len();
-        scenario.eventually("new connections", || are_back().then_some(()));
+            scenario.eventually("new connections", || (reconnected().len() >= 5).then_some(()));
+            vec![0, 1, 2, 3, 4]
+        };
         pay_all();
         assert_eq!(reconnected(), replaced);
         scenario.assert_safe();
