@@ -151,6 +151,7 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | Entry | Decision |
 |---|---|
 | [fuzzing](fuzzing.md) | Fuzzing the parsers |
+| [ci-time](ci-time.md) | Where the time of CI goes, and which old release the tests run |
 | [fault-tests](fault-tests.md) † | Fault tests that prove what they claim |
 | [test-review-0.5.0](test-review-0.5.0.md) | A model's review of the changed tests, and `make test` on two cores |
 | [independent-check](independent-check.md) †, [check-results-0.6.0](check-results-0.6.0.md) | Checking the promises from outside, and what that found |
