@@ -33,6 +33,13 @@ A body proves itself, so any source may bring it. The next is asked after half a
 - The lab's older blocks have witnesses and no commitment, and the fixtures need their hashes. Blocks at regtest's difficulty may lack one. The hash fixes that, so a source cannot strip it.
 - The two-hour limit is left out, since a slow clock would hide the true chain.
 
+## Returning from a false chain
+
+Within 288 blocks it is a reorganisation, also to a shorter chain. Beyond that the node has no hashes, and its wallet is pruned. The tester advised a command that
+rewinds it. An operator would have to guess the fork, and could aim it at another network. So the node goes back by itself to the last block of which the log
+says anything, if most sources have that too. What it believed of older false blocks cannot be undone, so then it stays. Coins that came and went again after
+that block, and were pruned, are booked a second time, with a sum of zero.
+
 ## What went wrong
 
 - A source that went from behind to silent counted as an opponent for two seconds, and the height fell back. Silence is now timed from when it was last in sync.

@@ -1,6 +1,6 @@
 # liar: one chain source of three can empty the channels
 
-Rank 1. Fixed.
+Rank 1. Fixed for two sources or more.
 
 **Found** by a tester, a model, on the real programs of 0.8.0.
 
@@ -16,6 +16,9 @@ Rank 1. Fixed.
 **Cause.** The greatest claimed height was followed, with no check of work, witnesses or signatures.
 
 **Fix.** [Most sources to credit, and one to defend](../agreeing-sources.md).
+
+**Left.** A lone source is trusted once its blocks are verified. If it has shown anything of the node's in a false block, and 288 more, the node cannot return.
+One bitcoind under two addresses has two votes. A channel that is moving in is guarded only by agreed blocks.
 
 **Test.** `crates/chain/tests/chain/liars.rs`, where one of three sources lies at random, and `no_other_body_passes_for_a_blocks_own`.
 

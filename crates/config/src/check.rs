@@ -116,7 +116,17 @@ fn chain(config: &Config) -> Result<()> {
     ensure!(!config.chain.is_empty(), "`chain` is empty; add a [[chain]] with a bitcoind's URL");
     for (index, endpoint) in config.chain.iter().enumerate() {
         let url = &endpoint.url;
-        ensure!(url.scheme() == "http", "`chain[{index}].url` must start with http://");
+        match (url.scheme(), &endpoint.ca_file) {
+            ("http", None) | ("https", Some(_)) => {}
+            ("http", Some(_)) => anyhow::bail!(
+                "`chain[{index}].url` has a `ca_file`, so it must start with https://"
+            ),
+            ("https", None) => anyhow::bail!(
+                "`chain[{index}].url` needs a `ca_file` with the certificate that vouches for it; \
+                 `picket init` takes that as --chain-ca"
+            ),
+            _ => anyhow::bail!("`chain[{index}].url` must start with http:// or https://"),
+        }
         ensure!(
             url.username().is_empty() && url.password().is_none(),
             "`chain[{index}].url` holds credentials; put `user:password` in a file of mode 0600 \

@@ -55,6 +55,9 @@ pub struct Args {
     /// bitcoind's JSON-RPC, as http://user:password@IP:PORT; repeat for more
     #[arg(long, value_name = "URL", required = true, env = "PICKET_CHAIN", hide_env_values = true)]
     pub chain: Vec<String>,
+    /// The certificates, in PEM, that vouch for each --chain that starts with https://
+    #[arg(long, value_name = "FILE")]
+    pub chain_ca: Option<PathBuf>,
     /// Each machine's data folder. A relative path starts from its picket.toml, and {host} becomes its number
     #[arg(long, value_name = "PATH", default_value = "/var/lib/picket")]
     pub data_dir: String,
@@ -89,6 +92,7 @@ impl Args {
             api_names: Vec::new(),
             network: Network::Regtest,
             chain: vec![chain.to_owned()],
+            chain_ca: None,
             data_dir: "data".into(),
             alias: "picket".into(),
             moving_in: false,
@@ -160,7 +164,7 @@ pub fn write(args: &Args) -> Result<[Config; 3]> {
     text::check(&args.alias, text::is_writable).map_err(|it| anyhow!("--alias has {it}"))?;
     let seed = Secret(rand::random::<[u8; 32]>());
     let id = seed.cluster_id();
-    let (chain, mut shared) = split_chain_credentials(&args.chain)?;
+    let (chain, mut shared) = split_chain_credentials(&args.chain, args.chain_ca.as_deref())?;
     let settings = HostId::ALL.map(|host| render(args, host, &id, &chain));
     let first = args.folder(HostId::ALL[0].into()).join("picket.toml");
     let config = Document::new(settings[0].as_bytes(), &first)
@@ -220,7 +224,10 @@ pub fn write(args: &Args) -> Result<[Config; 3]> {
 }
 
 /// The `[[chain]]` tables, and the files that take the passwords out of them.
-fn split_chain_credentials(urls: &[String]) -> Result<(String, Vec<(PathBuf, String)>)> {
+fn split_chain_credentials(
+    urls: &[String],
+    ca: Option<&Path>,
+) -> Result<(String, Vec<(PathBuf, String)>)> {
     let mut tables = String::new();
     let mut files = Vec::new();
     for (number, url) in (1..).zip(urls) {
@@ -231,12 +238,22 @@ fn split_chain_credentials(urls: &[String]) -> Result<(String, Vec<(PathBuf, Str
             url.set_password(None).and(url.set_username("")).expect("it had credentials");
         }
         tables += &format!("[[chain]]\nurl = {}\n", quoted(url.as_str()));
+        if let Some(ca) = ca.filter(|_| url.scheme() == "https") {
+            crate::secrets::read_authorities("--chain-ca", ca)?;
+            let name = format!("chain-{number}.ca.pem");
+            tables += &format!("ca_file = {}\n", quoted(&name));
+            files.push((name.into(), std::fs::read_to_string(ca)?));
+        }
         if let Some(credentials) = credentials {
             let name = format!("chain-{number}.credentials");
             tables += &format!("credentials_file = {}\n", quoted(&name));
             files.push((name.into(), percent_decode_str(&credentials).decode_utf8()?.into_owned()));
         }
     }
+    ensure!(
+        ca.is_none() || tables.contains("\nca_file"),
+        "--chain-ca needs a --chain with https://"
+    );
     Ok((tables, files))
 }
 

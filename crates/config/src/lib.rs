@@ -52,6 +52,7 @@ pub use seed::write_seal_keys;
 pub use settings::{ChainEndpoint, Cluster, Fees, Lease, Network, Node, Ports, Store};
 pub use shared::{FundsSettings, SharedSettings, Values};
 pub use tls::Tls;
+pub use tls::provider as tls_provider;
 
 /// The version of the file's format that this build reads and writes.
 pub const FORMAT: u32 = 1;
@@ -160,8 +161,12 @@ impl Config {
         config.lease.length_ms = Some(config.timings().lease.as_millis() as u64);
         check::settings(&config)?;
         let Config { chain, files, data_dir, path, .. } = &mut config;
-        let credentials = chain.iter_mut().filter_map(|chain| chain.credentials_file.as_mut());
-        document.resolve(files.paths_mut().into_iter().chain(credentials).chain([data_dir]))?;
+        // One that is listed twice must not have two votes.
+        let mut urls = std::collections::HashSet::new();
+        chain.retain(|source| urls.insert(source.url.clone()));
+        let named =
+            chain.iter_mut().flat_map(|it| it.credentials_file.iter_mut().chain(&mut it.ca_file));
+        document.resolve(files.paths_mut().into_iter().chain(named).chain([data_dir]))?;
         *path = document.path.to_owned();
         config.cluster.learned =
             learned::Learned::load(&config.data_dir, document.path, &config.cluster.id);

@@ -64,7 +64,7 @@ fn of_host(
     copies.extend(optional.into_iter().filter(|it| it.0.exists()));
     // A file elsewhere, such as bitcoind's cookie, is each machine's own.
     let folder = host.path.parent().expect("a file has a folder");
-    for file in host.chain.iter().filter_map(|chain| chain.credentials_file.as_ref()) {
+    for file in host.chain.iter().flat_map(crate::ChainEndpoint::files) {
         if let Ok(name) = file.strip_prefix(folder)
             && name.components().all(|part| matches!(part, Component::Normal(_)))
             && !copies.iter().any(|(copied, _)| copied == file)

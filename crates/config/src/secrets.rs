@@ -10,6 +10,8 @@ use std::sync::OnceLock;
 use anyhow::{Context, Result, ensure};
 use picket_channel::Keys;
 use ring::digest::{SHA256, digest};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 use serde::Deserialize;
 
 use crate::{ChainEndpoint, Config};
@@ -134,6 +136,16 @@ impl Config {
 }
 
 impl ChainEndpoint {
+    /// The files that it names.
+    pub fn files(&self) -> impl Iterator<Item = &PathBuf> {
+        self.credentials_file.iter().chain(&self.ca_file)
+    }
+
+    /// Reads the only certificates that may vouch for it, if it has a `ca_file`.
+    pub fn authorities(&self) -> Result<Option<Vec<CertificateDer<'static>>>> {
+        self.ca_file.as_deref().map(|path| read_authorities("`chain.ca_file`", path)).transpose()
+    }
+
     /// Reads `user:password`. bitcoind writes a new cookie at each start, so read again after a refusal.
     pub fn credentials(&self) -> Result<Option<Secret<String>>> {
         let Some(path) = &self.credentials_file else { return Ok(None) };
@@ -146,6 +158,13 @@ impl ChainEndpoint {
         );
         Ok(Some(Secret(text)))
     }
+}
+
+pub(crate) fn read_authorities(key: &str, path: &Path) -> Result<Vec<CertificateDer<'static>>> {
+    let read = CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
+    let certificates = read.with_context(|| format!("{key}: cannot read {}", path.display()))?;
+    ensure!(!certificates.is_empty(), "{key}: {} holds no certificate in PEM", path.display());
+    Ok(certificates)
 }
 
 fn read_token(key: &str, path: &Path) -> Result<Secret<String>> {

@@ -292,11 +292,13 @@ impl Default for Fees {
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ChainEndpoint {
-    /// `http://host:port`, with no password in it, so it is safe to log.
+    /// `http://host:port` or `https://host:port`, with no password in it, so it is safe to log.
     #[serde(deserialize_with = "unquoted_url")]
     pub url: Url,
     /// Holds `user:password`, as bitcoind's cookie file does. See [`ChainEndpoint::credentials`].
     pub credentials_file: Option<PathBuf>,
+    /// Holds the certificates that may vouch for an `https://` source. See [`ChainEndpoint::authorities`].
+    pub ca_file: Option<PathBuf>,
 }
 
 /// `Url`'s own deserializer quotes a bad URL, password and all.

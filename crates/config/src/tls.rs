@@ -154,8 +154,9 @@ impl Config {
     }
 }
 
+/// The ciphers of all the node's TLS.
 #[allow(deprecated, reason = "ring lacks post-quantum key exchange")]
-fn provider() -> Arc<CryptoProvider> {
+pub fn provider() -> Arc<CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
 }
 

@@ -255,3 +255,16 @@ fn a_host_whose_port_has_changed_still_reaches_the_others() {
     let dialled = first.unwrap().address(second.host, Service::StorePeer);
     assert_eq!(dialled, second.listen(Service::StorePeer), "known bug ops 10");
 }
+
+#[test]
+fn an_https_source_gets_a_copy_of_its_ca_and_one_that_is_listed_twice_counts_once() {
+    let (first, folder) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let ca = init::write(&arguments(&first)).unwrap()[0].files.ca_certificate.clone();
+    let chain = ["https://192.0.2.9", "http://192.0.2.8", "https://192.0.2.9"].map(String::from);
+    let args = |chain_ca| init::Args { chain: chain.to_vec(), chain_ca, ..arguments(&folder) };
+    let refusal = format!("{:#}", init::write(&args(None)).map(drop).unwrap_err());
+    assert!(refusal.contains("--chain-ca"), "{refusal}");
+    let [config, ..] = init::write(&args(Some(ca))).unwrap();
+    let authorities = config.chain.iter().map(|it| it.authorities().unwrap().map(|it| it.len()));
+    assert_eq!(Vec::from_iter(authorities), [Some(1), None]);
+}

@@ -219,6 +219,7 @@ fn scanning<T>(
     let endpoint = |server: &&Server| ChainEndpoint {
         url: format!("http://{}", server.addresses()[0]).parse().unwrap(),
         credentials_file: Some(credentials.path().into()),
+        ca_file: None,
     };
     let endpoints = Vec::from_iter(servers.iter().map(endpoint));
     let ((gate, _keeper), keys, to) = (Gate::detached(), keys(), to());
@@ -264,6 +265,35 @@ fn the_scan_reads_from_a_source_that_has_the_channels_blocks_or_fails() {
     assert_eq!(open_channels(&[&stalled, &longer, &good]).unwrap(), (vec![KEY], false));
     assert!(open_channels(&[&stalled]).unwrap_err().to_string().contains("behind"));
     assert!(open_channels(&[&longer]).unwrap_err().to_string().contains("ever funded"));
+}
+
+#[test]
+fn one_source_of_several_gets_a_balance_swept_but_cannot_end_the_recovery() {
+    let ([alone, first, second], (mut list, _)) = ([10, 0, 0].map(chain), one_channel());
+    let output = list.channels[&KEY].terms.funding_output();
+    let coin = first_output(&alone.client().fund(vec![output]).unwrap());
+    alone.client().mine(1).unwrap();
+    for block in alone.client().blocks_since(None).unwrap().blocks {
+        [&first, &second].iter().for_each(|it| it.client().replay(block.clone()).unwrap());
+    }
+    // The other is closed at one source only, by a transaction that the faucet lets pass.
+    let close = alone.client().fund(peers_commitment(&list, 500_000).output).unwrap();
+    let mut open = list.clone();
+    open.channels.get_mut(&KEY).unwrap().terms.funding = coin;
+    list.channels.get_mut(&KEY).unwrap().terms.funding = close.input[0].previous_output;
+    list.channels.insert(ChannelKey(6), open.channels.remove(&KEY).unwrap());
+    alone.client().mine(20).unwrap();
+    let follow = |scan: &mut Scan| {
+        for _ in 0..3 {
+            assert!(
+                scan.advance().unwrap().is_none_or(|it| !it.is_done && it.closable.contains(&KEY))
+            );
+            alone.client().mine(10).unwrap();
+        }
+        assert_eq!(scan.sweeper().progress().swept, Amount::ZERO);
+    };
+    scanning(&list, &[&alone, &first, &second], follow).unwrap();
+    assert!(alone.client().spender(first_output(&close)).unwrap().is_some());
 }
 
 #[test]
@@ -512,7 +542,7 @@ fn strays_after(blocks: u32, change: impl FnOnce(&mut picket_channel::Terms)) ->
     std::fs::write(&credentials, picket_simchain::CREDENTIALS).unwrap();
     let credentials_file = Some(credentials.path().into());
     let (gate, _keeper) = Gate::detached();
-    let endpoint = ChainEndpoint { url: url.parse().unwrap(), credentials_file };
+    let endpoint = ChainEndpoint { url: url.parse().unwrap(), credentials_file, ca_file: None };
     let (keys, to, tip) = (keys(), to(), Height(server.client().tip().unwrap().height));
     let mut strays = crate::Strays::new(&list, &keys, &to, tip.plus(100));
     strays

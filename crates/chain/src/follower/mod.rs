@@ -87,8 +87,17 @@ impl Follower {
 
     /// The sources that answer.
     pub fn answering(&self) -> Quorum {
-        let answering = self.sources.iter().filter(|source| source.reading().is_some());
-        Quorum::new(answering.map(|source| source.rpc.clone()).collect(), self.sources.len())
+        self.those(|source| source.reading().is_some())
+    }
+
+    /// The sources that have none of the node's last blocks.
+    pub fn strangers(&self) -> Quorum {
+        self.those(Source::is_stranger)
+    }
+
+    fn those(&self, is_one: fn(&Source) -> bool) -> Quorum {
+        let rpcs = self.sources.iter().filter(|it| is_one(it)).map(|it| it.rpc.clone());
+        Quorum::new(rpcs.collect(), self.sources.len())
     }
 
     pub fn has_estimates(&self) -> bool {

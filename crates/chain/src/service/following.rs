@@ -95,7 +95,7 @@ impl Running {
     }
 
     /// Undoes the blocks after `fork`.
-    fn rewind(&mut self, tip: Height, fork: Height) {
+    pub(super) fn rewind(&mut self, tip: Height, fork: Height) {
         let blocks = tip.0 - fork.0;
         info!(%fork, blocks, "a reorganisation took blocks out of the chain");
         self.may_be_rewound = true;

@@ -10,6 +10,7 @@ mod evidence;
 mod following;
 mod handed;
 mod quotes;
+mod returning;
 mod stranded;
 mod treasury;
 mod trusting;
@@ -116,6 +117,7 @@ pub(crate) struct Running {
     markers: Vec<Sender<()>>,
     sized_at: Option<Instant>,
     opening_tried: Option<Instant>,
+    return_tried: Option<Instant>,
     wallet_since: Option<picket_channel::Height>,
     last_error: Option<String>,
     pulse: Arc<Mutex<Pulse>>,
@@ -217,6 +219,7 @@ impl Service {
             markers: Vec::new(),
             sized_at: None,
             opening_tried: None,
+            return_tried: None,
             wallet_since,
             last_error: None,
             pulse,
@@ -237,6 +240,7 @@ impl Running {
         self.take_commands();
         while !self.is_stopped {
             self.open_books();
+            self.return_to_agreed_chain();
             let outcome = self.catch_up();
             let is_behind = matches!(outcome, Ok(false));
             self.complain(outcome.err());

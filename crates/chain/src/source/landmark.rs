@@ -88,7 +88,7 @@ impl Landmark {
     }
 }
 
-fn another_chain(rpc: &Rpc) -> String {
+pub(super) fn another_chain(rpc: &Rpc) -> String {
     format!(
         "{} has none of the node's last blocks (it keeps {REORG}); \
          check that `[[chain]]` names the chain that the channels are on",

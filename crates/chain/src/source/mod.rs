@@ -146,6 +146,11 @@ impl Source {
         behind.or_else(|| self.rpc.faults.latest(Job::Tip))
     }
 
+    /// Whether it has another block in place of the landmark.
+    pub fn is_stranger(&self) -> bool {
+        self.rpc.faults.latest(Job::Tip) == Some(landmark::another_chain(&self.rpc))
+    }
+
     pub fn last_good(&self) -> Instant {
         *self.shared.last_good.lock()
     }
@@ -214,7 +219,7 @@ mod tests {
             is_dropped: false.into(),
         };
         let url = "http://127.0.0.1:1".parse().unwrap();
-        let rpc = Rpc::ungated(ChainEndpoint { url, credentials_file: None });
+        let rpc = Rpc::ungated(ChainEndpoint { url, credentials_file: None, ca_file: None });
         Source { rpc, started: Instant::now(), shared: shared.into() }
     }
 

@@ -85,6 +85,7 @@ mod tests {
         let rpc = Rpc::ungated(ChainEndpoint {
             url: format!("http://{}", server.addresses()[0]).parse().unwrap(),
             credentials_file: Some(credentials.path().into()),
+            ca_file: None,
         });
         let rates = Rates::default();
         let has_estimates = |service| {

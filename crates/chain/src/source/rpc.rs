@@ -21,7 +21,8 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use ureq::Agent;
 use ureq::http::StatusCode;
-use ureq::unversioned::transport::DefaultConnector;
+use ureq::tls::{Certificate, TlsConfig};
+use ureq::unversioned::transport::{Connector, DefaultConnector, RustlsConnector};
 
 use super::faults::{Faults, Job};
 use super::names::Remembering;
@@ -109,7 +110,8 @@ pub struct Rpc {
 impl Rpc {
     /// The active's client.
     pub fn gated(endpoint: ChainEndpoint, gate: Gate) -> Rpc {
-        let agent = Agent::with_parts(config(2), GatedConnector(gate.clone()), Remembering);
+        let connector = GatedConnector(gate.clone()).chain(RustlsConnector::default());
+        let agent = Agent::with_parts(config(2), connector, Remembering);
         Rpc { agent, gate: Some(gate), ..Rpc::ungated(endpoint) }
     }
 
@@ -187,7 +189,15 @@ impl Rpc {
         ensure!(!is_set_aside(&self.suspect()), "it has crashed this host, and is set aside");
         assert!(!(sabotaged("panic_on_input") && self.is_gated() && self.url().ends_with("panic")));
         let request = self.agent.post(self.url()).content_type("application/json");
-        let mut request = request.config().timeout_global(Some(within)).build();
+        let mut request = request.config().timeout_global(Some(within));
+        if let Some(authorities) = self.endpoint.authorities()? {
+            let roots = authorities.iter().map(|it| Certificate::from_der(it).to_owned());
+            let tls = TlsConfig::builder().root_certs(roots.into());
+            request = request.tls_config(
+                tls.unversioned_rustls_crypto_provider(picket_config::tls_provider()).build(),
+            );
+        }
+        let mut request = request.build();
         // Read on each call, because bitcoind writes a new cookie file when it restarts.
         if let Some(credentials) = self.endpoint.credentials()? {
             let encoded = BASE64_STANDARD.encode(credentials.expose());

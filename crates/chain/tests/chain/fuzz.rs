@@ -59,7 +59,7 @@ pub fn damage(value: &mut Value, rng: &mut ChaCha8Rng) {
 }
 
 /// The head of an HTTP message without its length, and its body.
-fn read_http(from: &mut impl BufRead) -> io::Result<(String, Vec<u8>)> {
+pub fn read_http(from: &mut impl BufRead) -> io::Result<(String, Vec<u8>)> {
     let (mut head, mut body) = (String::new(), Vec::new());
     loop {
         let mut line = String::new();
@@ -74,7 +74,7 @@ fn read_http(from: &mut impl BufRead) -> io::Result<(String, Vec<u8>)> {
     }
 }
 
-fn write_http(mut to: impl Write, (head, body): (String, Vec<u8>)) -> io::Result<()> {
+pub fn write_http(mut to: impl Write, (head, body): (String, Vec<u8>)) -> io::Result<()> {
     let head = format!("{head}Content-Length: {}\r\n\r\n", body.len());
     to.write_all(&[head.as_bytes(), &body].concat())
 }

@@ -144,6 +144,7 @@ impl Host {
         let endpoint = |address| ChainEndpoint {
             url: format!("http://{address}").parse().unwrap(),
             credentials_file: Some(credentials.path().into()),
+            ca_file: None,
         };
         let endpoints = sources.iter().map(endpoint).collect();
         let (gate, keeper) = Gate::detached();

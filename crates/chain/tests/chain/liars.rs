@@ -185,6 +185,23 @@ fn a_node_that_followed_a_lone_liar_returns_to_a_shorter_true_chain() {
     world.until("our commitment", |world| world.spender(world.funding).is_some());
 }
 
+#[test]
+fn it_also_returns_from_a_false_chain_that_is_longer_than_its_memory() {
+    let mut world = World::open(false);
+    let (honest, wallet) = (world.hosts[US].options.endpoints.clone(), world.hosts[US].wallet());
+    let [liar] = with_forgers(&mut world, 0);
+    let tip = liar.invent(&world, 0, 400, Vec::new());
+    world.until("the false chain", |world| logged_tip(world) == tip);
+    world.deposit(US, 70_000);
+    world.hosts[US].options.endpoints.extend(honest);
+    world.hosts[US].take_over();
+    world.mine(200);
+    assert_eq!(world.hosts[US].wallet(), wallet + Amount::from_sat(70_000));
+    world.hosts[US].take_over();
+    world.mine(1);
+    assert!(!world.channel(US).is_closed() && world.hosts[US].standing == Standing::Sound);
+}
+
 const TAMPERINGS: [fn(&mut Block); 4] = [
     |it| it.txdata.iter_mut().for_each(|tx| tx.input[0].witness.clear()),
     |it| {

@@ -27,6 +27,7 @@ mod pinning;
 mod quotes;
 mod random;
 mod sources;
+mod tls;
 mod tricks;
 mod twins;
 mod unconfirmed;

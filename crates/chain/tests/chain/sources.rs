@@ -209,6 +209,7 @@ fn scout(sources: &[SocketAddr], faults: usize, seconds: u64) -> (Vec<String>, b
     let endpoint = |at| picket_config::ChainEndpoint {
         url: format!("http://{at}").parse().unwrap(),
         credentials_file: Some(credentials.path().into()),
+        ca_file: None,
     };
     let endpoints = Vec::from_iter(sources.iter().map(endpoint));
     let scout = Scout::new(&endpoints, Network::Regtest, Landmark::default());

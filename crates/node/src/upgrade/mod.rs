@@ -128,10 +128,13 @@ fn check(args: Check) -> Result<()> {
 
 fn check_secrets(config: &Config) -> Result<()> {
     let Files { seed, imported_keys, admin_token, readonly_token, .. } = &config.files;
-    let credentials = config.chain.iter().flat_map(|chain| &chain.credentials_file);
+    let credentials = config.chain.iter().flat_map(|chain| chain.files());
     let files = [seed, imported_keys, admin_token, readonly_token].into_iter().chain(credentials);
     access::check(&config.store_dir(), files.map(AsRef::as_ref))?;
-    config.chain.iter().try_for_each(|chain| chain.credentials().map(drop))?;
+    config
+        .chain
+        .iter()
+        .try_for_each(|chain| chain.credentials().and(chain.authorities()).map(drop))?;
     crate::unsealing::check(config)?;
     match config.keys() {
         Err(error) if error.is::<Sealed>() && config.files.unseal_command.is_empty() => Err(error
