@@ -42,7 +42,7 @@ that block, and were pruned, are booked a second time, with a sum of zero.
 
 ## What went wrong
 
-- A source that went from behind to silent counted as an opponent for two seconds, and the height fell back. Silence is now timed from when it was last in sync.
+- A source that went from behind to silent counted as an opponent for two seconds, and the height fell back. Silence is now timed from when it was last in sync, and a source never opposes its own blocks.
 - Deadlines alone were not the whole of it: a standby passed on its best source's height, which would have made the active yield to one liar.
 
 ## Cost

@@ -74,9 +74,14 @@ impl Follower {
     /// The longest lead past `tip` that deadlines go by. It needs real work. Where work is free, it
     /// needs that no other source can speak against it.
     pub fn proven_lead(&self, tip: Height) -> Option<&Lead> {
-        let is_unopposed = |lead: &Lead| self.sources.iter().all(|it| !opposes(it, lead));
-        let leads = self.leads().filter(|lead| lead.tip().0 > tip);
-        leads.filter(|it| it.is_real_work() || is_unopposed(it)).max_by_key(|lead| lead.tip().0)
+        let is_unopposed = |own: usize, lead: &Lead| {
+            self.sources.iter().enumerate().all(|(at, it)| at == own || !opposes(it, lead))
+        };
+        let proven = self.dissents.iter().enumerate().filter_map(|(own, dissent)| {
+            let lead = dissent.lead.as_ref().filter(|lead| lead.tip().0 > tip)?;
+            (lead.is_real_work() || is_unopposed(own, lead)).then_some(lead)
+        });
+        proven.max_by_key(|lead| lead.tip().0)
     }
 }
 

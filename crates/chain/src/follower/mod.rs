@@ -181,7 +181,10 @@ impl Follower {
     /// Whether a view at `tip` may be relied on for new forwards. A source that names a later block
     /// speaks against that, unless most sources outvote it.
     pub fn is_fresh(&mut self, tip: Height) -> bool {
-        self.tip = tip.0;
+        // The grace was for a lead that no longer counts.
+        if std::mem::replace(&mut self.tip, tip.0) > tip.0 + FAR {
+            self.fresh_until = None;
+        }
         let mut heard = self.heard();
         let is_level = |it: &Reading| it.is_synced && it.info.headers.abs_diff(tip.0) <= NEAR;
         if heard.iter().filter(|it| is_level(it)).count() >= self.most() {
