@@ -270,7 +270,7 @@ fn the_scan_reads_from_a_source_that_has_the_channels_blocks_or_fails() {
 #[test]
 fn one_source_of_several_gets_a_balance_swept_but_cannot_end_the_recovery() {
     let ([alone, first, second], (mut list, _)) = ([10, 0, 0].map(chain), one_channel());
-    let output = list.channels[&KEY].terms.funding_output();
+    let output = list.channels[&KEY].funding.output();
     let coin = first_output(&alone.client().fund(vec![output]).unwrap());
     alone.client().mine(1).unwrap();
     for block in alone.client().blocks_since(None).unwrap().blocks {
@@ -279,8 +279,8 @@ fn one_source_of_several_gets_a_balance_swept_but_cannot_end_the_recovery() {
     // The other is closed at one source only, by a transaction that the faucet lets pass.
     let close = alone.client().fund(peers_commitment(&list, 500_000).output).unwrap();
     let mut open = list.clone();
-    open.channels.get_mut(&KEY).unwrap().terms.funding = coin;
-    list.channels.get_mut(&KEY).unwrap().terms.funding = close.input[0].previous_output;
+    open.channels.get_mut(&KEY).unwrap().funding.outpoint = coin;
+    list.channels.get_mut(&KEY).unwrap().funding.outpoint = close.input[0].previous_output;
     list.channels.insert(ChannelKey(6), open.channels.remove(&KEY).unwrap());
     alone.client().mine(20).unwrap();
     let follow = |scan: &mut Scan| {

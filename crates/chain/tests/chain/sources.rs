@@ -276,8 +276,8 @@ fn a_standby_has_the_height_of_most_sources_although_the_first_lags() {
     let endpoints = [0, 1, 1].map(|at| world.hosts[US].options.endpoints[at].clone());
     let scout = Scout::new(&endpoints, Network::Regtest, Landmark::default());
     let height = world.height();
-    world.until("the best height", |_| scout.probe().unwrap() == height);
-    (0..20).for_each(|_| assert_eq!(scout.probe().unwrap(), height));
+    // It is lower until each has answered once.
+    world.until("the height of most", |_| (0..20).all(|_| scout.probe().ok() == Some(height)));
 }
 
 #[test]
