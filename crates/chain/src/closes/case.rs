@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::{Duration, Instant};
 
-use bitcoin::{FeeRate, Transaction};
+use bitcoin::{FeeRate, Transaction, Txid};
 use picket_channel::{Closure, Height, HtlcId, Outcome, PaymentHash, Preimage, ShortChannelId};
 use picket_onchain::deadlines::{COOPERATIVE, REORG, is_buried};
 use picket_onchain::{Claim, CloseKind, Enforcer, Evidence, Finding, Plan, Trail};
@@ -70,7 +70,7 @@ impl Case {
             let (ours, state) = (self.enforcer.commitment().compute_txid(), journal.state());
             let mined = state.trails.get(&key).map(|trail| trail.txid);
             self.is_public =
-                mined == Some(ours) || mempools.spenders(&funding).any(|(txid, _)| txid == ours);
+                mined == Some(ours) || self.shown(mempools).any(|(txid, _)| txid == ours);
             self.is_withheld = !self.is_public && mined.is_none();
             review.withheld.extend((!self.is_public).then_some(ours));
             review.waiting_closes += u32::from(self.is_withheld);
@@ -210,6 +210,12 @@ impl Case {
         claimed
     }
 
+    /// The spends of the funding output in the mempools, but for those that a source has made up.
+    fn shown<'a>(&self, mempools: &'a Mempools) -> impl Iterator<Item = (Txid, &'a Transaction)> {
+        let spenders = mempools.spenders(&self.enforcer.channel().funding().outpoint);
+        spenders.filter(|(_, tx)| self.enforcer.could_relay(tx))
+    }
+
     /// What should spend the funding output, and a child for each transaction that may do so.
     fn closing_transaction(
         &mut self,
@@ -223,10 +229,8 @@ impl Case {
         // like a loss of data. Nothing is urgent then, and only we can have signed such a spend.
         let channel = self.enforcer.channel();
         let (may_be_agreed, terms) = (channel.may_have_agreed_close(), channel.terms());
-        let mut spenders = mempools.spenders(&channel.funding().outpoint).map(|(_, tx)| tx);
-        let agreed = spenders.find(|tx| {
-            may_be_agreed && terms.commitment_number(tx).is_none() && self.enforcer.has_signed(tx)
-        });
+        let is_agreed = |tx: &&Transaction| may_be_agreed && terms.commitment_number(tx).is_none();
+        let agreed = self.shown(mempools).map(|(_, tx)| tx).find(is_agreed);
         let own = match channel.closure() {
             Some(Closure::Forced) if self.is_withheld => None,
             Some(Closure::Forced) if may_be_agreed && (agreed.is_some() || !has_looked) => {
@@ -241,9 +245,8 @@ impl Case {
         };
         // Up to Core 30 no package can replace a commitment that has two descendants, but any can be
         // raised. From Core 31 one whose cluster is full can only be replaced.
-        let (funding, txid) =
-            (self.enforcer.channel().funding(), own.as_ref().map(|tx| tx.compute_txid()));
-        let rivals = mempools.spenders(&funding.outpoint).filter(|(rival, _)| Some(*rival) != txid);
+        let txid = own.as_ref().map(|tx| tx.compute_txid());
+        let rivals = self.shown(mempools).filter(|(rival, _)| Some(*rival) != txid);
         let rivals = rivals.filter_map(|(txid, tx)| Some((txid, self.enforcer.raise(tx, rate)?)));
         let rivals: Vec<_> = rivals.collect();
         // Any one source may be the only one that has the miners' mempool.

@@ -19,6 +19,7 @@ mod host;
 mod impostors;
 mod liars;
 mod limits;
+mod mempools;
 mod open_losses;
 mod payments;
 mod penalties;

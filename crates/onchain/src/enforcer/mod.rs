@@ -118,6 +118,14 @@ impl Enforcer {
         has_signed(tx, funding.outpoint, funding.capacity, &funding.local_key.key())
     }
 
+    /// Whether `tx` has that signature, and no more witness than the funding output takes. The id
+    /// covers no witness, so a source could otherwise make a real close look heavier.
+    pub fn could_relay(&self, tx: &Transaction) -> bool {
+        let [input] = &tx.input[..] else { return false };
+        let lengths = Vec::from_iter(input.witness.iter().map(<[u8]>::len));
+        matches!(lengths[..], [0, ..=73, ..=73, _]) && self.has_signed(tx)
+    }
+
     /// The child that can pay for the unconfirmed commitment `tx`, be it ours, the peer's or revoked.
     /// Any of them lets the HTLCs be decided, at the going `rate`.
     pub fn raise(&self, tx: &Transaction, rate: FeeRate) -> Option<Claim> {

@@ -1,0 +1,101 @@
+//! One source of three shows a close in its mempool that no other has.
+
+use bitcoin::consensus::encode::{deserialize_hex, serialize_hex};
+use bitcoin::{Transaction, Witness};
+use picket_config::ChainEndpoint;
+use picket_onchain::deadlines::GRACE;
+use serde_json::{Value, json};
+
+use crate::forger::Forger;
+use crate::fuzz::relay;
+use crate::world::{PEER, US, World};
+
+/// A source whose results pass through `change`, with the method and its parameters.
+fn source(
+    world: &World,
+    change: impl Fn(&str, &Value, &mut Value) + Clone + Send + 'static,
+) -> ChainEndpoint {
+    let address = relay(world.chain.address(), move |calls, answers| {
+        for (call, at) in calls.as_array().into_iter().flatten().zip(0..) {
+            let mut result = answers[at]["result"].clone();
+            change(call["method"].as_str().unwrap(), &call["params"], &mut result);
+            if result == "refuse" {
+                answers[at] =
+                    json!({ "id": call["id"], "error": { "code": -26, "message": "no" } });
+            } else if result != answers[at]["result"] {
+                answers[at] = json!({ "id": call["id"], "result": result });
+            }
+        }
+    });
+    let url = format!("http://{address}").parse().unwrap();
+    ChainEndpoint { url, ..world.hosts[US].options.endpoints[0].clone() }
+}
+
+fn add(world: &mut World, endpoint: ChainEndpoint) {
+    world.hosts[US].options.endpoints.push(endpoint);
+    world.hosts[US].take_over();
+    world.mine(0);
+}
+
+#[test]
+fn one_mempools_unsigned_word_releases_no_withheld_commitment() {
+    for lies in [false, true] {
+        let mut world = World::open(false);
+        let liar = Forger::new(&world);
+        add(&mut world, liar.endpoint.clone());
+        let payment = world.lock_in(US, 500_000, 20);
+        world.mine_to(payment.expiry.plus(GRACE));
+        // The peer has signed this, so it knows all but our signature.
+        let mut unsigned = world.commitment_of(US);
+        unsigned.input[0].witness.clear();
+        world.hosts[PEER].crash();
+        *world.hosts[US].ties.is_store_stalled.lock() = true;
+        world.hosts[US].force_close();
+        world.until_closing();
+        world.hosts[US].crash();
+        world.hosts[US].is_in_doubt = true;
+        world.hosts[US].take_over_with_a_new_gate();
+        world.until("the hold", |it| it.hosts[US].service().needs().withheld_closes == 1);
+        assert!(world.spender(world.funding).is_none());
+        liar.lies.lock().spender = lies.then_some(unsigned);
+        (0..2).for_each(|_| world.block());
+        world.settle();
+        assert!(world.spender(world.funding).is_none(), "it went out (lies: {lies})");
+    }
+}
+
+#[test]
+fn a_padded_witness_in_one_mempool_makes_no_child_dearer() {
+    let mut world = World::open(false);
+    let funding = world.funding;
+    let padder = source(&world, move |method, _, result| {
+        if method == "submitpackage" || method == "sendrawtransaction" {
+            *result = json!("refuse");
+        } else if method == "getrawtransaction"
+            && let Some(mut tx) =
+                result.as_str().and_then(|it| deserialize_hex::<Transaction>(it).ok())
+            && tx.input[0].previous_output == funding
+        {
+            let mut items = tx.input[0].witness.to_vec();
+            items.insert(3, vec![0; 60_000]);
+            tx.input[0].witness = Witness::from_slice(&items);
+            *result = json!(serialize_hex(&tx));
+        }
+    });
+    add(&mut world, padder);
+    let (coin, ours) = (world.peers_coin(), world.only_coin());
+    let payment = world.lock_in(US, 1_500_000, 20);
+    world.set_fees(1, 30, 40);
+    world.mine_to(payment.expiry.plus(GRACE));
+    let theirs = world.commitment_of(PEER);
+    world.hosts[PEER].crash();
+    world.pin(&theirs, &coin, 3);
+    world.hosts[US].force_close();
+    world.until_closing();
+    world.until("our child", |world| world.spender(ours).is_some());
+    world.settle();
+    // No block has left it out, so it pays the estimate, and at most one replacement.
+    let child = world.spender(ours).unwrap();
+    let size = (theirs.vsize() + child.tx.vsize()) as u64;
+    assert!(child.fee.to_sat() <= 42 * size, "it pays {} for {size} vB", child.fee);
+}
