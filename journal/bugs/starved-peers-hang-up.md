@@ -10,5 +10,5 @@ The ping could be as late, or not sent at all, so that the node had nothing to a
 
 **Fix.** The timer reads the socket first, and the deadline moves by as much as the ping was late. A peer that is on time hangs up when it did before.
 
-**Test.** `a_peer_that_gets_no_time_does_not_take_that_for_the_nodes_silence` stops a peer's thread for longer than its timeout. It covers the late ping. No test makes bytes arrive
-between a thread's look at its sockets and its timer.
+**Test.** `a_peer_that_gets_no_time_does_not_take_that_for_the_nodes_silence` stops a peer's thread for longer than its timeout. It fails without the fix, and passes with either half of it.
+The set-up of 13,000 channels was not run again.

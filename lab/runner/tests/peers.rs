@@ -316,6 +316,7 @@ fn a_peer_raises_the_fee_rate_and_closes_in_both_ways() {
     });
 }
 
+/// Its thread stops at the node's second revocation, which ends the first payment.
 #[test]
 fn a_peer_that_gets_no_time_does_not_take_that_for_the_nodes_silence() {
     const TIMEOUT: Duration = Duration::from_secs(8);
@@ -323,17 +324,22 @@ fn a_peer_that_gets_no_time_does_not_take_that_for_the_nodes_silence() {
         let mut setup = Setup::with_peers(2);
         setup.peers[0].silence_timeout = TIMEOUT;
         let lab = &Scenario::start(setup);
-        let (mut stall, began) = (Some(TIMEOUT + Duration::from_secs(1)), Instant::now());
+        let (began, (wake, woken), mut count) = (Instant::now(), std::sync::mpsc::channel(), 0);
         let script = move |direction, message: &mut Message| {
-            if let (Direction::FromNode, Message::UpdateFulfillHTLC(_)) = (direction, message) {
-                std::thread::sleep(stall.take().unwrap_or_default());
+            if let (Direction::FromNode, Message::RevokeAndACK(_)) = (direction, message) {
+                count += 1;
+                if count == 2 {
+                    std::thread::sleep(TIMEOUT + Duration::from_secs(1));
+                    _ = wake.send(());
+                }
             }
             Verdict::Pass
         };
         lab.swarm.set_script(PeerIndex(0), Some(Box::new(script)));
-        (0..2).for_each(|_| lab.pay(0, 1, AMOUNT_SAT));
+        lab.pay(0, 1, AMOUNT_SAT);
+        woken.recv_timeout(Scenario::PATIENCE).unwrap();
+        lab.pay(0, 1, AMOUNT_SAT);
         let has_left = |it: &Observation| matches!(it.event, Event::Disconnected { .. });
-        assert!(began.elapsed() > TIMEOUT);
         assert!(!lab.history().iter().any(|it| it.at > began && has_left(it)));
     });
 }
