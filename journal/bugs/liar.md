@@ -20,6 +20,16 @@ Rank 1. Fixed for two sources or more.
 **Left.** A lone source is trusted once its blocks are verified. If it has shown anything of the node's in a false block, and 288 more, the node cannot return.
 One bitcoind under two addresses has two votes. A channel that is moving in is guarded only by agreed blocks.
 
+**Found since,** by another model that had not written the fix:
+
+| One source | Now |
+|---|---|
+| Spends 4,000 fundings in one huge transaction, and holds the chain thread for 14 s | One input of a transaction is checked, and each channel once a branch |
+| Of two, shows another signed close than the cheat | Each close gets its claims |
+| Names a low height while the third is late, and so sets where a new node begins | Most must be near that height |
+| Overflows the sums of `picket recover` with 9,000 payments of all coins | Reading stops at a thousand times all coins. **Open** in the node, for a lone source, or on a test network with the others silent |
+| Shows an unsigned rival in its mempool, which splits batches of claims | **Open.** 40 timeouts cost 255,204 sat in place of 149,940 |
+
 **Test.** `crates/chain/tests/chain/liars.rs`, where one of three sources lies at random, and `no_other_body_passes_for_a_blocks_own`.
 
 **Cost.** With two sources, both must answer before anything on chain is credited.

@@ -21,6 +21,8 @@ use crate::purse::Purse;
 use crate::sweeper::Sweeper;
 
 const HASHES_AT_ONCE: usize = 100;
+/// A thousand times all coins. False blocks that pay more would overflow the sums.
+const MOST_FOUND_SAT: u64 = 1_000 * 21_000_000 * 100_000_000;
 
 /// What is recovered, with what, and where to.
 pub type Task<'a> = (&'a ChannelList, &'a Arc<OldData>, &'a Keys, &'a Script);
@@ -49,6 +51,8 @@ pub struct Reader<'a> {
     read: Vec<(Height, BlockHash)>,
     /// What concerned them in those, so that a reorganisation costs no second reading.
     found: Vec<(Height, Transaction)>,
+    /// What those pay.
+    found_sat: u64,
     swept_at: Option<BlockHash>,
     /// The last block that the sources failed to give, and their tip then.
     stuck_at: Option<(Height, Height)>,
@@ -65,7 +69,7 @@ impl<'a> Reader<'a> {
         let (list, old, keys, to) = task;
         let (sweeper, claimer) =
             (Sweeper::new(list, keys, to), Claimer::new(list, old, keys, to, purse));
-        let (read, found, swept_at, stuck_at, vouched) = Default::default();
+        let (read, found, found_sat, swept_at, stuck_at, vouched) = Default::default();
         Reader {
             task,
             list,
@@ -75,6 +79,7 @@ impl<'a> Reader<'a> {
             headers,
             read,
             found,
+            found_sat,
             swept_at,
             stuck_at,
             vouched,
@@ -107,6 +112,7 @@ impl<'a> Reader<'a> {
     fn rewind(&mut self, blocks: usize) {
         let (list, _, keys, to) = self.task;
         self.read.truncate(blocks);
+        self.found_sat = 0;
         (self.sweeper, self.swept_at) = (Sweeper::new(list, keys, to), None);
         self.claimer.forget_chain();
         let fork = self.read.last().map(|(height, _)| *height);
@@ -116,7 +122,10 @@ impl<'a> Reader<'a> {
 
     fn connect(&mut self, height: Height, tx: Transaction) {
         let believed = self.believed(height);
-        if self.sweeper.connect(believed, &tx) | self.claimer.connect(believed, &tx) {
+        if self.found_sat < MOST_FOUND_SAT
+            && self.sweeper.connect(believed, &tx) | self.claimer.connect(believed, &tx)
+        {
+            self.found_sat += tx.output.iter().map(|it| it.value.to_sat()).sum::<u64>();
             self.found.push((height, tx));
         }
     }

@@ -26,14 +26,23 @@ pub(crate) struct Sifted {
     pub closes: Vec<(ChannelKey, Transaction)>,
 }
 
-/// Picks that out of a block. The set holds the outputs of the lead's closes, and it adds to them.
-pub(crate) type Sieve<'a> = &'a dyn Fn(Height, Block, &mut HashSet<OutPoint>) -> Option<Sifted>;
+/// What a lead's blocks have shown so far.
+#[derive(Default)]
+pub(crate) struct Traces {
+    /// The outputs of its closes.
+    pub followed: HashSet<OutPoint>,
+    /// The channels whose spends were checked. A valid chain has one for each, and a check is dear.
+    pub tried: HashSet<ChannelKey>,
+}
+
+/// Picks that out of a block.
+pub(crate) type Sieve<'a> = &'a dyn Fn(Height, Block, &mut Traces) -> Option<Sifted>;
 
 pub(crate) struct Lead {
     /// The first is the last block that it shares with the node's chain.
     chain: Recent,
     pub sifted: VecDeque<Sifted>,
-    followed: HashSet<OutPoint>,
+    traces: Traces,
     kept_bytes: usize,
     headers: Headers,
     batch: u32,
@@ -48,7 +57,7 @@ impl Lead {
         Some(Lead {
             chain: [*shared.last()?].into(),
             sifted: VecDeque::new(),
-            followed: HashSet::new(),
+            traces: Traces::default(),
             kept_bytes: 0,
             headers: headers.clone(),
             batch: 1,
@@ -136,7 +145,7 @@ impl Lead {
         {
             let height = self.tip().0.plus(1);
             self.chain.push_back((height, block.block_hash()));
-            if let Some(sifted) = sieve(height, block, &mut self.followed) {
+            if let Some(sifted) = sieve(height, block, &mut self.traces) {
                 self.kept_bytes += sifted.block.total_size();
                 self.sifted.push_back(sifted);
             }

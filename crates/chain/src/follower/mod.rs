@@ -14,7 +14,7 @@ use picket_log::{Held, Position};
 use picket_onchain::deadlines::{FINAL, REORG};
 
 use self::dissent::Dissent;
-pub(crate) use self::lead::{Lead, Sifted};
+pub(crate) use self::lead::{Lead, Sifted, Traces};
 use crate::Pulse;
 use crate::fetches::{Race, next_batch};
 use crate::source::{
@@ -108,7 +108,13 @@ impl Follower {
     /// follow a reorganisation.
     pub fn first_blocks(&self, since: Option<Height>) -> Result<Option<Recent>> {
         let synced = self.heard().into_iter().filter(|it| it.is_synced).map(|it| it.info.blocks);
-        let Some(top) = reached(self.sources.len(), synced) else { return Ok(None) };
+        let synced = Vec::from_iter(synced);
+        // While one has yet to answer, another that lies would be the lower of two.
+        let is_usual =
+            |top: &u32| synced.iter().filter(|it| it.abs_diff(*top) <= FAR).count() >= self.most();
+        let Some(top) = reached(self.sources.len(), synced.iter().copied()).filter(is_usual) else {
+            return Ok(None);
+        };
         let top = since.map_or(top, |since| since.0.min(top));
         let [first, last] = [REORG, FINAL].map(|depth| top.saturating_sub(depth));
         Ok(Some((first..).map(Height).zip(self.answering().hashes(first..=last)?).collect()))

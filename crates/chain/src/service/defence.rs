@@ -12,7 +12,7 @@ use picket_onchain::{Finding, Trail, Watch, preimage_in};
 
 use super::Running;
 use crate::closes::Review;
-use crate::follower::{Lead, Sifted};
+use crate::follower::{Lead, Sifted, Traces};
 use crate::fundings::Fundings;
 use crate::node::Journal;
 use crate::scan::Scanner;
@@ -81,12 +81,13 @@ impl Running {
         let sifted = || self.follower.leads().flat_map(|lead| &lead.sifted);
         let inputs = sifted().flat_map(|it| &it.block.txdata).flat_map(|tx| &tx.input);
         self.closes.learn_preimages(&Vec::from_iter(inputs.filter_map(preimage_in)));
-        let closes = sifted().flat_map(|it| &it.closes).map(|(key, tx)| (*key, tx));
-        let closes = BTreeMap::from_iter(closes.filter(|(key, _)| self.fundings.contains(*key)));
+        // Sources may show different closes of one channel.
+        let closes = sifted().flat_map(|it| &it.closes).filter(|it| self.fundings.contains(it.0));
+        let closes = BTreeMap::from_iter(closes.map(|(key, tx)| ((*key, tx.compute_txid()), tx)));
 
         self.defence.shown_at.retain(|key, _| self.fundings.contains(*key));
         let state = self.journal.state();
-        let mut trails = match outlook {
+        let trails = match outlook {
             Some(outlook) => outlook.journal.state().trails.clone(),
             None if self.follower.proven_lead(state.tip().map_or(height, |it| it.0)).is_some() => {
                 state.trails.clone()
@@ -95,13 +96,16 @@ impl Running {
         };
         review.claims.retain(|it| it.key.is_none_or(|key| !trails.contains_key(&key)));
         let proven = HashSet::<_>::from_iter(trails.keys().copied());
-        for (&key, &tx) in closes.iter().filter(|(key, _)| !state.trails.contains_key(key)) {
+        let mut trails = Vec::from_iter(trails);
+        for (&(key, _), &tx) in closes.iter().filter(|(it, _)| !state.trails.contains_key(&it.0)) {
             if !self.closes.has(key) {
                 self.journal.node.report(key, Finding::Spent);
             }
             // A claim that later blocks leave out would be raised, though its close may be in none.
-            if *self.defence.shown_at.entry(key).or_insert(height) == height {
-                trails.entry(key).or_insert_with(|| Trail::new(tx.clone(), height));
+            if *self.defence.shown_at.entry(key).or_insert(height) == height
+                && !proven.contains(&key)
+            {
+                trails.push((key, Trail::new(tx.clone(), height)));
             }
         }
         for (key, trail) in &trails {
@@ -122,7 +126,9 @@ impl Running {
             let Some(enforcer) = self.closes.enforcer(key) else { continue };
             if enforcer.channel().closure() == Some(&Closure::OnChain)
                 && state.displaced.get(&key).is_none_or(|tx| !enforcer.has_signed(tx))
-                && closes.get(&key).is_none_or(|tx| enforcer.later_commitment(tx).is_none())
+                && closes
+                    .iter()
+                    .all(|(it, tx)| it.0 != key || enforcer.later_commitment(tx).is_none())
             {
                 self.journal.node.report(key, Finding::Unspent);
             }
@@ -142,18 +148,23 @@ impl Sieve<'_> {
         &self,
         height: Height,
         mut block: Block,
-        followed: &mut HashSet<OutPoint>,
+        Traces { followed, tried }: &mut Traces,
     ) -> Option<Sifted> {
-        let (mut closes, mut tried) = (Vec::new(), HashSet::new());
+        let mut closes = Vec::new();
         block.txdata.retain(|tx| {
             let txid = tx.compute_txid();
+            // What we sign spends one funding, and each check hashes the whole transaction.
+            let mut spends = tx.input.iter().map(|it| it.previous_output);
+            let funding =
+                spends.find(|at| self.fundings.naming(&at.txid).any(|it| it.outpoint == *at));
             let mut matters = tx.is_coinbase()
                 || self.wallet.is_touched_by(tx)
                 || self.fundings.funded_by(tx, &txid).next().is_some();
             for (TxIn { previous_output: spent, .. }, index) in tx.input.iter().zip(0..) {
-                let mut named =
-                    self.fundings.naming(&spent.txid).filter(|it| it.outpoint == *spent);
-                // A valid block spends each once, and a signature is dear to check.
+                let mut named = self
+                    .fundings
+                    .naming(&spent.txid)
+                    .filter(|it| funding == Some(*spent) && it.outpoint == *spent);
                 if let Some(watch) = named.find(|it| tried.insert(it.key) && self.is_signed(tx, it))
                 {
                     followed.extend((0..tx.output.len() as u32).map(|it| OutPoint::new(txid, it)));

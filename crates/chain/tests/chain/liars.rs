@@ -112,6 +112,22 @@ fn a_cheat_that_only_one_source_shows_is_punished_although_a_miner_changed_its_s
 }
 
 #[test]
+fn another_close_at_the_other_source_hides_no_cheat() {
+    let mut world = World::open(false);
+    let [liar] = with_forgers(&mut world, 1);
+    world.hosts[US].options.endpoints.reverse();
+    let revoked = world.commitment_of(PEER);
+    world.pay(PEER, 10_000);
+    let latest = world.commitment_of(PEER);
+    world.hosts.iter_mut().for_each(|host| host.crash());
+    liar.invent(&world, 0, 1, vec![latest]);
+    world.chain.mine_with(vec![revoked.clone()]).unwrap();
+    world.hosts[US].take_over();
+    let theirs = World::output(&revoked, CAPACITY / 2);
+    world.until("the penalty", |world| world.spender(theirs).is_some());
+}
+
+#[test]
 fn a_preimage_that_only_one_source_shows_settles_its_forward() {
     let mut world = World::open(false);
     let [hider] = with_forgers(&mut world, 1);
