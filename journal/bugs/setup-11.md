@@ -11,4 +11,4 @@ the count from before, since a silent host would hold each scrape for 0.9 s.
 
 **Test.** `a_store_member_is_counted_by_whether_it_votes_and_not_by_its_instance`. CI has no Prometheus, so the rule itself is not run.
 
-**Cost.** Three small requests for a scrape, at most every 2 s. With no instance running, only the alerts for that fire.
+**Cost.** Two more small requests for a scrape, at most every 2 s. With no instance running, only the alerts for that fire.

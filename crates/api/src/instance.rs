@@ -56,7 +56,7 @@ pub struct Surveys {
     for_anyone: Pooled<Vec<Host>>,
     own_store: Pooled<Option<picket_store::Report>>,
     host_stores: Pooled<()>,
-    hosts_voting: AtomicU64,
+    others_voting: AtomicU64,
     arbiters: Pooled<Vec<Option<picket_store::Report>>>,
 }
 
@@ -198,18 +198,19 @@ impl Instance {
         self.surveys.own_store.get(Duration::ZERO, ask).await
     }
 
-    /// How many hosts' store members vote, whether or not their instances run. A silent host holds up no
-    /// caller: that gets the count from before.
-    pub async fn hosts_voting(self: &Arc<Self>) -> u64 {
+    /// How many of the other hosts' store members vote, whether or not their instances run. A silent
+    /// host holds up no caller: that gets the count from before.
+    pub async fn others_voting(self: &Arc<Self>) -> u64 {
         let this = self.clone();
         let count = async move {
-            let reports = join_all(HostId::ALL.map(|host| this.store(host.into()))).await;
+            let reports =
+                join_all(this.config.host.others().map(|host| this.store(host.into()))).await;
             let voting = reports.iter().flatten().filter(|it| it.is_healthy()).count();
-            this.surveys.hosts_voting.store(voting as u64, Relaxed);
+            this.surveys.others_voting.store(voting as u64, Relaxed);
         };
         _ = tokio::time::timeout(VOTERS_WITHIN, self.surveys.host_stores.get(VOTERS_AGE, count))
             .await;
-        self.surveys.hosts_voting.load(Relaxed)
+        self.surveys.others_voting.load(Relaxed)
     }
 
     /// What each arbiter says, if it answers.

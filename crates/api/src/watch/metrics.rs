@@ -42,7 +42,7 @@ impl Metrics {
 pub fn render(
     verdict: &Verdict,
     store: Option<&Report>,
-    hosts_voting: u64,
+    others_voting: u64,
     arbiters: &[Option<Report>],
     takeover: Option<&Takeover>,
     activity: Option<&Activity>,
@@ -52,6 +52,7 @@ pub fn render(
     add_health(&mut metrics, verdict);
     add_entry(&mut metrics, &verdict.health.entry.clone().unwrap_or_default());
     add_store(&mut metrics, store);
+    let hosts_voting = others_voting + u64::from(store.is_some_and(Report::is_healthy));
     metrics.gauge("store_hosts_voting", "Hosts whose members answer it, and vote", hosts_voting);
     add_arbiters(&mut metrics, arbiters);
     if let Some(outage_ms) = takeover.and_then(|takeover| takeover.outage_ms) {

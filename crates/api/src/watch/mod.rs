@@ -99,17 +99,17 @@ fn health(verdict: &Verdict, passes: bool, remark: Option<String>) -> Response {
 
 async fn scrape(State(instance): Shared) -> Response {
     let verdict = instance.verdict();
-    let ((activity, _), store, hosts_voting, arbiters) = tokio::join!(
+    let ((activity, _), store, others_voting, arbiters) = tokio::join!(
         instance.activity(&verdict),
         instance.own_store(),
-        instance.hosts_voting(),
+        instance.others_voting(),
         instance.arbiters()
     );
     let takeovers = instance.member.takeovers();
     let text = metrics::render(
         &verdict,
         store.as_ref(),
-        hosts_voting,
+        others_voting,
         &arbiters,
         takeovers.last(),
         activity.as_ref(),
