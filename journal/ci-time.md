@@ -22,8 +22,8 @@ A fresh machine with 32 cores and no cache ran them once. Unlike what ships, it 
 |---|---|---|
 | Tools, all builds, the linters, fuzzing and the sabotaged simulation | 12:20, of which the tools took about 3 | full for 5 minutes |
 | The tests of the checker, the exporter, the node and the vectors | 0:37 | 10% busy |
-| 2,711 other tests, which all passed | 8:07 | 10% busy for the first minute, then 55 to 100%. Other tenants took up to 37% |
-| 18 full-size tests in two lanes | 9:47, until the trial's time ran out 25 s into the last. The 17 others passed | 35% busy, and 83% in the worst second |
+| 2,711 other tests, which all passed | 8:07 | 10% busy for the first minute, then 55 to 100%. The hypervisor took up to 37% |
+| 18 full-size tests in two lanes | 9:47, when the run was stopped 25 s into the last. The 17 others passed | 35% busy, and 83% in the worst second |
 | Other programs | not timed there. On a busy machine they passed within 1:17 | |
 
 ## What each change gains

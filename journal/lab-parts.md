@@ -3,7 +3,7 @@
 ## The problem
 
 At 2,000 payments a second the lab took 7.1 cores and the active 3.4. [Cheaper peers](lab-cost.md#a-second-look) gain a few percent, so one machine cannot load hosts of eight cores each.
-The machines at hand can start a program and hand back its files. Their clocks agree only within tens of milliseconds.
+We assume only that machines can start a program and hand back its files. Their clocks agree only within tens of milliseconds.
 
 ## Options
 
