@@ -36,8 +36,8 @@ A fresh machine with 32 cores and no cache ran them once. Unlike what ships, it 
 | Tools, dependencies and that release stay in `~/.cache/picket-ci` | 3 minutes of tools, and the dependencies' part of the builds. It takes 12 GB | Another checkout's first run rebuilds every crate of ours, since cargo goes by the times of files |
 | The tests of upgrades join the others, and fuzzing and the sabotaged simulation join the builds | About 4 minutes, by their own times | No test on a real clock runs beside a build |
 
-`workloads::zones` is new, and costs 140 s of a lane. It is judged on safety, failed payments, takeovers and ended connections. It ended 0.7% of those here, and 0.7 to 1.6%
-in earlier runs, so the file's own 2% would fail by chance, and the test allows 4%. The wait at p99 is left to the benchmark: a few ended connections of peers that redial in a minute can decide it.
+`workloads::zones` is new, and costs 140 s of a lane. It is judged on safety, failed payments, takeovers and ended connections. Without [streams](logged-streams.md) it ended 0.7 to 1.6% of those,
+so the test first allowed 4%. It now keeps the file's own 2%. The wait at p99 is left to the benchmark: a few ended connections of peers that redial in a minute can decide it.
 
 ## Not taken
 

@@ -57,23 +57,32 @@ def statements(
         yield from ((call, name, rows.get(name)) for name in names)
 
 
-def is_kept_by_doubt(record: Record, name: str, at: float) -> bool:
-    """An unpaid payment that a doubt found in flight stays so while any channel is in doubt."""
+def is_kept_by_doubt(record: Record, name: str, at: float, failures: list[float]) -> bool:
+    """An unpaid payment that a doubt found in flight stays so while any channel is in doubt.
+
+    `failures` are the times by which some host had called it failed.
+    """
     polls = [poll for poll in record.answered("in doubt") if poll.end <= at]
     if not polls or not polls[-1].answer or was_paid(record.paid[name]):
         return False
     calls = (call for what in PAYING for call in record.calls[what] if call.asked == name)
-    began = min((call.start for call in calls), default=inf)
-    return any(began < end + LIMIT_S for _, end in doubt.causes(record))
+    return any(
+        call.start < end + LIMIT_S and not any(call.start < failed < start for failed in failures)
+        for call in calls
+        for start, end in doubt.causes(record)
+    )
 
 
 def outcomes_are_true(record: Record) -> Result:
     """Each answer was true at some moment of its call. No success is ever taken back."""
     told = list(statements(record, (*PAYING, "payment state"), "last payments", [*record.paid]))
     succeeded: dict[str, float] = {}
+    failed: dict[str, list[float]] = {name: [] for name in record.paid}
     for call, name, row in told:
         if row and row["status"] == "succeeded":
             succeeded[name] = min(call.end, succeeded.get(name, inf))
+        elif row and row["status"] == "failed":
+            failed[name].append(call.end)
     result = Result()
     for call, name, row in told:
         status = row["status"] if row else "unknown"
@@ -89,7 +98,8 @@ def outcomes_are_true(record: Record) -> Result:
         elif status == "unknown":
             holds = not earlier
         else:
-            may_last = call.what != "last payments" or is_kept_by_doubt(record, name, call.start)
+            is_last = call.what == "last payments"
+            may_last = not is_last or is_kept_by_doubt(record, name, call.start, failed[name])
             holds = may_last and call.start < succeeded.get(name, inf)
         result.expect(holds, f"{name} was {status} on {call.host} at {record.when(call.start)}")
     return result

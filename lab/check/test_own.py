@@ -83,6 +83,13 @@ class Breaches(test_promises.Doctored):
                 with patch("doubt.causes", return_value=[(cause - 2, cause)]):
                     self.assertEqual(not own.outcomes_are_true(self.doctored()).breaches, is_right)
 
+    def test_a_payment_that_had_failed_before_the_doubt_is_not_in_flight(self) -> None:
+        self.calls["in doubt"] = [Call("in doubt", "", END, END, 7)]
+        with patch("doubt.causes", return_value=[(END - 2, END)]):
+            for failures, is_kept in (([], True), ([END - 1], True), ([END - 2.001], False)):
+                kept = own.is_kept_by_doubt(self.doctored(), REFUSED, END, failures)
+                self.assertEqual(kept, is_kept)
+
     def test_a_host_that_lists_one_too_few(self) -> None:
         for what, check in (("payments", own.outcomes_are_true), ("invoices", own.keeps_receipts)):
             rows = TRUE.answered(f"last {what}")[-1].answer

@@ -230,6 +230,8 @@ mod tests {
     fn nor_is_the_folder_beneath_a_subvolume_taken_for_that() {
         let old_copy = |_: &Path, beneath: &Path| fs::create_dir(beneath.join("node")).unwrap();
         assert!(missing_with("@data/picket", "mnt/volume/NAME/picket", old_copy).is_some());
+        // An empty folder is a new disk, from which any host may start.
+        assert_eq!(missing_after("@data/picket", "mnt/volume/NAME/picket"), None);
     }
 
     #[test]

@@ -398,6 +398,7 @@ fn a_child_whose_commitment_confirmed_without_it_gives_its_coin_to_the_next_clai
         world.hosts[US].force_close();
         world.settle();
         world.chain.mine_with(vec![commitment.clone()]).unwrap();
+        // The node must have that block before fees rise.
         world.mine(0);
         world.set_fees(1, 100, 100);
         world.block();

@@ -40,16 +40,12 @@ fn cheats() {
 /// `make bench` holds it to its times.
 #[test]
 fn zones() {
-    /// Quiet runs ended 0.7 to 1.6% at their worse fault.
-    const ENDED_SHARE: f64 = 0.04;
     isolated(|| {
         let workload: Workload = crate::shipped("zones").parse().unwrap();
         let times = [OutageP99S, PaymentsP50S, PaymentsP99S, PaymentsOver10S];
         let workload = times.into_iter().fold(workload, |it, time| it.expecting(time, None));
         // Packets are delayed only while some wait is expected.
-        let workload = workload
-            .expecting(OutageP50S, Some(10.0))
-            .expecting(ConnectionsEndedShare, Some(ENDED_SHARE));
+        let workload = workload.expecting(OutageP50S, Some(10.0));
         crate::assert_holds(&crate::run(workload, Node::default(), |_, _| {}));
     });
 }
