@@ -1,7 +1,9 @@
 //! Transactions that take channel outputs, before the wallet has given them a fee.
 
+use std::borrow::Borrow;
+
 use bitcoin::absolute::LockTime;
-use bitcoin::hashes::{Hash, sha256};
+use bitcoin::hashes::{Hash, hash160, sha256};
 use bitcoin::secp256k1::{PublicKey, SecretKey};
 use bitcoin::sighash::SighashCache;
 use bitcoin::transaction::{InputWeightPrediction, Version};
@@ -97,6 +99,39 @@ impl Input {
     /// Whether `tx` spends the output by a branch of its script other than ours.
     pub fn is_rivalled_by(&self, tx: &Transaction) -> bool {
         is_rival(tx, self.outpoint, &self.witness(&[]))
+    }
+
+    /// Whether `tx`, whose hashes are in `cache`, spends the output with another's signature. Every
+    /// real rival does. The peer's signature in our own claim counts only beside a true secret.
+    pub fn is_signed_away(
+        &self,
+        tx: &Transaction,
+        cache: &mut SighashCache<impl Borrow<Transaction>>,
+    ) -> bool {
+        let mut inputs = tx.input.iter().enumerate();
+        let Some((index, spend)) = inputs.find(|it| it.1.previous_output == self.outpoint) else {
+            return false;
+        };
+        let pushes = self.script.instructions().flatten();
+        let pushes =
+            Vec::from_iter(pushes.filter_map(|it| Some(it.push_bytes()?.as_bytes().to_vec())));
+        // The script has the hashes of the preimage and of the revocation key.
+        let is_named =
+            |it: &&[u8]| pushes.contains(&hash160::Hash::hash(it).to_byte_array().to_vec());
+        let secret = spend.witness.second_to_last().filter(is_named);
+        let ours = curve::public_key(&self.key);
+        let keys = pushes.iter().map(Vec::as_slice).chain(secret).flat_map(PublicKey::from_slice);
+        let keys = Vec::from_iter(keys.filter(|key| *key != ours));
+        let mut signatures = spend.witness.iter().take(3).flat_map(ecdsa::Signature::from_slice);
+        signatures.any(|mut it| {
+            it.signature.normalize_s();
+            if secret.is_none() && self.before.contains(&it.to_vec()) {
+                return false;
+            }
+            let hash = cache.p2wsh_signature_hash(index, &self.script, self.value, it.sighash_type);
+            let digest = hash.expect("it has that input").to_byte_array();
+            keys.iter().any(|key| curve::verify(digest, &it.signature, key))
+        })
     }
 
     /// Gives `tx`, whose first input this is, another witness id and the same txid. Bitcoin Core

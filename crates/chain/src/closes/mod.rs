@@ -80,7 +80,7 @@ pub(crate) struct Review {
 impl Review {
     /// Who has an unconfirmed spend of `input`.
     pub fn spender(&self, input: &Input, mempools: &Mempools) -> Option<Spender> {
-        if mempools.spenders(&input.outpoint).any(|(_, tx)| input.is_rivalled_by(tx)) {
+        if mempools.have_rival(input) {
             return Some(Spender::Rival);
         }
         self.claimed_by.get(&input.outpoint).copied().map(Spender::Own)

@@ -4,14 +4,16 @@
 //! peer's claim that keeps our timeout out shows the preimage, which settles the incoming HTLC. And
 //! a transaction of ours that was evicted, or replaced by one that has since gone, is sent again.
 
+use std::cell::RefCell;
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use anyhow::Result;
+use bitcoin::sighash::SighashCache;
 use bitcoin::{OutPoint, Transaction, TxIn, Txid};
 use parking_lot::Mutex;
 use picket_channel::Preimage;
-use picket_onchain::{is_rival, preimage_in};
+use picket_onchain::{Input, is_rival, preimage_in};
 
 use super::Rpc;
 use super::rpc::Refused;
@@ -59,6 +61,8 @@ pub(crate) struct Mempools {
     known: HashMap<OutPoint, usize>,
     /// How many mempools there are.
     pub count: usize,
+    /// A source decides how large a rival is, so each is hashed only once.
+    hashed: RefCell<HashMap<Txid, SighashCache<Arc<Transaction>>>>,
 }
 
 impl Mempools {
@@ -80,6 +84,18 @@ impl Mempools {
         outpoint: &OutPoint,
     ) -> impl Iterator<Item = (Txid, &Transaction)> + use<'_> {
         self.spenders.get(outpoint).into_iter().flatten().map(|(txid, tx)| (*txid, &**tx))
+    }
+
+    /// Whether somebody else's transaction spends `input`. One that fewer than half of the mempools
+    /// show must prove that with its witness.
+    pub fn have_rival(&self, input: &Input) -> bool {
+        let spenders = self.spenders.get(&input.outpoint).into_iter().flatten();
+        let rivals = Vec::from_iter(spenders.filter(|(_, tx)| input.is_rivalled_by(tx)));
+        let (is_common, hashed) = (2 * rivals.len() >= self.count, &mut *self.hashed.borrow_mut());
+        rivals.into_iter().any(|(txid, tx)| {
+            let cache = hashed.entry(*txid).or_insert_with(|| SighashCache::new(tx.clone()));
+            is_common || input.is_signed_away(tx, cache)
+        })
     }
 
     /// Whether [`spenders`](Self::spenders) has heard from every mempool about `outpoint`.

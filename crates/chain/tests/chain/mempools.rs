@@ -1,13 +1,16 @@
-//! One source of three shows a close in its mempool that no other has.
+//! One source of three shows a spend in its mempool that no other has.
+
+use std::sync::{Arc, OnceLock};
 
 use bitcoin::consensus::encode::{deserialize_hex, serialize_hex};
-use bitcoin::{Transaction, Witness};
+use bitcoin::{OutPoint, Transaction, TxIn, Witness};
 use picket_config::ChainEndpoint;
 use picket_onchain::deadlines::GRACE;
 use serde_json::{Value, json};
 
 use crate::forger::Forger;
 use crate::fuzz::relay;
+use crate::pinning::times_out_the_others_beside_a_pin;
 use crate::world::{PEER, US, World};
 
 /// A source whose results pass through `change`, with the method and its parameters.
@@ -98,4 +101,54 @@ fn a_padded_witness_in_one_mempool_makes_no_child_dearer() {
     let child = world.spender(ours).unwrap();
     let size = (theirs.vsize() + child.tx.vsize()) as u64;
     assert!(child.fee.to_sat() <= 42 * size, "it pays {} for {size} vB", child.fee);
+}
+
+#[test]
+fn unsigned_rivals_in_one_mempool_split_no_batch() {
+    let mut world = World::open(false);
+    let liar = Forger::new(&world);
+    add(&mut world, liar.endpoint.clone());
+    let amounts = [100_000, 100_001, 100_002];
+    let payments = amounts.map(|sat| world.lock_in(US, sat, 20));
+    world.hosts[PEER].crash();
+    world.hosts[US].force_close();
+    let close = world.confirm(world.funding);
+    let htlcs = amounts.map(|sat| World::output(&close, sat));
+    world.mine_to(payments[0].expiry);
+    world.until("the timeouts", |world| htlcs.iter().all(|it| world.spender(*it).is_some()));
+    let batch = world.spender(htlcs[0]).unwrap().tx;
+    // The peer's signatures in our own batch hold for any transaction with the same outputs.
+    let forged = |at: &OutPoint, length| {
+        let own = batch.input.iter().find(|it| it.previous_output == *at).unwrap();
+        let mut items = own.witness.to_vec();
+        items[3] = vec![7; length];
+        TxIn { witness: items.into(), ..own.clone() }
+    };
+    for (count, length) in [(1, 33), (2, 1), (3, 32)] {
+        let input = htlcs[..count].iter().map(|at| forged(at, length)).collect();
+        liar.lies.lock().spender = Some(Transaction { input, ..batch.clone() });
+        world.settle();
+    }
+    world.set_fees(1, 10, 10);
+    world.confirm_by(htlcs, payments[0].expiry.plus(6));
+    let [first, others @ ..] = htlcs.map(|it| world.spender(it).unwrap().tx.compute_txid());
+    assert_eq!(others, [first; 2]);
+}
+
+#[test]
+fn a_real_pin_counts_although_only_one_mempool_shows_it() {
+    let mut world = World::open(false);
+    world.hosts[US].options.endpoints.truncate(1);
+    let pin = Arc::new(OnceLock::new());
+    for hidden in [pin.clone(), pin.clone()] {
+        let blind = source(&world, move |method, _, result| {
+            if let ("gettxspendingprevout", Some(outputs)) = (method, result.as_array_mut()) {
+                for output in outputs.iter_mut().filter_map(Value::as_object_mut) {
+                    output.retain(|name, it| name != "spendingtxid" || hidden.get() != Some(it));
+                }
+            }
+        });
+        add(&mut world, blind);
+    }
+    times_out_the_others_beside_a_pin(world, |tx| pin.set(json!(tx.compute_txid())).unwrap());
 }

@@ -140,13 +140,18 @@ fn the_peers_commitment_is_raised_after_a_reorganisation_takes_it_out() {
 
 #[test]
 fn a_pin_on_one_htlc_does_not_hold_up_those_that_shared_its_timeout() {
-    let mut world = World::open(false);
+    times_out_the_others_beside_a_pin(World::open(false), |_| ());
+}
+
+/// `before` gets the pin ahead of its broadcast.
+pub fn times_out_the_others_beside_a_pin(mut world: World, before: impl FnOnce(&Transaction)) {
     let coin = world.peers_coin();
     let payments = [100_000, 100_001, 100_002].map(|sat| world.lock_in(US, sat, 20));
     world.hosts[PEER].crash();
     world.hosts[US].force_close();
     let commitment = world.confirm(world.funding);
     let pin = world.preimage_claim(&payments[0], &coin, 200_000, 2_000);
+    before(&pin);
     assert_eq!(world.chain.broadcast(vec![pin]).unwrap(), [Ok(())]);
     world.set_fees(1, 10, 10);
     world.mine_to(payments[0].expiry);
