@@ -18,6 +18,7 @@ Rank 1. Fixed for two sources or more.
 **Fix.** [Most sources to credit, and one to defend](../agreeing-sources.md).
 
 **Left.** A lone source is trusted once its blocks are verified. If it has shown anything of the node's in a false block, and 288 more, the node cannot return.
+Only the wallet's sum is bounded. By reading, such a source may still overflow others, with false spends of a close's outputs or repeated spends of one false coin.
 One of two sources can still split batches with invented rivals. So can one of three while another is away, or with the peer's signatures.
 One bitcoind under two addresses has two votes. A channel that is moving in is guarded only by agreed blocks.
 
@@ -28,7 +29,8 @@ One bitcoind under two addresses has two votes. A channel that is moving in is g
 | Spends 4,000 fundings in one huge transaction, and holds the chain thread for 14 s | One input of a transaction is checked, and each channel once a branch |
 | Of two, shows another signed close than the cheat | Each close gets its claims |
 | Names a low height while the third is late, and so sets where a new node begins | Most must be near that height |
-| Overflows the sums of `picket recover` with 9,000 payments of all coins | Reading stops at a thousand times all coins. **Open** in the node, for a lone source, or on a test network with the others silent |
+| Overflows the sums of `picket recover` with 9,000 payments of all coins | Reading stops at a thousand times all coins. |
+| Overflows the sums of the active in the same way, if it is alone, or on a test network with the others silent | A block that would give the wallet more than all coins is not followed |
 | Shows an unsigned rival in its mempool, which splits batches of claims | A rival that fewer than half of the mempools show needs the peer's signature. 40 timeouts had cost 255,204 sat in place of 149,940. A vote would have ignored a real pin in one mempool |
 
 **Test.** `crates/chain/tests/chain/liars.rs`, where one of three sources lies at random, and `no_other_body_passes_for_a_blocks_own`.

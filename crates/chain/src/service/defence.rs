@@ -63,6 +63,9 @@ impl Running {
         (lead.fork().0..tip.0).for_each(|_| state.change(Record::Disconnected));
         let (mut scanner, mut wallet) = (Scanner::new(&state), self.wallet.at(&state));
         for Sifted { height, block, .. } in &lead.sifted {
+            if !wallet.could_hold(block, *height, &state) {
+                break;
+            }
             let digest = scanner.scan(block, *height, &state, &self.fundings, &wallet);
             wallet.connect(digest.wallet.iter().map(|block| (*height, block)));
             state.change(Record::Connected(digest));

@@ -55,7 +55,12 @@ impl Running {
                 self.rewind(height, fork);
             }
             for (block, after) in blocks.iter().zip(1..) {
-                self.connect(block, fork.plus(after));
+                let height = fork.plus(after);
+                ensure!(
+                    self.wallet.could_hold(block, height, &self.journal.state()),
+                    "a chain source is false: block {height} gives the wallet more coins than there are"
+                );
+                self.connect(block, height);
             }
         }
         Ok(true)

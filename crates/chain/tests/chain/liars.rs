@@ -71,6 +71,38 @@ fn false_blocks_credit_nothing_close_nothing_and_have_their_source_named() {
     }
 }
 
+/// Enough to overflow a sum of satoshis.
+fn false_billions(world: &World) -> Vec<Transaction> {
+    let all = TxOut { value: Amount::MAX_MONEY, ..false_deposit(world).output.remove(0) };
+    (0..9_000).map(|_| faucet::transaction(vec![all.clone()])).collect()
+}
+
+#[test]
+fn false_billions_from_a_lone_source_are_refused() {
+    let mut world = World::open(false);
+    let [liar] = with_forgers(&mut world, 0);
+    let (wallet, tip) = (world.hosts[US].wallet(), logged_tip(&world));
+    liar.invent(&world, 0, 1, false_billions(&world));
+    world.until("the refusal", |world| {
+        let obstacle = world.hosts[US].service().pulse().obstacle;
+        obstacle.is_some_and(|it| it.contains("more coins than there are"))
+    });
+    assert_eq!((world.hosts[US].wallet(), logged_tip(&world)), (wallet, tip));
+    liar.mend();
+    world.mine(2);
+}
+
+#[test]
+fn false_billions_from_one_of_two_with_the_other_silent_crash_nothing() {
+    let mut world = World::open(false);
+    let [liar, silent] = with_forgers(&mut world, 0);
+    silent.lies.lock().is_silent = true;
+    let tip = liar.invent(&world, 0, 1, false_billions(&world));
+    world.until("its block", |world| world.hosts[US].view().is_some_and(|it| it.hash == tip));
+    world.hosts[US].service().wait_for_review();
+    assert!(world.hosts[US].service().new_address().is_ok());
+}
+
 #[test]
 fn a_source_that_hides_new_blocks_is_named() {
     let mut world = World::new(false);
