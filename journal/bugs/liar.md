@@ -20,6 +20,8 @@ Rank 1. Fixed for two sources or more.
 **Left.** A lone source is trusted once its blocks are verified. If it has shown anything of the node's in a false block, and 288 more, the node cannot return.
 Only the wallet's sum is bounded. By reading, such a source may still overflow others, with false spends of a close's outputs or repeated spends of one false coin.
 One of two sources can still split batches with invented rivals. So can one of three while another is away, or with the peer's signatures.
+By reading, a close without real work gets claims only at the height at which a source first showed any close of its channel. So on a test network one of two
+sources can show a signed close early, and then hide a later cheat until the two agree.
 One bitcoind under two addresses has two votes. A channel that is moving in is guarded only by agreed blocks.
 
 **Found since,** by another model that had not written the fix:
@@ -27,7 +29,7 @@ One bitcoind under two addresses has two votes. A channel that is moving in is g
 | One source | Now |
 |---|---|
 | Spends 4,000 fundings in one huge transaction, and holds the chain thread for 14 s | One input of a transaction is checked, and each channel once a branch |
-| Of two, shows another signed close than the cheat | Each close gets its claims |
+| Of two, shows another signed close than the cheat | Each close gets its claims, and [its own history and batches](second-close-hides-htlcs.md) |
 | Names a low height while the third is late, and so sets where a new node begins | Most must be near that height |
 | Overflows the sums of `picket recover` with 9,000 payments of all coins | Reading stops at a thousand times all coins. |
 | Overflows the sums of the active in the same way, if it is alone, or on a test network with the others silent | A block that would give the wallet more than all coins is not followed |

@@ -120,6 +120,13 @@ impl Running {
             let plan = enforcer.plan(trail, height, |it| review.spender(it, mempools));
             review.want(*key, plan.claims, close.since);
         }
+        let mut planned = HashMap::<_, Vec<_>>::new();
+        for (key, trail) in trails.iter().map(|(key, trail)| (key, trail)).chain(&state.trails) {
+            planned.entry(*key).or_default().push(&trail.tx);
+        }
+        for (key, txs) in planned {
+            self.closes.enforcer(key).into_iter().for_each(|it| it.keep_to(&txs));
+        }
 
         // A close that the chain has gone on without would leave the channel's HTLCs unenforced.
         let late = state.closes.iter().filter(|(key, close)| {

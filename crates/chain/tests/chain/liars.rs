@@ -159,6 +159,40 @@ fn another_close_at_the_other_source_hides_no_cheat() {
     world.until("the penalty", |world| world.spender(theirs).is_some());
 }
 
+/// Closes are planned in the order of their ids, so both orders are tried.
+#[test]
+fn a_second_close_hides_no_htlc_of_a_cheat() {
+    let run = |(is_other_revoked, sorts_last): (bool, bool)| {
+        let mut world = World::open(false);
+        let [liar] = with_forgers(&mut world, 1);
+        let mut states = Vec::new();
+        // Pays until some state with an HTLC has the wanted order with the other close.
+        let (sat, cheat, other) = loop {
+            let sat = 50_000 + states.len() as u64;
+            let payment = world.lock_in(PEER, sat, 100);
+            states.push((sat, world.commitment_of(PEER)));
+            world.reveal(&payment);
+            world.exchange();
+            let latest = [world.commitment_of(PEER)];
+            let revoked = Vec::from_iter(states.iter().map(|it| it.1.clone()));
+            let others = if is_other_revoked { &revoked[..] } else { &latest };
+            let mut pairs = states.iter().flat_map(|it| others.iter().map(move |tx| (it, tx)));
+            let found = pairs.find(|((_, cheat), other)| {
+                cheat != *other && (other.compute_txid() > cheat.compute_txid()) == sorts_last
+            });
+            if let Some(((sat, cheat), other)) = found {
+                break (*sat, cheat.clone(), other.clone());
+            }
+        };
+        world.hosts.iter_mut().for_each(|host| host.crash());
+        liar.invent(&world, 0, 1, vec![other]);
+        world.chain.mine_with(vec![cheat.clone()]).unwrap();
+        world.hosts[US].take_over();
+        world.until("the penalty", |world| world.spender(World::output(&cheat, sat)).is_some());
+    };
+    [(false, true), (true, true), (true, false)].into_iter().for_each(run);
+}
+
 #[test]
 fn a_preimage_that_only_one_source_shows_settles_its_forward() {
     let mut world = World::open(false);

@@ -1,6 +1,7 @@
 //! Decides, for one closed channel, what to claim and which of its HTLCs the chain has settled.
 
 mod evidence;
+mod lookups;
 mod rights;
 mod settlement;
 
@@ -14,6 +15,7 @@ use picket_channel::{
 };
 
 pub use self::evidence::Evidence;
+use self::lookups::Lookups;
 pub use self::rights::{Kin, Spender};
 pub use self::settlement::Settlement;
 use crate::deadlines::{self, FINAL, FORGET, is_buried};
@@ -37,11 +39,7 @@ pub struct Plan {
 pub struct Enforcer {
     channel: Channel,
     keys: Keys,
-    /// The revoked commitment that history was last asked about, and its HTLCs.
-    explained: Option<CommitmentNumber>,
-    retired: Vec<RetiredHtlc>,
-    /// Whether that answer came from only part of the history.
-    has_gap: bool,
+    lookups: Lookups,
     layout: Option<Layout>,
     commitment: Option<LocalCommitment>,
 }
@@ -49,15 +47,7 @@ pub struct Enforcer {
 impl Enforcer {
     /// Takes a channel that is closed.
     pub fn new(channel: Channel, keys: Keys) -> Enforcer {
-        Enforcer {
-            channel,
-            keys,
-            explained: None,
-            retired: Vec::new(),
-            has_gap: false,
-            layout: None,
-            commitment: None,
-        }
+        Enforcer { channel, keys, lookups: Lookups::default(), layout: None, commitment: None }
     }
 
     /// The channel.
@@ -70,15 +60,15 @@ impl Enforcer {
         self.channel = channel;
     }
 
-    /// The revoked commitment of the last plan, if it has HTLC outputs that only history can
+    /// A revoked commitment that was planned for, if it has HTLC outputs that only history can
     /// explain. The plan takes all else meanwhile.
     pub fn needs_history(&self) -> Option<CommitmentNumber> {
-        self.layout.as_ref()?.unexplained.filter(|number| Some(*number) != self.explained)
+        self.lookups.unasked().next()
     }
 
     /// The same, if history has been asked, and the rest may be in a gap that could yet be mended.
     pub fn lacks_history(&self) -> Option<CommitmentNumber> {
-        self.layout.as_ref()?.unexplained.filter(|_| self.has_gap)
+        self.lookups.partial().next()
     }
 
     /// Takes the retired HTLCs of the peer's commitment `number`.
@@ -88,11 +78,14 @@ impl Enforcer {
         retired: Vec<RetiredHtlc>,
         has_gap: bool,
     ) {
-        // A host with the only copy of a segment may have gone away since the last answer.
-        if self.explained != Some(number) || retired.len() >= self.retired.len() {
-            self.retired = retired;
-        }
-        (self.explained, self.has_gap, self.layout) = (Some(number), has_gap, None);
+        self.lookups.learn(number, retired, has_gap);
+        self.layout = None;
+    }
+
+    /// Forgets the history of all but these `closes`. A false source may show one after another.
+    pub fn keep_to(&mut self, closes: &[&Transaction]) {
+        let terms = self.channel.terms();
+        self.lookups.retain(|it| closes.iter().any(|tx| terms.commitment_number(tx) == Some(it)));
     }
 
     /// Our commitment. The channel must have been force-closed, and the log must commit that before
@@ -199,7 +192,7 @@ impl Enforcer {
     ) -> Plan {
         self.recognise(trail);
         let layout = self.layout.as_ref().expect("it has just been recognised");
-        let is_explained = layout.unexplained.is_none_or(|number| Some(number) == self.explained);
+        let has_gap = self.lookups.partial().any(|it| Some(it) == layout.unexplained);
         let rights = rights::of(&self.channel, &self.keys, layout, trail);
 
         let mut progress = Progress { kind: Some(layout.kind), ..Progress::default() };
@@ -240,8 +233,8 @@ impl Enforcer {
         let is_resolved = progress.limbo == Amount::ZERO
             && outcomes.len() == unresolved().count()
             && !may_learn_preimage
-            && is_explained
-            && !(self.lacks_history().is_some() && has_unspent_scripts(trail))
+            && self.is_explained(layout)
+            && !(has_gap && has_unspent_scripts(trail))
             && is_buried(last_event, FORGET, height);
         if layout.kind == CloseKind::Unknown {
             let first_unused = self.channel.counters().outgoing_htlcs;
@@ -259,8 +252,17 @@ impl Enforcer {
 
     fn recognise(&mut self, trail: &Trail) {
         if self.layout.as_ref().is_none_or(|layout| layout.txid != trail.txid) {
-            self.layout = Some(Layout::recognise(&self.channel, &self.keys, trail, &self.retired));
+            let retired = self.lookups.retired();
+            self.layout = Some(Layout::recognise(&self.channel, &self.keys, trail, &retired));
         }
+        if let Some(number) = self.layout.as_ref().and_then(|layout| layout.unexplained) {
+            self.lookups.want(number);
+        }
+    }
+
+    /// Whether `layout` waits for no first answer from history.
+    fn is_explained(&self, layout: &Layout) -> bool {
+        self.lookups.unasked().all(|it| Some(it) != layout.unexplained)
     }
 
     /// The plan while no close has confirmed, with the `children` that can pay for one.

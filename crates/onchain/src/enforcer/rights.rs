@@ -47,6 +47,8 @@ pub struct Kin {
     class: Class,
     /// Only outputs of a like size go together, or small ones would hold down a large one's bid.
     size_bits: u32,
+    /// Sources may show different closes of one channel, and only one of them can be spent.
+    close: Txid,
 }
 
 /// Who has an unconfirmed spend of an output.
@@ -59,10 +61,11 @@ pub enum Spender {
 }
 
 impl Kin {
-    fn of(right: &Right, height: Height) -> Kin {
+    fn of(right: &Right, close: Txid, height: Height) -> Kin {
         let is_late = right.class == Class::Success && right.deadline <= Some(height);
         let class = if is_late { Class::LateSuccess } else { right.class };
-        Kin { class, size_bits: right.input.value.to_sat().max(1).ilog2().min(LARGE_BITS) }
+        let size_bits = right.input.value.to_sat().max(1).ilog2().min(LARGE_BITS);
+        Kin { class, size_bits, close }
     }
 
     pub(crate) fn batch_size(self) -> usize {
@@ -202,7 +205,7 @@ pub(super) fn batch(
     let mut groups = BTreeMap::<_, Vec<_>>::new();
     for right in rights.iter().filter(|right| right.from <= height) {
         let spender = is_unspent(right, trail).then(|| spender(&right.input)).flatten();
-        groups.entry((Kin::of(right, height), spender)).or_default().push(right);
+        groups.entry((Kin::of(right, trail.txid, height), spender)).or_default().push(right);
     }
     let mut claims = Vec::new();
     for ((kin, spender), rights) in groups {

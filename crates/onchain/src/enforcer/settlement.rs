@@ -42,7 +42,7 @@ impl Enforcer {
         is_own: impl Fn(&TxOut) -> bool,
     ) -> Option<Settlement> {
         self.recognise(trail);
-        let layout = self.layout.as_ref().filter(|_| self.needs_history().is_none())?;
+        let layout = self.layout.as_ref().filter(|it| self.is_explained(it))?;
         let (channel, mut settlement) = (&self.channel, Settlement::default());
         let rights = rights::of(channel, &self.keys, layout, trail);
         let rights: HashMap<_, _> =
