@@ -35,6 +35,7 @@ One bitcoind under two addresses has two votes. A channel that is moving in is g
 | Overflows the sums of the active in the same way, if it is alone, or on a test network with the others silent | A block that would give the wallet more than all coins is not followed |
 | Shows an unsigned rival in its mempool, which splits batches of claims | A rival that fewer than half of the mempools show needs the peer's signature. 40 timeouts had cost 255,204 sat in place of 149,940. A vote would have ignored a real pin in one mempool |
 
-**Test.** `crates/chain/tests/chain/liars.rs`, where one of three sources lies at random, and `no_other_body_passes_for_a_blocks_own`.
+**Test.** `crates/chain/tests/chain/liars.rs`, where one of three sources lies at random, `mempools.rs` beside it, `false_blocks.rs` in `picket-recovery`, and `no_other_body_passes_for_a_blocks_own`.
+The huge transaction has no test, since only elapsed time shows it.
 
 **Cost.** With two sources, both must answer before anything on chain is credited.

@@ -1,6 +1,7 @@
 mod cheats;
 mod closed;
 mod copies;
+mod false_blocks;
 mod histories;
 mod own_commitments;
 mod reorganisations;

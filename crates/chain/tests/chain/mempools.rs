@@ -1,5 +1,7 @@
-//! One source of three shows a spend in its mempool that no other has.
+//! One source of three shows a spend in its mempool, or a height, that no other has.
 
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use bitcoin::consensus::encode::{deserialize_hex, serialize_hex};
@@ -10,8 +12,9 @@ use serde_json::{Value, json};
 
 use crate::forger::Forger;
 use crate::fuzz::relay;
+use crate::host::Host;
 use crate::pinning::times_out_the_others_beside_a_pin;
-use crate::world::{PEER, US, World};
+use crate::world::{PEER, US, World, eventually};
 
 /// A source whose results pass through `change`, with the method and its parameters.
 fn source(
@@ -151,4 +154,33 @@ fn a_real_pin_counts_although_only_one_mempool_shows_it() {
         add(&mut world, blind);
     }
     times_out_the_others_beside_a_pin(world, |tx| pin.set(json!(tx.compute_txid())).unwrap());
+}
+
+#[test]
+fn one_low_source_does_not_choose_where_a_new_node_begins() {
+    let mut world = World::new(false);
+    world.mine(400);
+    let first = world.chain.blocks_since(None).unwrap().blocks[4].block_hash();
+    let [polls, fetched] = [(); 2].map(|()| Arc::new(AtomicU32::new(0)));
+    let counted = polls.clone();
+    let low = source(&world, move |method, _, result| {
+        if method == "getblockchaininfo" {
+            counted.fetch_add(1, Relaxed);
+            (result["blocks"], result["headers"]) = (json!(5), json!(5));
+            result["bestblockhash"] = json!(first);
+        }
+    });
+    // The third answers only once the node has long heard the other two.
+    let [near, late] = [0, 15].map(|after| {
+        let (polls, fetched) = (polls.clone(), fetched.clone());
+        source(&world, move |method, _, result| match method {
+            "getblockchaininfo" if polls.load(Relaxed) < after => *result = json!("refuse"),
+            "getblock" => _ = fetched.fetch_add(1, Relaxed),
+            _ => {}
+        })
+    });
+    let addresses = [low, near, late].map(|it| it.url.socket_addrs(|| None).unwrap()[0]);
+    let host = Host::start(3, &addresses);
+    eventually("the tip", || host.view().filter(|it| it.height == world.height()));
+    assert!(fetched.load(Relaxed) < 300, "it read {fetched:?} blocks");
 }
