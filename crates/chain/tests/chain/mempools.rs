@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use crate::forger::Forger;
 use crate::fuzz::relay;
 use crate::host::Host;
-use crate::pinning::times_out_the_others_beside_a_pin;
+use crate::pinning::expire_beside_a_pin;
 use crate::world::{PEER, US, World, eventually};
 
 /// A source whose results pass through `change`, with the method and its parameters.
@@ -119,6 +119,7 @@ fn unsigned_rivals_in_one_mempool_split_no_batch() {
     let htlcs = amounts.map(|sat| World::output(&close, sat));
     world.mine_to(payments[0].expiry);
     world.until("the timeouts", |world| htlcs.iter().all(|it| world.spender(*it).is_some()));
+    world.until("all three", |it| it.hosts[US].service().sources_at_tip().sources().len() == 3);
     let batch = world.spender(htlcs[0]).unwrap().tx;
     // The peer's signatures in our own batch hold for any transaction with the same outputs.
     let forged = |at: &OutPoint, length| {
@@ -153,7 +154,8 @@ fn a_real_pin_counts_although_only_one_mempool_shows_it() {
         });
         add(&mut world, blind);
     }
-    times_out_the_others_beside_a_pin(world, |tx| pin.set(json!(tx.compute_txid())).unwrap());
+    let others = expire_beside_a_pin(&mut world, |tx| pin.set(json!(tx.compute_txid())).unwrap());
+    world.until("their timeouts", |world| others.iter().all(|it| world.spender(*it).is_some()));
 }
 
 #[test]

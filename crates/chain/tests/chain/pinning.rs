@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use bitcoin::{Amount, Transaction, Weight};
+use bitcoin::{Amount, OutPoint, Transaction, Weight};
 use picket_channel::Outcome;
 use picket_onchain::deadlines::{CONFIRM, GRACE};
 use picket_simchain::{Policy, Rejection, Room, Service};
@@ -140,11 +140,14 @@ fn the_peers_commitment_is_raised_after_a_reorganisation_takes_it_out() {
 
 #[test]
 fn a_pin_on_one_htlc_does_not_hold_up_those_that_shared_its_timeout() {
-    times_out_the_others_beside_a_pin(World::open(false), |_| ());
+    let mut world = World::open(false);
+    let others = expire_beside_a_pin(&mut world, |_| ());
+    world.confirm_by(others, world.height().plus(2));
 }
 
-/// `before` gets the pin ahead of its broadcast.
-pub fn times_out_the_others_beside_a_pin(mut world: World, before: impl FnOnce(&Transaction)) {
+/// Mines to the expiry of three HTLCs, and returns the two that are free. `before` gets the pin of
+/// the third ahead of its broadcast.
+pub fn expire_beside_a_pin(world: &mut World, before: impl FnOnce(&Transaction)) -> [OutPoint; 2] {
     let coin = world.peers_coin();
     let payments = [100_000, 100_001, 100_002].map(|sat| world.lock_in(US, sat, 20));
     world.hosts[PEER].crash();
@@ -155,8 +158,7 @@ pub fn times_out_the_others_beside_a_pin(mut world: World, before: impl FnOnce(&
     assert_eq!(world.chain.broadcast(vec![pin]).unwrap(), [Ok(())]);
     world.set_fees(1, 10, 10);
     world.mine_to(payments[0].expiry);
-    let others = [100_001, 100_002].map(|sat| World::output(&commitment, sat));
-    world.confirm_by(others, payments[0].expiry.plus(2));
+    [100_001, 100_002].map(|sat| World::output(&commitment, sat))
 }
 
 #[test]
