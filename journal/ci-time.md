@@ -14,6 +14,18 @@ The old script printed no times, and no log of it was left. Only the total is me
 | 17 full-size tests in turn | ~18 |
 | Fuzzing, upgrades, sabotage and other programs, in turn | ~4 |
 
+## After
+
+One run from a fresh clone on 32 cores, with tools and dependencies cached, took **27:40**, and so misses the 20 minutes.
+
+| Stage | Took |
+|---|---|
+| Builds, the linters, fuzzing and the sabotaged simulation | 4:07 |
+| The tests of the checker, the exporter, the node and the vectors | 1:30 |
+| 2,860 other tests | 10:32 |
+| 18 full-size tests | 10:34 |
+| Other programs | 0:57 |
+
 ## One trial of the new stages
 
 A fresh machine with 32 cores and no cache ran them once. Unlike what ships, it counted a test of a cluster as 2 cores, and had every full-size test in a lane.
