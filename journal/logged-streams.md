@@ -13,7 +13,7 @@ the result, and [where the time goes](where-the-time-goes.md) has its figures be
 | Option | For | Against |
 |---|---|---|
 | Plaintext, with signatures and onions made again by the successor | By arithmetic, 20 to 50% more log. Signing overlaps the commit | Any difference in a remade byte reuses a nonce. It needs digests, versions of the encoding, and a reset on a mismatch |
-| **Ciphertext, as it goes on the wire** | Nothing is made twice, so no release can differ from another. Trimming is by bytes | It doubles the log. Signatures are made before the append |
+| **Ciphertext, as it goes on the wire** | Nothing is made twice, so no release can differ from another. Trimming is by bytes | It doubles the log: 11.3 kB an attempt in `zones.toml`, against 5.8. Signatures are made before the append |
 
 Only the second was built, because it is the one that is plainly safe. The first is the way to shrink the log. The
 largest parts to refer to, and not to copy, are the onion of each outgoing HTLC, an unsigned `update_add_htlc` that
@@ -22,7 +22,7 @@ largest parts to refer to, and not to copy, are the onion of each outgoing HTLC,
 Gossip is the exception. Each subscriber gets the same megabytes, so beyond an allowance only the length is logged.
 The successor then needs the peer to have those bytes already, which is what a rest needed of all output. The limit was
 first 2 KiB a turn and no more, with the room for all sessions divided evenly among the workers. [One run](bugs/stream-with-a-hole.md) then lost 33
-sessions to unlogged output. Which limit did that is not known, so both were widened, and each case is now logged at the level `debug`.
+sessions to unlogged output. Both limits were widened, and each case is now logged at the level `debug`. That showed gossip for new subscribers, which is still far beyond them.
 
 ## What a successor needs besides bytes
 
@@ -77,6 +77,7 @@ of 1,154 payments.
 
 ## What is left
 
+- A subscriber that is catching up on gossip can still lose its connection.
 - Openings, queries for gossip, early `announcement_signatures` and doubt still withdraw a session.
 - A session that is offered again has no logged output yet, so a takeover within a round trip can still end it.
 - The floating address is not behind the tunnel, and keeps only sessions at rest. Neither does IPv6.

@@ -70,7 +70,7 @@ The disk has no share of its own: its time is inside the commits, and so inside 
 - In 0.8.0 they waited for others. A takeover ends the exchanges' connections, which are never at rest, and three of those cannot be
   dialled and redial within 30 s. That peer's redial is the whole tail, and in one loss also the median.
 - With streams, and no connection ended, they were the far peers, 450 ms away, which need several round trips.
-- In one loss, 60 peers were probed and never heard. They were back on new connections at 7.8 s. This is not traced.
+- In one loss, 60 peers were probed and never heard. They were back on new connections at 7.8 s. They [probably lacked gossip](bugs/stream-with-a-hole.md) that was not logged.
 
 **What stands in the way.** All four losses with streams are within twice the limit, one of them barely. The address is requested
 only after the epoch, about 0.28 s after the fault, and that is most of the gap at p50. The move itself is the network's.

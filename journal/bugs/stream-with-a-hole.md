@@ -1,6 +1,6 @@
 # A stream whose peer lacked unlogged output hung before its reset
 
-Fixed. No release had it.
+The wait is fixed, and the end of the connection is open. No release had it.
 
 **Found** in `exchanges.toml` at full size, on an overloaded machine. All 3,208 sessions were offered at a zone's loss, and
 33 were given up as slow, 6 s after packets passed again.
@@ -19,5 +19,9 @@ still never evidence for sending.
 the peer ignored their timestamps for that. A capture showed Linux 7.3 echoing them. The tunnel now raises such an ACK all
 the same, since nothing obliges a peer to.
 
-**Left.** Why that output was not logged is not known: it may have been over 2 KiB of gossip in one turn, or a session
-that was offered again with bytes in flight. Three later losses of a zone at that size ended no connection.
+**Left.** Such sessions still end, and a later loss on a quiet machine [ended 60](../where-the-time-goes.md). Three more runs of
+`exchanges.toml`, with the debug log, show the likely cause. Subscribers were still being sent old gossip 20 s after they had
+connected, in slices of about 20 KB, far beyond the workers' allowances. Up to 120 slices a second were logged only by their
+length until the very fault, and no session was withdrawn. Those three losses ended no connection, so a slice that was lost has not itself been seen.
+
+The mend is to log each piece of gossip once and refer to it, or to slow catching up to what may be logged.
