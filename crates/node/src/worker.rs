@@ -66,7 +66,7 @@ impl Worker {
         let mut events = Vec::new();
         let (mut replies, mut looks) = (Vec::new(), Vec::new());
         self.follow_level();
-        self.endpoint.resume(&mut events);
+        self.endpoint.resume(|peer| self.shard.updates_under_way((*peer).into()), &mut events);
         loop {
             self.advance_time();
             self.follow_level();
@@ -145,6 +145,7 @@ impl Worker {
             }
         });
         endpoint.release(*logged);
+        shard.hush(endpoint.hush());
         output
     }
 

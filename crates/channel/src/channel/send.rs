@@ -260,10 +260,7 @@ impl Channel {
         messages.extend(
             removed.filter(|htlc| !revealed.contains(&htlc.id)).map(|htlc| self.removal(htlc)),
         );
-        for htlc in self.outgoing.iter().filter(|htlc| htlc.stage == Out::Signed) {
-            let onion = htlc.onion.as_deref().unwrap_or(&Onion([0; Onion::LENGTH]));
-            messages.push(encode_add(id, htlc, onion, &self.extras(Carrier::OurAdd, htlc.id)));
-        }
+        messages.extend(self.signed_adds());
         let contents = self.contents(View::RemoteNewest);
         if self.terms.funder == Side::Local && contents.feerate != self.remote.feerate {
             let feerate_per_kw = contents.feerate.0;
@@ -277,6 +274,23 @@ impl Channel {
             point,
             keys: self.take_derived(point),
         }
+    }
+
+    /// Each of our messages that adds, fulfils or fails an HTLC, and that the peer may not have had,
+    /// just as it was sent. A preimage that has not gone ahead is among them too.
+    pub fn updates_under_way(&self) -> impl Iterator<Item = Vec<u8>> {
+        let has_left = |htlc: &&IncomingHtlc| {
+            htlc.stage == In::RemovalSigned
+                || htlc.stage == In::LockedIn && htlc.preimage().is_some()
+        };
+        self.incoming.iter().filter(has_left).map(|it| self.removal(it)).chain(self.signed_adds())
+    }
+
+    fn signed_adds(&self) -> impl Iterator<Item = Vec<u8>> {
+        self.outgoing.iter().filter(|htlc| htlc.stage == Out::Signed).map(|htlc| {
+            let onion = htlc.onion.as_deref().unwrap_or(&Onion([0; Onion::LENGTH]));
+            encode_add(self.id(), htlc, onion, &self.extras(Carrier::OurAdd, htlc.id))
+        })
     }
 
     fn removal(&self, htlc: &IncomingHtlc) -> Vec<u8> {

@@ -39,6 +39,8 @@ pub(super) struct Audience {
     /// They take turns in order of id.
     last_served: Option<NodeId>,
     next_slice: Duration,
+    /// The log takes no more gossip until then.
+    pub(super) hushed_until: Duration,
     /// This shard's latest record follows, in the log, every change up to this one.
     logged_after: Revision,
     pub(super) sources: BTreeMap<NodeId, Tap>,
@@ -199,9 +201,16 @@ impl Shard {
         self.now.online >= RETELL_AFTER_TAKEOVER && !self.announcing.untold.is_empty()
     }
 
+    /// Has gossip wait for so long. It is logged on its way to a stream.
+    pub fn hush(&mut self, wait: Duration) {
+        self.audience.hushed_until = self.now.online + wait;
+        self.relaying.postpone(self.audience.hushed_until);
+    }
+
     /// When the next slice is due, if any gossip is owed.
     pub(super) fn gossip_due(&self) -> Option<Duration> {
-        (self.may_retell() || !self.audience.waiting.is_empty()).then_some(self.audience.next_slice)
+        let Audience { waiting, next_slice, hushed_until, .. } = &self.audience;
+        (self.may_retell() || !waiting.is_empty()).then_some(*next_slice.max(hushed_until))
     }
 
     /// Sends a slice of the gossip that is owed, if it is time for one.

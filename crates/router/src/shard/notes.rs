@@ -97,6 +97,13 @@ impl Shard {
         self.logs_streams = true;
     }
 
+    /// Each message that adds, fulfils or fails an HTLC, and that `peer` may lack. The log has only
+    /// their tags. It may give more.
+    pub fn updates_under_way(&self, peer: NodeId) -> Vec<Vec<u8>> {
+        let channels = self.channels_with(peer).into_iter().filter_map(|key| self.channel(key));
+        channels.flat_map(Channel::updates_under_way).collect()
+    }
+
     pub(super) fn hear(&self, message: Message, bytes: &[u8]) -> Heard {
         use Message::*;
         let may_wait = matches!(

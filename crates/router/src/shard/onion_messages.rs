@@ -1,4 +1,4 @@
-//! Passing onion messages on (BOLT 4). They pay no fee and are never logged, so each step has a
+//! Passing onion messages on (BOLT 4). They pay no fee, so each step has a
 //! limit, and what is over it is dropped.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -25,6 +25,8 @@ const MOST_WAITING: usize = 128;
 const SEND_EVERY: Duration = Duration::from_secs(1);
 /// A batch of this size takes no more.
 const BATCH_BYTES: usize = 64 << 10;
+/// They are logged as gossip is, which alone never has to [wait](Shard::hush) so long.
+const LONGEST_HUSH: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct OnionMessages {
@@ -112,7 +114,8 @@ impl Shard {
 
     fn send_batch(&mut self, peer: NodeId, batch: Vec<Vec<u8>>) {
         let takes_them = self.peer_features(peer).is_some_and(|it| it.supports_onion_messages());
-        if takes_them && self.is_reading(peer) {
+        let is_hushed = self.audience.hushed_until > self.now.online + LONGEST_HUSH;
+        if takes_them && self.is_reading(peer) && !is_hushed {
             self.send_all(peer, batch);
             self.onion_messages.batches.insert(peer, Vec::new());
             self.onion_messages.due.push_back((self.now.online + SEND_EVERY, peer));

@@ -34,6 +34,10 @@ impl Relaying {
         (!self.has_order_out && !self.line.is_empty()).then_some(self.next_order)
     }
 
+    pub(super) fn postpone(&mut self, until: Duration) {
+        self.next_order = self.next_order.max(until);
+    }
+
     pub(super) fn note_introduction(&mut self, peer: NodeId, body: &[u8]) {
         if body.len() <= MAX_RELAYED_BYTES {
             self.introductions.insert(peer, body.to_vec());

@@ -1,7 +1,6 @@
 //! How much a peer may add to the log with input that changes no channel.
 //!
-//! Beyond it the session is offered to no successor for a while, which costs only that peer. A
-//! worker has one more, for the gossip that it sends to all of them.
+//! Beyond it the session is offered to no successor for a while, which costs only that peer.
 
 use std::time::Instant;
 

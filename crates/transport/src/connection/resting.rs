@@ -6,11 +6,10 @@ use std::time::Duration;
 
 use lightning::types::features::InitFeatures;
 use picket_log::{Gate, Held, Position};
-use picket_sabotage::sabotaged;
 
 use super::{Cipher, Connection, Output, Phase, Streaming};
 use crate::floating::{Heirloom, Legacy, Restored, Saved};
-use crate::noise::{KeyUses, Keys, Session};
+use crate::noise::{Keys, Session};
 use crate::outbox::Outbox;
 use crate::sender::Sender;
 use crate::socket::unread_bytes;
@@ -20,26 +19,21 @@ const MOST_UNREAD_BYTES: usize = 32 << 10;
 
 impl Connection {
     pub fn resumed(restored: Restored, address: SocketAddr, heirloom: &Heirloom) -> Self {
-        let (Restored { route, socket, subject }, saved) = (restored, &heirloom.saved);
-        let mut uses = heirloom.legacy.uses();
-        if sabotaged("resume_with_spent_nonce") {
-            uses[0] = KeyUses::default();
-        }
-        let Session { encryptor, decryptor } = Session::at(saved.keys, uses);
+        let (Restored { route, socket, subject, output }, saved) = (restored, &heirloom.saved);
+        let Session { encryptor, decryptor } = heirloom.session();
         let (mut outbox, mut resumed_at) = (Outbox::default(), None);
-        let cipher = match &heirloom.legacy {
-            Legacy::Rest(_) => {
-                resumed_at = Some(subject.offsets.received);
-                Cipher::Session(Sender::inherited(encryptor, route.resting()), decryptor)
-            }
-            Legacy::Stream(stream) => {
-                let (_, unproven) = stream.split_output().expect("it would be no heirloom");
-                if !unproven.is_empty() {
-                    outbox.push_sealed(Held::new(Position::default(), unproven.to_vec()));
+        let cipher = match (&heirloom.legacy, output) {
+            (Legacy::Stream(stream), Some(output)) => {
+                if !output.unproven.is_empty() {
+                    outbox.push_sealed(Held::new(Position::default(), output.unproven));
                 }
                 let hold = route.hold(subject.offsets, true);
-                let streaming = Streaming::inherited(encryptor, hold, (saved, stream));
+                let streaming = Streaming::inherited(output.transcript, hold, (saved, stream));
                 Cipher::Stream(streaming.into(), decryptor.within(stream.frame.clone()))
+            }
+            _ => {
+                resumed_at = Some(subject.offsets.received);
+                Cipher::Session(Sender::inherited(encryptor, route.resting()), decryptor)
             }
         };
         Self {

@@ -11,20 +11,17 @@ use picket_sabotage::sabotaged;
 
 use super::allowance::Allowance;
 use super::{Cipher, Connection, Ended, Phase};
-use crate::floating::{Advance, Bequest, Note, Piece, Place, Saved, Stream};
-use crate::noise::{Encryptor, Frame, KeyUses};
+use crate::floating::{Advance, Bequest, Note, Piece, Place, Saved, Saying, Stream, Transcript};
+use crate::noise::{Frame, KeyUses};
 use crate::outbox::Flushed;
 use crate::socket::{Offsets, unread_bytes};
 use crate::tunnel::Hold;
 
-/// Gossip, onion messages and pongs beyond this in one turn are logged only while the worker's own
-/// allowance lasts, and then by their length. A takeover ends the session if the peer lacks those.
-const MOST_CHATTER_BYTES: usize = 2 << 10;
 /// While more output than this is logged, the log is told each second how much the peer has.
 const IDLE_OUTPUT_BYTES: usize = 4 << 10;
 
 pub struct Streaming {
-    encryptor: Encryptor,
+    transcript: Transcript,
     hold: Hold,
     /// The sequence number after the last byte that has a place.
     placed_until: u32,
@@ -55,7 +52,6 @@ struct Offered {
     saved: Saved,
     place: Place,
     frame_bytes: usize,
-    output_bytes: usize,
     notes: Vec<Note>,
 }
 
@@ -67,9 +63,9 @@ pub enum Step {
 }
 
 impl Streaming {
-    fn new(encryptor: Encryptor, hold: Hold, placed_until: u32) -> Self {
+    fn new(transcript: Transcript, hold: Hold, placed_until: u32) -> Self {
         Self {
-            encryptor,
+            transcript,
             hold,
             placed_until,
             unplaced: Vec::new(),
@@ -83,21 +79,20 @@ impl Streaming {
     }
 
     pub(super) fn inherited(
-        encryptor: Encryptor,
+        transcript: Transcript,
         hold: Hold,
         (saved, stream): (&Saved, &Stream),
     ) -> Self {
-        let Stream { place, frame, output, notes } = stream;
+        let Stream { place, frame, notes, .. } = stream;
         let offered = Offered {
             saved: saved.clone(),
             place: *place,
             frame_bytes: frame.bytes.len(),
-            output_bytes: output.len(),
             notes: notes.clone(),
         };
         let is_trusted = sabotaged("resume_untried");
         let proof = if is_trusted { Proof::Heard } else { Proof::Awaited(stream.cleared_until()) };
-        Self { proof, offered: Some(offered), ..Self::new(encryptor, hold, place.offsets.sent) }
+        Self { proof, offered: Some(offered), ..Self::new(transcript, hold, place.offsets.sent) }
     }
 
     pub(super) fn push(&mut self, message: Vec<u8>) {
@@ -127,7 +122,7 @@ impl Streaming {
 
     /// Whether a turn with nothing else to do could offer it again, or free some of the log.
     pub fn is_worth_review(&self) -> bool {
-        self.offered.as_ref().is_none_or(|it| it.output_bytes > IDLE_OUTPUT_BYTES)
+        self.offered.is_none() || self.transcript.stored_bytes() > IDLE_OUTPUT_BYTES
     }
 
     pub fn is_offered(&self) -> bool {
@@ -136,24 +131,19 @@ impl Streaming {
 
     /// What a checkpoint takes for it, roughly.
     pub fn logged_bytes(&self) -> usize {
-        self.offered.as_ref().map_or(0, |it| it.frame_bytes + it.output_bytes + size_of(&it.notes))
+        let output_bytes = self.transcript.stored_bytes();
+        self.offered.as_ref().map_or(0, |it| it.frame_bytes + output_bytes + size_of(&it.notes))
     }
 
-    /// Returns how many of the bytes are chatter.
+    /// Returns how many messages that were.
     fn place(&mut self) -> Result<usize, Ended> {
-        let mut chatter_bytes = 0;
+        let count = self.unplaced.len();
         for message in std::mem::take(&mut self.unplaced) {
-            self.encryptor.encrypt(&message, &mut self.unlogged)?;
-            chatter_bytes += if is_chatter(&message) { message.len() } else { 0 };
+            self.transcript.say(message, &mut self.unlogged)?;
         }
         self.placed_until = self.placed_until.wrapping_add(self.unlogged.len() as u32);
-        Ok(chatter_bytes)
+        Ok(count)
     }
-}
-
-/// Pings, pongs, and all from gossip's types up.
-fn is_chatter(message: &[u8]) -> bool {
-    matches!(message, [0, 18 | 19, ..] | [1..=u8::MAX, ..])
 }
 
 fn size_of(notes: &[Note]) -> usize {
@@ -190,29 +180,28 @@ impl Connection {
             unreachable!("a quiet connection has a session")
         };
         let (encryptor, stirred) = sender.retire();
-        let streaming =
-            Streaming { position: stirred, ..Streaming::new(encryptor, hold, offsets.sent) };
+        let streaming = Streaming::new(Transcript::new(encryptor), hold, offsets.sent);
+        let streaming = Streaming { position: stirred, ..streaming };
         self.cipher = Cipher::Stream(Box::new(streaming), decryptor);
         Ok(true)
     }
 
     /// Gives the turn's messages their places, and says what its record must hold. With no `bequest`,
-    /// or one that takes more than `room` bytes, no successor may carry the session on.
-    pub fn advance(
-        &mut self,
-        bequest: Option<Bequest>,
-        (room, of_worker): (usize, &mut Allowance),
-    ) -> Result<Step, Ended> {
-        let Some(streaming) = self.streaming_mut() else { return Ok(Step::Nothing) };
-        let chatter_bytes = streaming.place()?;
-        let is_paid = chatter_bytes <= MOST_CHATTER_BYTES
-            || streaming.is_on_trial()
-            || of_worker.spend(chatter_bytes, false).is_some();
-        let chatter_bytes = is_paid.then_some(chatter_bytes.min(MOST_CHATTER_BYTES));
+    /// or one that takes more than `room` bytes, no successor may carry the session on. Output has as
+    /// much room again, beyond which the oldest is forgotten.
+    pub fn advance(&mut self, bequest: Option<Bequest>, room: usize) -> Result<Step, Ended> {
+        let Cipher::Stream(streaming, _) = &mut self.cipher else { return Ok(Step::Nothing) };
+        let had_output = streaming.transcript.wire_bytes() > 0;
+        let placed = streaming.place()?;
+        let unacknowledged = match had_output {
+            true => streaming.placed_until.wrapping_sub(self.socket.first_unacknowledged()?),
+            false => u32::MAX,
+        };
+        streaming.transcript.trim(unacknowledged as usize, room);
         let was_offered = streaming.is_offered();
         let bequest = bequest.filter(|_| self.phase == Phase::Live && self.kept);
         let has_bequest = bequest.is_some();
-        let step = bequest.and_then(|bequest| self.offer(bequest, chatter_bytes, room));
+        let step = bequest.and_then(|bequest| self.offer(bequest, placed, room));
         let streaming = self.streaming_mut().expect("it was just seen");
         streaming.has_effects = false;
         if let Some(step) = step {
@@ -225,16 +214,12 @@ impl Connection {
         Ok(if was_offered { Step::Withdraw } else { Step::Nothing })
     }
 
-    /// `chatter` is what the session pays for the turn's, or `None` if that is not to be logged.
-    fn offer(
-        &mut self,
-        Bequest { memo, notes }: Bequest,
-        chatter: Option<usize>,
-        room: usize,
-    ) -> Option<Step> {
+    /// The last `placed` messages are this turn's.
+    fn offer(&mut self, Bequest { memo, notes }: Bequest, placed: usize, room: usize) -> Option<Step> {
         let Cipher::Stream(streaming, decryptor) = &self.cipher else { return None };
         let ((sending, sent), (receiving, received, frame)) =
-            (streaming.encryptor.state(), decryptor.state());
+            (streaming.transcript.start(), decryptor.state());
+        (frame.bytes.len() + size_of(&notes) <= room).then_some(())?;
         let saved = self.saved([sending, receiving], memo)?;
         let place = self.place(streaming, [sent, received])?;
         let old = streaming.offered.as_ref();
@@ -247,27 +232,26 @@ impl Connection {
         let kept_frame = old.filter(is_same_frame).map_or(0, |it| it.frame_bytes);
         let new_frame = Frame { bytes: frame.bytes[kept_frame..].to_vec(), ..*frame };
         let pieces = Piece::between(old.map_or(&[], |it| &it.notes), &notes);
-        let room = room.checked_sub(frame.bytes.len() + size_of(&notes))?;
-        let (kept_output, output) = self.output_to_log(streaming, chatter.map_or(0, |_| room))?;
-        if output.len() < streaming.unlogged.len() {
-            let (address, bytes) = (self.address, streaming.unlogged.len());
-            tracing::debug!(%address, bytes, room, ?chatter, "output is logged only by its length");
-        }
+        let messages = streaming.transcript.messages();
+        let kept_output = old.map_or(0, |_| messages.len().saturating_sub(placed));
+        let output = messages.range(kept_output..);
 
         let saved_anew = old.is_none_or(|it| it.saved != saved).then(|| Box::new(saved.clone()));
-        let is_same = |it: &Offered| it.place == place && it.output_bytes == kept_output;
-        if old.is_some_and(is_same) && saved_anew.is_none() && pieces.is_none() {
+        if old.is_some_and(|it| it.place == place) && saved_anew.is_none() && pieces.is_none() {
             return Some(Step::Nothing);
         }
         let input_bytes = pieces.iter().flatten().map(Piece::new_bytes).sum::<usize>();
-        let cost = input_bytes + new_frame.bytes.len() + chatter.unwrap_or(0);
+        // Gossip is the worker's to pay for, and what follows from a change to a channel is free.
+        let answers = output.clone().filter(|it| !streaming.has_effects && it.as_gossip().is_none());
+        let cost =
+            input_bytes + new_frame.bytes.len() + answers.map(|it| it.stored_bytes()).sum::<usize>();
         let ended_notes = old.map_or(0, |it| it.notes.len().saturating_sub(notes.len()));
-        let (frame_bytes, output_bytes) = (frame.bytes.len(), kept_output + output.len());
+        let frame_bytes = frame.bytes.len();
         let advance = Advance {
             saved: saved_anew,
             place,
             frame: (kept_frame as u32, new_frame),
-            output: (kept_output as u32, output.to_vec().into()),
+            output: (kept_output as u32, output.cloned().map(Saying::One).collect()),
             notes: pieces,
         };
 
@@ -276,7 +260,7 @@ impl Connection {
             .allowance
             .earn(Instant::now(), if streaming.has_effects { 1 + ended_notes } else { 0 });
         streaming.allowance.spend(cost, advance.saved.is_some())?;
-        streaming.offered = Some(Offered { saved, place, frame_bytes, output_bytes, notes });
+        streaming.offered = Some(Offered { saved, place, frame_bytes, notes });
         Some(Step::Advance(advance))
     }
 
@@ -284,25 +268,9 @@ impl Connection {
         let offsets = Offsets { sent: streaming.placed_until, ..self.socket.offsets() };
         let unproven_from =
             if let Proof::Awaited(first) = streaming.proof { Some(first) } else { None };
-        Some(Place { offsets, uses, clock: self.route.as_ref()?.clock(), unproven_from })
-    }
-
-    /// How much of the logged output stays, and what is added, so that both fit the `room`.
-    fn output_to_log<'a>(
-        &self,
-        streaming: &'a Streaming,
-        room: usize,
-    ) -> Option<(usize, &'a [u8])> {
-        let (new, logged) = (&streaming.unlogged, streaming.offered.as_ref());
-        let kept = match logged.map_or(0, |it| it.output_bytes) {
-            0 => 0,
-            logged => {
-                let acknowledged = self.socket.first_unacknowledged().ok()?;
-                logged.min(streaming.placed_until.wrapping_sub(acknowledged) as usize - new.len())
-            }
-        };
-        let Some(room) = room.checked_sub(new.len()) else { return Some((0, &[])) };
-        Some((kept.min(room), new))
+        let (unacknowledged, clock) =
+            (streaming.transcript.wire_bytes() as u32, self.route.as_ref()?.clock());
+        Some(Place { offsets, unacknowledged, uses, clock, unproven_from })
     }
 
     /// The turn's record, if it has one, ends at `position`. Its output and its ACK wait for that.

@@ -43,14 +43,16 @@ impl Endpoint {
     /// Carries on the sessions of this worker's peers that the log shows at rest, and appends an
     /// [`Event::Resumed`] for each. Call it once, after all endpoints have been opened, and handle
     /// those before any channel changes. The floating address is not claimed until every worker has.
-    pub fn resume(&mut self, events: &mut Vec<Event>) {
+    ///
+    /// `updates` gives each message that adds, fulfils or fails an HTLC, and that a peer may lack.
+    pub fn resume(&mut self, updates: impl Fn(&PublicKey) -> Vec<Vec<u8>>, events: &mut Vec<Event>) {
         let Some(resuming) = &self.resuming else { return };
         let (floating, verdicts) = (resuming.floating.clone(), resuming.verdicts.0.clone());
         let heirlooms = floating.inherit(|peer| (self.shared.options.shard_of)(peer) == self.index);
         let (inherited, mut trials) = (heirlooms.len(), Vec::new());
         for heirloom in heirlooms {
             let peer = heirloom.saved.peer;
-            match self.carry_on(&floating, heirloom, &verdicts) {
+            match self.carry_on(&floating, (heirloom, || updates(&peer)), &verdicts) {
                 Ok(trial) => trials.push(trial),
                 Err(why) => tracing::debug!(%peer, %why, "cannot resume a session"),
             }
@@ -62,12 +64,13 @@ impl Endpoint {
     fn carry_on(
         &mut self,
         floating: &Floating,
-        heirloom: Heirloom,
+        (heirloom, updates): (Heirloom, impl FnOnce() -> Vec<Vec<u8>>),
         verdicts: &Sender<Ruling>,
     ) -> Result<Trial, String> {
-        let restored = floating.restore(&heirloom, &self.shared.offer.read(), &self.gate);
+        let restored = floating.restore(&heirloom, updates, &self.shared.offer.read(), &self.gate);
         let restored = restored.map_err(|error| error.to_string())?;
         let (subject, address) = (restored.subject, heirloom.remote().into());
+        let cleared = restored.output.as_ref().map(|it| it.cleared.clone());
         let mut connection = Connection::resumed(restored, address, &heirloom);
         connection.set_kept(true);
         let conn = self.insert(connection).ok_or("its socket cannot be watched")?;
@@ -89,7 +92,7 @@ impl Endpoint {
             self.end(conn, why);
             return Err(text);
         }
-        Ok(Trial::new((subject, legacy.unacknowledged()), conn, (verdicts.clone(), self.waker())))
+        Ok(Trial::new((subject, cleared.as_deref()), conn, (verdicts.clone(), self.waker())))
     }
 
     pub(super) fn heed_verdicts(&mut self) {

@@ -5,17 +5,17 @@
 
 use std::collections::HashSet;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
+use std::time::Duration;
 
 use bitcoin::secp256k1::PublicKey;
 use picket_log::Position;
 
 use super::Endpoint;
 use crate::ConnId;
-use crate::connection::{Allowance, Phase, Step};
-use crate::floating::{Advances, Bequest};
+use crate::connection::{Phase, Step};
+use crate::floating::{Advances, Bequest, Floating, Phrasebook};
 
-/// The log keeps at most this much of one session's output, notes and half a frame.
+/// The log keeps at most this much of one session's output, and of its notes and half a frame.
 const SESSION_BYTES: usize = 2 << 20;
 /// While all sessions together have more than the first, each gets the second.
 const ALL_BYTES: usize = 32 << 20;
@@ -33,7 +33,7 @@ pub(super) struct Streams {
     logged_bytes: usize,
     /// How much of that the other workers have been told of.
     reported_bytes: usize,
-    allowance: Allowance,
+    phrases: Phrasebook,
 }
 
 impl Streams {
@@ -110,8 +110,8 @@ impl Endpoint {
     /// `bequest` says what a successor must be told of a peer, if one could carry its session on.
     pub fn advance(&mut self, bequest: impl Fn(&PublicKey) -> Option<Bequest>) -> Advances {
         let (mut steps, mut has_output) = (Vec::new(), false);
-        let Streams { logged_bytes, reported_bytes, allowance, .. } = &mut self.streams;
-        allowance.earn(Instant::now(), 0);
+        let Streams { logged_bytes, reported_bytes, phrases, .. } = &mut self.streams;
+        phrases.begin_turn(self.floating.as_ref().map_or(0, Floating::checkpoints));
         let before = std::mem::replace(reported_bytes, *logged_bytes);
         let growth = logged_bytes.wrapping_sub(before);
         let of_others = self.shared.stream_bytes.fetch_add(growth, Relaxed) - before;
@@ -121,10 +121,13 @@ impl Endpoint {
             let is_short = of_others + self.streams.logged_bytes > ALL_BYTES;
             let room = if is_short { SESSION_BYTES_IF_SHORT } else { SESSION_BYTES };
             let bequest = connection.peer.as_ref().and_then(&bequest);
-            let advance = match connection.advance(bequest, (room, &mut self.streams.allowance)) {
+            let advance = match connection.advance(bequest, room) {
                 Ok(Step::Nothing) => None,
                 Ok(Step::Withdraw) => Some(None),
-                Ok(Step::Advance(advance)) => Some(Some(advance)),
+                Ok(Step::Advance(mut advance)) => {
+                    self.streams.phrases.shorten(&mut advance.output.1);
+                    Some(Some(advance))
+                }
                 Err(why) => {
                     self.end(conn, why);
                     continue;
@@ -136,7 +139,12 @@ impl Endpoint {
             steps.extend(connection.route.as_ref().map(|route| route.id()).zip(advance));
             self.streams.advanced.push(conn);
         }
-        Advances::new(self.floating.as_ref(), steps, has_output)
+        Advances::new(self.floating.as_ref(), (self.streams.phrases.end_turn(), steps), has_output)
+    }
+
+    /// For how long to send no more gossip, since the log takes new gossip only so fast.
+    pub fn hush(&self) -> Duration {
+        self.streams.phrases.hush()
     }
 
     /// The worker's latest record, which holds those advances, ends at `position`.

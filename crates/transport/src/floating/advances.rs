@@ -3,6 +3,7 @@
 use picket_log::Position;
 
 use super::Floating;
+use super::phrases::Supplement;
 use super::routes::{Record, RouteId};
 use super::streams::{Advance, Note};
 
@@ -27,7 +28,7 @@ impl Advances {
     /// `has_output` says that earlier output may wait for them too.
     pub(crate) fn new(
         floating: Option<&Floating>,
-        steps: Vec<(RouteId, Option<Advance>)>,
+        (supplement, steps): (Option<Supplement>, Vec<(RouteId, Option<Advance>)>),
         has_output: bool,
     ) -> Self {
         // A peer with Nagle's algorithm sends the rest of a flight only once its start is acknowledged.
@@ -38,7 +39,7 @@ impl Advances {
         let is_awaited =
             has_output || steps.iter().any(|(_, step)| step.as_ref().is_none_or(is_awaited));
         let floating = floating.filter(|_| !steps.is_empty()).cloned();
-        Self { record: floating.map(|floating| (floating, Record::Advanced(steps))), is_awaited }
+        Self { record: floating.map(|it| (it, Record::Advanced(supplement, steps))), is_awaited }
     }
 
     /// For [`Routes::apply`](super::Routes::apply), unless there are none.

@@ -12,10 +12,11 @@ use super::keeper::Notice;
 use super::repair::Clock;
 use super::routes::{Entry, Rest, Route, RouteId, Saved};
 use super::streams::Stream;
+use super::transcript::Transcript;
 use super::trials::{Subject, Trial};
 use super::{Floating, LoggedRoute, repair};
 use crate::control::Offer;
-use crate::noise::KeyUses;
+use crate::noise::{KeyUses, Session};
 use crate::socket::{GatedSocket, Offsets};
 
 pub(crate) struct Heirloom {
@@ -33,7 +34,7 @@ pub(crate) enum Legacy {
 }
 
 impl Legacy {
-    pub fn uses(&self) -> [KeyUses; 2] {
+    fn uses(&self) -> [KeyUses; 2] {
         match self {
             Self::Rest(rest) => rest.uses,
             Self::Stream(stream) => stream.place.uses,
@@ -46,12 +47,6 @@ impl Legacy {
             Self::Stream(stream) => stream.place.clock,
         }
     }
-
-    /// For a stream, the output that the predecessor may have sent, and the peer may lack.
-    pub fn unacknowledged(&self) -> Option<&[u8]> {
-        let Self::Stream(stream) = self else { return None };
-        stream.split_output().map(|(cleared, _)| cleared)
-    }
 }
 
 /// A session's entry in the log and its socket, under this epoch.
@@ -59,6 +54,17 @@ pub(crate) struct Restored {
     pub route: LoggedRoute,
     pub socket: GatedSocket,
     pub subject: Subject,
+    /// For a stream.
+    pub output: Option<Retold>,
+}
+
+/// The output that the log has of a stream.
+pub(crate) struct Retold {
+    pub transcript: Transcript,
+    /// What the predecessor may have sent, and the peer may lack.
+    pub cleared: Vec<u8>,
+    /// What no instance has sent, as far as the log knows.
+    pub unproven: Vec<u8>,
 }
 
 impl Heirloom {
@@ -66,7 +72,6 @@ impl Heirloom {
         let Entry { route, offsets, saved, rest, stream, .. } = entry.clone();
         let (mut offsets, legacy) = match stream {
             Some(stream) => {
-                stream.split_output()?;
                 let sent = stream.cleared_until();
                 (Offsets { sent, ..stream.place.offsets }, Legacy::Stream(stream))
             }
@@ -78,6 +83,23 @@ impl Heirloom {
 
     pub fn remote(&self) -> SocketAddrV4 {
         self.route.remote
+    }
+
+    pub fn session(&self) -> Session {
+        let mut uses = self.legacy.uses();
+        if sabotaged("resume_with_spent_nonce") {
+            uses[0] = KeyUses::default();
+        }
+        Session::at(self.saved.keys, uses)
+    }
+
+    fn retell(&self, updates: impl FnOnce() -> Vec<Vec<u8>>) -> io::Result<Option<Retold>> {
+        let Legacy::Stream(stream) = &self.legacy else { return Ok(None) };
+        let (transcript, mut cleared) =
+            Transcript::retell(self.session().encryptor, &stream.output, updates);
+        let end = cleared.len().checked_sub(stream.unproven_bytes());
+        let unproven = cleared.split_off(end.ok_or(io::Error::other("unsent output is lost"))?);
+        Ok(Some(Retold { transcript, cleared, unproven }))
     }
 }
 
@@ -92,24 +114,27 @@ impl Floating {
     /// On an error the session has ended, in the log too, and its peer will be reset.
     pub(crate) fn restore(
         &self,
-        Heirloom { id, route, offsets, saved, legacy }: &Heirloom,
+        heirloom: &Heirloom,
+        updates: impl FnOnce() -> Vec<Vec<u8>>,
         offer: &Offer,
         gate: &Gate,
     ) -> io::Result<Restored> {
+        let Heirloom { id, route, offsets, saved, legacy } = heirloom;
         let logged = LoggedRoute::inherit(self, (*id, *route), (saved, *offsets, legacy.clock()));
         if !offer.honours(&saved.our_init) {
             return Err(io::Error::other(
                 "the peer was offered a feature that this instance lacks",
             ));
         }
+        let output = heirloom.retell(updates)?;
         let local = SocketAddrV4::new(self.0.shared.packets.local(*route), route.local_port);
         let (tcp, timestamps) = (logged.tcp, logged.timestamps);
         let socket = GatedSocket::restore((route.inner, route.remote), *offsets, gate, |socket| {
-            let streams = (*offsets, legacy.unacknowledged().unwrap_or_default());
+            let streams = (*offsets, output.as_ref().map_or(&[][..], |it| &it.cleared));
             repair::restore(socket, (local, route.remote), streams, (tcp, timestamps))
         })?;
         let subject = Subject { route: logged.route, offsets: *offsets, tcp, timestamps };
-        Ok(Restored { route: logged, socket, subject })
+        Ok(Restored { route: logged, socket, subject, output })
     }
 
     /// Of so many `inherited` sessions, these have a socket. The address is claimed once all have

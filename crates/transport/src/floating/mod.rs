@@ -23,10 +23,13 @@ mod logged;
 mod packets;
 mod paths;
 mod phases;
+mod phrases;
 mod repair;
 mod routes;
 mod streams;
+mod text;
 pub(crate) mod tracking;
+mod transcript;
 mod trials;
 mod tunnelled;
 mod unanswered;
@@ -54,11 +57,13 @@ pub(crate) use self::logged::{LoggedRoute, Resting};
 use self::packets::Packets;
 pub(crate) use self::paths::{Passage, Passages};
 use self::phases::{Phase, Phases};
+pub(crate) use self::phrases::{Phrasebook, Saying};
 pub(crate) use self::routes::Saved;
 pub use self::routes::{BadRecord, Offered, Routes};
 use self::routes::{Record, Route, RouteId};
 pub use self::streams::Note;
 pub(crate) use self::streams::{Advance, Piece, Place, Stream};
+pub(crate) use self::transcript::Transcript;
 pub(crate) use self::trials::{Ruling, Trial, Verdict};
 pub use self::tunnelled::Carrier;
 use self::tunnelled::Tunnelled;
@@ -125,6 +130,7 @@ struct Shared {
     arp: Option<Arp>,
     tunnelled: Option<Tunnelled>,
     log: Box<dyn RouteLog>,
+    checkpoints: AtomicU64,
     claimed: AtomicBool,
     wakers: Mutex<Vec<Arc<Waker>>>,
 
@@ -215,6 +221,7 @@ impl FloatingAddress {
             follows_stall: follows_stall && tunnelled.is_none(),
             tunnelled,
             log: Box::new(log),
+            checkpoints: AtomicU64::new(0),
             claimed: AtomicBool::new(false),
             wakers: Mutex::default(),
             resumes: self.resumes,
@@ -293,6 +300,7 @@ impl Floating {
     /// bytes.
     pub fn append_image(&self) -> u64 {
         let (mut next, mut bytes) = (Some(RouteId::default()), 0);
+        self.0.shared.checkpoints.fetch_add(1, Ordering::SeqCst);
         while let Some(first) = next {
             std::thread::sleep(IMAGE_EVERY);
             let routes = self.0.shared.routes.lock();
@@ -302,6 +310,11 @@ impl Floating {
             (next, bytes) = (after, bytes + part.len() as u64);
         }
         bytes
+    }
+
+    /// How many images have been begun.
+    pub(crate) fn checkpoints(&self) -> u64 {
+        self.0.shared.checkpoints.load(Ordering::SeqCst)
     }
 
     pub(crate) fn resumes(&self) -> bool {

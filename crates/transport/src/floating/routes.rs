@@ -1,15 +1,17 @@
 //! The durable list of connections that a peer may still believe in, and what it takes to carry
 //! each of them on.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use bitcoin::secp256k1::PublicKey;
 use picket_log::Epoch;
 use serde::{Deserialize, Serialize};
 
+use super::phrases::{Library, Saying, Supplement};
 use super::repair::{Clock, Negotiated};
 use super::streams::{Advance, Stream};
+use super::transcript::Said;
 use crate::noise::{KeyUses, Keys};
 use crate::socket::Offsets;
 
@@ -97,7 +99,7 @@ pub(super) enum Record {
     /// A part of a checkpoint in which some connection has an inner address.
     ImageInTunnel(Epoch, Vec<(RouteId, Option<Ipv4Addr>, Entry)>),
     /// Of level 4, and within a turn's own record. With `None`, no successor may carry the session on.
-    Advanced(Vec<(RouteId, Option<Advance>)>),
+    Advanced(Option<Supplement>, Vec<(RouteId, Option<Advance>)>),
     /// A part of a checkpoint in which some connection has a stream.
     ImageWithStreams(Epoch, Vec<WithStream>),
 }
@@ -110,6 +112,7 @@ pub struct Routes {
     entries: BTreeMap<RouteId, Entry>,
     /// Those of them that are behind the tunnel.
     tunnelled: BTreeSet<(Route, RouteId)>,
+    library: Library,
     unused: RouteId,
     /// The epoch that last kept this list.
     epoch: Option<Epoch>,
@@ -166,17 +169,16 @@ impl Entry {
         (self.rest, self.stream) = (None, None);
     }
 
-    fn advance(&mut self, advance: Option<Advance>) {
+    fn advance(&mut self, advance: Option<Advance>, read: impl Fn(Saying, &mut VecDeque<Said>)) {
         let Some(mut advance) = advance else { return self.withdraw() };
         (self.saved, self.rest) = (advance.saved.take().or(self.saved.take()), None);
-        let (place, unacknowledged) =
-            (advance.place, advance.output.0 + advance.output.1.len() as u32);
+        let place = advance.place;
         // A reset needs a number that the peer has passed.
         self.offsets = Some(Offsets {
-            sent: place.offsets.sent.wrapping_sub(unacknowledged),
+            sent: place.offsets.sent.wrapping_sub(place.unacknowledged),
             ..place.offsets
         });
-        self.stream.get_or_insert_with(|| Stream::at(place).into()).advance(advance);
+        self.stream.get_or_insert_with(|| Stream::at(place).into()).advance(advance, read);
     }
 }
 
@@ -247,8 +249,11 @@ impl Routes {
                 let whole = |(id, inner, entry, stream)| (id, inner, Entry { stream, ..entry });
                 self.change(Record::ImageInTunnel(epoch, entries.into_iter().map(whole).collect()));
             }
-            Record::Advanced(steps) => {
-                steps.into_iter().for_each(|(id, step)| self.edit(id, |entry| entry.advance(step)));
+            Record::Advanced(supplement, steps) => {
+                let read = self.library.read(supplement);
+                for (id, step) in steps {
+                    self.entries.entry(id).and_modify(|entry| entry.advance(step, &read));
+                }
             }
             Record::Moved(id, offsets) => {
                 self.edit(id, |entry| (entry.offsets, entry.rest) = (Some(offsets), None));
@@ -262,7 +267,7 @@ impl Routes {
             Record::Stirred(id) => self.edit(id, Entry::withdraw),
             Record::Ended(id) => self.edit(id, Entry::end),
             Record::TakenOver { epoch, resumes } => {
-                self.epoch = Some(epoch);
+                (self.epoch, self.library) = (Some(epoch), Library::default());
                 for entry in self.entries.values_mut() {
                     match (&mut entry.rest, &mut entry.stream) {
                         (Some(rest), _) if resumes => rest.clock = rest.clock.for_successor(),

@@ -2,14 +2,17 @@
 //!
 //! The record of each turn says how far the turn has read, what of that is kept only in memory, and
 //! which bytes it sends. So whichever record is the last to commit, the session agrees with the
-//! channels. Output is logged as it goes on the wire, and so no successor makes any of it anew.
+//! channels.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::phrases::Saying;
 use super::repair::Clock;
 use super::routes::Saved;
+use super::transcript::Said;
 use crate::noise::{Frame, KeyUses};
 use crate::socket::Offsets;
 
@@ -21,7 +24,9 @@ pub type Note = Arc<[u8]>;
 pub(crate) struct Place {
     /// The ends of the logged output and input.
     pub offsets: Offsets,
-    /// Of each of [`Saved::keys`].
+    /// How much of that output the peer may lack.
+    pub unacknowledged: u32,
+    /// Of each of [`Saved::keys`]. The sending key is the one for the first message in [`Stream::output`].
     pub uses: [KeyUses; 2],
     pub clock: Clock,
     /// Output from here on was logged by a successor whose peer had yet to confirm the log. On an old
@@ -35,8 +40,7 @@ pub(crate) struct Stream {
     /// The input since the last whole message.
     pub frame: Frame,
     /// The end of the output, which the peer may lack.
-    #[serde(with = "serde_bytes")]
-    pub output: Vec<u8>,
+    pub output: VecDeque<Said>,
     pub notes: Vec<Note>,
 }
 
@@ -48,8 +52,8 @@ pub(crate) struct Advance {
     pub place: Place,
     /// How much of the logged frame comes before these bytes.
     pub frame: (u32, Frame),
-    /// How much of the end of the logged output comes before these.
-    pub output: (u32, serde_bytes::ByteBuf),
+    /// How many of the last logged messages come before these.
+    pub output: (u32, Vec<Saying>),
     /// All notes, if any has changed.
     pub notes: Option<Vec<Piece>>,
 }
@@ -93,16 +97,21 @@ impl Piece {
 
 impl Stream {
     pub(super) fn at(place: Place) -> Self {
-        Self { place, frame: Frame::default(), output: Vec::new(), notes: Vec::new() }
+        Self { place, frame: Frame::default(), output: VecDeque::new(), notes: Vec::new() }
     }
 
-    pub(super) fn advance(&mut self, Advance { place, frame, output, notes, .. }: Advance) {
+    /// `read` adds the messages of a saying.
+    pub(super) fn advance(
+        &mut self,
+        Advance { place, frame, output, notes, .. }: Advance,
+        read: impl Fn(Saying, &mut VecDeque<Said>),
+    ) {
         self.place = place;
         self.frame.bytes.truncate(frame.0 as usize);
         self.frame.bytes.extend(frame.1.bytes);
         self.frame.body_bytes = frame.1.body_bytes;
         self.output.drain(..self.output.len().saturating_sub(output.0 as usize));
-        self.output.extend_from_slice(&output.1);
+        output.1.into_iter().for_each(|saying| read(saying, &mut self.output));
         // A burst must not keep its memory.
         self.output.shrink_to(2 * self.output.len());
         self.frame.bytes.shrink_to(2 * self.frame.bytes.len());
@@ -129,11 +138,9 @@ impl Stream {
         self.place.unproven_from.unwrap_or(self.place.offsets.sent)
     }
 
-    /// The output before that, which may go again at once, and the output from there on. `None` if
-    /// the log lacks some of the latter.
-    pub fn split_output(&self) -> Option<(&[u8], &[u8])> {
-        let unproven = self.place.offsets.sent.wrapping_sub(self.cleared_until());
-        Some(self.output.split_at(self.output.len().checked_sub(unproven as usize)?))
+    /// How much output there is from there on. What comes before may go again at once.
+    pub fn unproven_bytes(&self) -> usize {
+        self.place.offsets.sent.wrapping_sub(self.cleared_until()) as usize
     }
 }
 
@@ -146,12 +153,12 @@ mod tests {
 
     fn place(sent: u32, unproven_from: Option<u32>) -> Place {
         let (offsets, uses) = (Offsets { sent, received: 0 }, Default::default());
-        Place { offsets, uses, clock: Clock::default(), unproven_from }
+        Place { offsets, unacknowledged: 0, uses, clock: Clock::default(), unproven_from }
     }
 
-    fn advance(place: Place, kept: u32, output: &[u8], notes: Option<Vec<Piece>>) -> Advance {
-        let (frame, output) = (Default::default(), (kept, output.to_vec().into()));
-        Advance { saved: None, place, frame, output, notes }
+    fn advance(stream: &mut Stream, place: Place, notes: Option<Vec<Piece>>) {
+        let (frame, output) = Default::default();
+        stream.advance(Advance { saved: None, place, frame, output, notes }, |_, _| ());
     }
 
     #[test]
@@ -170,7 +177,7 @@ mod tests {
             let pieces = Piece::between(&stream.notes, &notes);
             let unknown = notes.iter().filter(|note| !stream.notes.contains(note)).count();
             assert_eq!(pieces.iter().flatten().map(Piece::new_bytes).sum::<usize>(), unknown);
-            stream.advance(advance(place(0, None), 0, &[], pieces));
+            advance(&mut stream, place(0, None), pieces);
             assert_eq!(stream.notes, notes);
         }
     }
@@ -178,13 +185,11 @@ mod tests {
     #[test]
     fn what_an_unproven_successor_logs_stays_unproven_through_later_takeovers() {
         let mut stream = Stream::at(place(0, None));
-        stream.advance(advance(place(4, None), 0, b"sent", None));
+        advance(&mut stream, place(4, None), None);
         stream.take_over();
-        assert_eq!(stream.split_output(), Some((&b"sent"[..], &b""[..])));
-        stream.advance(advance(place(7, Some(4)), 2, b"new", None));
+        assert_eq!((stream.cleared_until(), stream.unproven_bytes()), (4, 0));
+        advance(&mut stream, place(7, Some(4)), None);
         stream.take_over();
-        assert_eq!(stream.split_output(), Some((&b"nt"[..], &b"new"[..])));
-        stream.advance(advance(place(9, Some(4)), 0, b"", None));
-        assert_eq!(stream.split_output(), None);
+        assert_eq!((stream.cleared_until(), stream.unproven_bytes()), (4, 3));
     }
 }

@@ -11,7 +11,12 @@ use super::primitives::{self, Key, TAG_BYTES};
 pub const MAX_MESSAGE_BYTES: usize = u16::MAX as usize;
 
 const HEADER_BYTES: usize = size_of::<u16>() + TAG_BYTES;
+/// What a frame adds to its message.
+pub(crate) const FRAME_BYTES: usize = HEADER_BYTES + TAG_BYTES;
 const USES_PER_KEY: KeyUses = KeyUses(1000);
+
+/// The end of a frame, which authenticates its message.
+pub(crate) type Tag = [u8; TAG_BYTES];
 
 /// The two directions of a connection whose handshake is complete.
 pub struct Session {
@@ -62,10 +67,21 @@ impl Encryptor {
         (self.0.keys, self.0.uses)
     }
 
+    /// Another at the same place. At most one of the two may have a frame for it sent.
+    pub(crate) fn fork(&self) -> Self {
+        Self(RotatingKey { ..self.0 })
+    }
+
+    /// Passes over the nonces of one frame.
+    pub(crate) fn skip(&mut self) {
+        self.0.next_use();
+        self.0.next_use();
+    }
+
     /// Appends the frame for `message` to `wire`.
     pub fn encrypt(&mut self, message: &[u8], wire: &mut Vec<u8>) -> Result<(), Error> {
         let length = u16::try_from(message.len()).map_err(|_| Error::TooLong(message.len()))?;
-        wire.reserve(HEADER_BYTES + message.len() + TAG_BYTES);
+        wire.reserve(FRAME_BYTES + message.len());
         for part in [&length.to_be_bytes(), message] {
             let start = wire.len();
             wire.extend_from_slice(part);

@@ -21,7 +21,7 @@ mod handshake;
 mod primitives;
 
 pub use framing::{Decryptor, Encryptor, MAX_MESSAGE_BYTES, Session};
-pub(crate) use framing::{Frame, KeyUses, Keys};
+pub(crate) use framing::{FRAME_BYTES, Frame, KeyUses, Keys, Tag};
 pub use handshake::{ACT_ONE_BYTES, ACT_THREE_BYTES, ACT_TWO_BYTES, Initiator, Responder};
 pub use primitives::KeyPair;
 

@@ -202,6 +202,11 @@ impl Drop for Node {
     }
 }
 
+/// A successor can make those again that are filled with 1 or 2.
+pub fn add_htlc(fill: u8) -> Vec<u8> {
+    [&[0, 128][..], &[0; 40], &[fill; 1_410]].concat()
+}
+
 /// A worker's part in logging streams.
 struct Turns {
     log: MemoryLog,
@@ -230,7 +235,7 @@ fn work(
 ) {
     let (mut events, mut read) = (Vec::new(), true);
     assert!(turns.is_none() || endpoint.log_streams());
-    endpoint.resume(&mut events);
+    endpoint.resume(|_| [1, 2].map(add_htlc).into(), &mut events);
     events.drain(..).for_each(|event| drop(report.send(event)));
     loop {
         match tasks.try_recv() {

@@ -25,7 +25,6 @@ const SECRET: [u8; 32] = [7; 32];
 const RELAY: SocketAddrV4 = SocketAddrV4::new(ADDRESS, 9742);
 const PING: [u8; 6] = [0, 18, 0, 1, 0, 0];
 const PONG: [u8; 5] = [0, 19, 0, 1, 0];
-const MUCH_GOSSIP: usize = 20;
 const ALL: Position = Position(u64::MAX - 1);
 
 /// A message of a channel's kind, which is logged however large it is.
@@ -110,13 +109,6 @@ impl Cluster {
     fn expect_counted(&self, resumed: u64, reset: u64) {
         let counted = || self.node.floating.as_ref().unwrap().inherited();
         wait_until("the sessions are counted", || counted() == Inherited { resumed, reset });
-    }
-
-    /// More in one turn than a worker's allowance ever pays for.
-    fn send_much_gossip(&self, peer: &Peer, conn: ConnId) {
-        self.node.on(&peer.id, move |endpoint| {
-            (0..MUCH_GOSSIP).for_each(|_| assert!(endpoint.place(conn, &mut vec![1; 60_000])));
-        });
     }
 
     fn talk(&self, peer: &mut Peer, conn: ConnId) {
@@ -253,7 +245,10 @@ fn sends_output_that_committed_and_never_arrived(messages: &[Vec<u8>]) {
     isolated(|| {
         let (mut cluster, mut peer, conn) = Cluster::start(true);
         cut("input", FROM_NODE);
-        messages.iter().for_each(|message| cluster.node.send(&peer, conn, 0, message));
+        let turn = messages.to_vec();
+        cluster.node.on(&peer.id, move |endpoint| {
+            turn.into_iter().for_each(|mut message| assert!(endpoint.place(conn, &mut message)));
+        });
         let committed = cluster.commit(&peer);
         cluster.lose_host();
         mend();
@@ -278,6 +273,18 @@ fn so_it_does_with_several_windows_of_them() {
 #[test]
 fn so_it_does_with_a_little_gossip_among_them() {
     sends_output_that_committed_and_never_arrived(&[update(9, 1), vec![1; 9_000], update(9, 2)]);
+}
+
+#[test]
+fn so_it_does_with_more_gossip_than_the_log_takes_without_a_wait() {
+    let gossip = (1..=20).map(|fill| vec![fill; 60_000]);
+    sends_output_that_committed_and_never_arrived(&Vec::from_iter(gossip));
+}
+
+#[test]
+fn so_it_does_with_updates_and_pongs_whose_text_is_not_logged() {
+    let pong = [&[0, 19, 4, 0][..], &[0; 1_024]].concat();
+    sends_output_that_committed_and_never_arrived(&[add_htlc(2), pong, add_htlc(1)]);
 }
 
 #[test]
@@ -349,11 +356,11 @@ fn an_old_log_sends_nothing_new_even_through_a_second_takeover() {
 }
 
 #[test]
-fn a_peer_that_lacks_gossip_which_was_not_logged_is_reset() {
+fn a_peer_that_lacks_an_update_which_cannot_be_made_again_is_reset() {
     isolated(|| {
         let (mut cluster, peer, conn) = Cluster::start(true);
         cut("input", FROM_NODE);
-        cluster.send_much_gossip(&peer, conn);
+        cluster.node.send(&peer, conn, 0, &add_htlc(3));
         let committed = cluster.commit(&peer);
         cluster.lose_host();
         mend();
@@ -400,15 +407,38 @@ fn junk_from_a_peer_does_not_fill_the_log() {
 }
 
 #[test]
-fn much_gossip_to_a_peer_is_logged_by_its_length_and_the_session_goes_on() {
+fn one_that_has_it_goes_on() {
+    isolated(|| {
+        let (mut cluster, mut peer, conn) = Cluster::start(true);
+        cluster.node.send(&peer, conn, 0, &add_htlc(3));
+        let committed = cluster.commit(&peer);
+        assert_eq!(peer.receive().unwrap(), add_htlc(3));
+        cluster.lose_host();
+        let (conn, _) = cluster.succeed(committed, &peer);
+        cluster.talk(&mut peer, conn);
+    });
+}
+
+#[test]
+fn gossip_is_logged_once_however_often_it_is_sent_and_again_after_a_checkpoint() {
     isolated(|| {
         let (mut cluster, mut peer, conn) = Cluster::start(true);
         cluster.node.keeper.commit(ALL);
-        cluster.send_much_gossip(&peer, conn);
-        (0..MUCH_GOSSIP).for_each(|_| assert_eq!(peer.receive().unwrap().len(), 60_000));
-        assert!(cluster.log.bytes() < 2_000);
+        let gossip = vec![1; 60_000];
+        for _ in 0..20 {
+            cluster.node.send(&peer, conn, 0, &gossip);
+            assert_eq!(peer.receive().unwrap(), gossip);
+        }
+        assert!(cluster.log.bytes() < 64_000);
+        let mark = cluster.log.tail();
+        cluster.node.floating.as_ref().unwrap().append_image();
+        cut("input", FROM_NODE);
+        cluster.node.send(&peer, conn, 0, &gossip);
+        let end = cluster.commit(&peer).tail();
         cluster.lose_host();
-        let (conn, _) = cluster.succeed(cluster.log.so_far(), &peer);
+        mend();
+        let (conn, _) = cluster.succeed(cluster.log.between(mark, end), &peer);
+        assert_eq!(peer.receive().unwrap(), gossip);
         cluster.talk(&mut peer, conn);
     });
 }

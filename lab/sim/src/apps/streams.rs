@@ -76,6 +76,11 @@ impl Streams {
         Stream { resumption, memo, notes }: Stream,
         shard: &mut Shard,
     ) -> Resumption {
+        // The transport logs only the tags of these.
+        let updates = shard.updates_under_way(id);
+        for message in resumption.output.iter().filter(|it| matches!(it[..], [0, 128 | 130 | 131, ..])) {
+            assert!(updates.contains(message), "a logged update cannot be made again");
+        }
         let notes = Vec::from_iter(notes.into_iter().map(Into::into));
         let features = picket_router::features(picket_format::Level::NEWEST);
         shard.handle_resumed(id, terms(resumption.link), features, (&memo, &notes));
