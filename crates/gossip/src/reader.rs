@@ -138,6 +138,16 @@ impl Reader {
         self.range.is_some() || self.channels.is_some()
     }
 
+    /// Whether that is of a query by short ids.
+    pub fn has_channels_query(&self) -> bool {
+        self.channels.is_some()
+    }
+
+    /// A query for the blocks that no reply has covered whole, if the peer waits for any.
+    pub fn range_left(&self) -> Option<&QueryChannelRange> {
+        self.range.as_ref().map(|range| &range.query)
+    }
+
     /// Whether [`Reader::step`] has anything to do while the catalog is at `revision`.
     pub fn is_behind(&self, revision: Revision) -> bool {
         self.range.as_ref().is_some_and(|range| range.others.is_some())

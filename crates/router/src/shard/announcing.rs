@@ -51,8 +51,8 @@ pub(super) struct Announcing {
 }
 
 impl Announcing {
-    pub(super) fn has_early(&self, key: ChannelKey) -> bool {
-        self.early.contains_key(&key)
+    pub(super) fn early(&self, key: ChannelKey) -> Option<&AnnouncementSignatures> {
+        self.early.get(&key)
     }
 
     pub(super) fn forget(&mut self, channel: &Channel) {

@@ -64,6 +64,8 @@ pub(super) struct Session {
     /// What a peer with no channel has announced, to be logged if it opens one.
     pub(super) introduction: Peer,
     pub(super) reader: Reader,
+    /// The note of its latest query by short ids.
+    pub(super) query: Option<super::notes::Written>,
     pub(super) onion_messages: Ration,
 }
 
@@ -111,6 +113,7 @@ impl Shard {
             is_sought: false,
             awaits_pong: false,
             reader: Reader::default(),
+            query: None,
             onion_messages: Ration::default(),
             introduction: Peer::default(),
         };

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use lightning::ln::msgs::{GossipTimestampFilter, NodeAnnouncement};
 use picket_channel::{Channel, ChannelKey, DecodeError, NodeId};
-use picket_gossip::{Heard, Message, PeerProfile, Revision, Tap};
+use picket_gossip::{Heard, Message, PeerProfile, Request, Revision, Tap};
 
 use super::Shard;
 use crate::Item;
@@ -81,6 +81,9 @@ impl Shard {
             }
             Message::Update(update) => self.learn_update(peer, &update),
             Message::Request(request) => {
+                if let Request::Channels(query) = &request {
+                    self.note_query(peer, query);
+                }
                 let (chain_hash, edition) = (self.settings.chain_hash, self.relaying.edition());
                 let session = self.session_mut(peer).expect("the peer is connected");
                 session.reader.set_edition(edition);

@@ -2,17 +2,20 @@
 //!
 //! A channel logs nothing for an update until it is signed. Where each turn of a connection is logged,
 //! such updates are its *notes*, as the peer sent them. So are messages that wait in line, output that
-//! is kept back, preimages that have gone ahead, and the steps of a close or a reconnection. A
-//! successor takes them in ahead of new input.
+//! is kept back, preimages that have gone ahead, the steps of a close or a reconnection, openings, and
+//! queries for gossip. A successor takes them in ahead of new input.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use picket_channel::{Channel, ChannelKey, Footing, HtlcId, Message, NodeId};
+use lightning::ln::msgs::QueryShortChannelIds;
+use picket_channel::{Channel, ChannelId, ChannelKey, Footing, HtlcId, Message, NodeId, encode};
 use picket_sabotage::sabotaged;
 use serde::{Deserialize, Serialize};
 
 use super::Shard;
+use super::connections::Session;
+use super::opening::INTERRUPTED;
 
 /// A [`Note`] as it is stored.
 pub type Written = Arc<[u8]>;
@@ -28,6 +31,12 @@ enum Note {
     Revealed(ChannelKey, HtlcId),
     /// How far a channel has come in reestablishing or closing.
     Footing(ChannelKey, Footing),
+    /// What is left to answer of a query, or `announcement_signatures` that have come early.
+    Gossip(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// A channel that is being opened, and is not signed yet.
+    Opening(ChannelId),
+    /// A channel that the node does not have, and whose `channel_reestablish` it has answered.
+    Stray(ChannelId),
 }
 
 impl Note {
@@ -114,11 +123,32 @@ impl Shard {
         Heard { message, note: (may_wait && self.logs_streams).then(note) }
     }
 
+    /// A query by short ids is noted whole, since a note that changed would be logged at each step.
+    pub(super) fn note_query(&mut self, peer: NodeId, query: &QueryShortChannelIds) {
+        let note = self.logs_streams.then(|| Note::Gossip(encode(query)).write());
+        self.session_mut(peer).expect("the peer is connected").query = note;
+    }
+
+    /// The notes that are of no channel that exists.
+    pub(super) fn notes_of_session(&self, peer: NodeId) -> Option<Vec<Written>> {
+        let contact = self.peers.contacts.get(&peer)?;
+        let Session { reader, query, .. } = contact.session.as_ref()?;
+        let range = reader.range_left().map(|it| Note::Gossip(encode(it)));
+        let openings = self.openings.ids(peer).map(Note::Opening);
+        let strays = contact.strays.answered.iter().copied().map(Note::Stray);
+        let mut notes = Vec::from_iter(openings.chain(strays).chain(range).map(|it| it.write()));
+        if reader.has_channels_query() {
+            notes.push(query.clone()?);
+        }
+        Some(notes)
+    }
+
     /// Adds a channel's notes, in the order in which to take them in. `None` if it lacks some.
     pub(super) fn write_notes(&self, key: ChannelKey, notes: &mut Vec<Written>) -> Option<()> {
         let channel = &self.state.links[&key].channel;
         (!channel.has_offers()).then_some(())?;
         notes.extend(channel.footing().map(|footing| Note::Footing(key, footing).write()));
+        notes.extend(self.announcing.early(key).map(|it| Note::Gossip(encode(it)).write()));
         let revealed = channel.revealed().filter(|_| !sabotaged("forget_revealed"));
         notes.extend(revealed.map(|id| Note::Revealed(key, id).write()));
         notes.extend(self.scheduler.kept(key).iter().map(|it| Note::Kept(it.clone()).write()));
@@ -144,6 +174,12 @@ impl Shard {
                     self.state.links.get_mut(&key)?.channel.restore_footing(footing);
                 }
                 Note::Kept(bytes) => self.send_all(peer, [bytes]),
+                Note::Gossip(bytes) => self.handle_message(peer, &bytes),
+                // Its keys must not serve two channels, as they could if the store is old.
+                Note::Opening(id) => self.refuse_opening(peer, id, INTERRUPTED),
+                Note::Stray(id) => {
+                    _ = self.peers.contacts.get_mut(&peer)?.strays.answered.insert(id)
+                }
                 Note::Heard(unix_ms, bytes) => {
                     let (message, now) = (picket_channel::decode(&bytes).ok()?, self.now);
                     // Its hold time counts from when it came.

@@ -21,6 +21,8 @@ const MAX_DISOWNED_PER_PEER: usize = 896;
 /// What a peer that has a confirmed channel may open however many strangers are waiting.
 const RESERVED_PER_PARTNER: usize = 4;
 
+pub(super) const INTERRUPTED: &str = "the opening was interrupted; try again";
+
 #[derive(Default)]
 pub(super) struct Openings {
     /// Not yet signed, and so forgotten with the connection.
@@ -37,8 +39,8 @@ impl Openings {
         self.negotiating_count -= self.negotiating.remove(&peer).map_or(0, |all| all.len());
     }
 
-    pub(super) fn has_any(&self, peer: NodeId) -> bool {
-        self.negotiating.get(&peer).is_some_and(|all| !all.is_empty())
+    pub(super) fn ids(&self, peer: NodeId) -> impl Iterator<Item = ChannelId> {
+        self.negotiating.get(&peer).into_iter().flat_map(BTreeMap::keys).copied()
     }
 
     pub(super) fn key_of(&self, peer: NodeId, id: ChannelId) -> Option<ChannelKey> {

@@ -64,8 +64,13 @@ impl Shard {
     /// If a successor could carry on with `peer` from the records so far, what it must be told.
     /// Ask between turns, and only once all of the peer's messages have been sent.
     pub fn memo_if_at_rest(&self, peer: NodeId) -> Option<Vec<u8>> {
+        let is_busy = self.session(peer)?.reader.has_query() || self.openings.ids(peer).count() > 0;
         self.memo(peer, |key, is_set_aside| {
-            (is_set_aside || self.state.links[&key].channel.is_at_rest())
+            let link = &self.state.links[&key];
+            (is_set_aside || link.channel.is_at_rest())
+                && !is_busy
+                && !link.is_in_doubt()
+                && self.announcing.early(key).is_none()
                 && !self.unread.contains_key(&key)
                 && self.scheduler.kept(key).is_empty()
         })
@@ -74,7 +79,7 @@ impl Shard {
     /// The same for a connection whose every turn is logged, and its notes. Ask once the turn is
     /// [decided](Self::decide_turn).
     pub fn bequest(&self, peer: NodeId) -> Option<(Vec<u8>, Vec<Written>)> {
-        let mut notes = Vec::new();
+        let mut notes = self.notes_of_session(peer)?;
         let memo = self.memo(peer, |key, _| self.write_notes(key, &mut notes).is_some());
         Some((memo?, notes))
     }
@@ -92,13 +97,8 @@ impl Shard {
             let set_aside = self.set_aside(*key).filter(|_| postscripts.len() < MAX_SET_ASIDE);
             postscripts.extend(set_aside.map(|it| Postscript::SetAside(*key, it)));
             can_go_on(*key, set_aside.is_some())
-                && !self.state.links[key].is_in_doubt()
-                && !self.announcing.has_early(*key)
         };
-        let is_at_rest = !contact.channels.is_empty()
-            && !reader.has_query()
-            && !self.openings.has_any(peer)
-            && contact.channels.values().all(&mut rests);
+        let is_at_rest = !contact.channels.is_empty() && contact.channels.values().all(&mut rests);
         let memo = Memo { gossip_filter: reader.filter() };
         let is_catching_up = reader.is_catching_up() && self.settings.level.allows(Level::TWO);
         postscripts.extend(is_catching_up.then_some(Postscript::CatchingUp));

@@ -5,9 +5,11 @@
 
 use std::collections::BTreeSet;
 
+use bitcoin::OutPoint;
 use picket_channel::{ChannelId, Message, NodeId};
 
 use super::Shard;
+use super::opening::INTERRUPTED;
 
 /// As many as a peer may have unfunded.
 const MAX_ANSWERED: usize = 128;
@@ -23,6 +25,13 @@ pub(super) struct Strays {
 
 impl Shard {
     pub(super) fn answer_stray(&mut self, peer: NodeId, id: ChannelId, message: &Message) {
+        // A takeover has ended its opening, by a temporary id that LDK has forgotten by now.
+        if let Message::FundingCreated(created) = message
+            && self.is_resumed(peer)
+        {
+            let funding = OutPoint::new(created.funding_txid, created.funding_output_index.into());
+            return self.refuse_opening(peer, ChannelId::of_funding(funding), INTERRUPTED);
+        }
         let contact = self.peers.contacts.get_mut(&peer).expect("the peer is connected");
         let (has_channels, strays) = (!contact.channels.is_empty(), &mut contact.strays);
         let answer = match message {

@@ -54,6 +54,8 @@ fn pages_are_ordered_one_at_a_time_at_a_fixed_pace_and_not_for_a_peer_that_does_
     node.turn(PAYER, |shard| shard.handle_backed_up(id, false));
     node.wait(1);
     assert_eq!(pages_in_a_second(&mut node), 20);
+    node.turn(PAYER, |shard| shard.hush(std::time::Duration::from_secs(1)));
+    assert_eq!(pages_in_a_second(&mut node), 1);
 }
 
 #[test]

@@ -1,6 +1,12 @@
 //! Takeovers that keep connections in mid-exchange. A peer of the fixture panics at any broken rule.
 
-use picket_channel::{Closure, Msat};
+use bitcoin::constants::ChainHash;
+use bitcoin::hashes::Hash;
+use bitcoin::secp256k1::ecdsa::Signature;
+use lightning::ln::msgs::{
+    AnnouncementSignatures, FundingCreated, QueryChannelRange, QueryShortChannelIds,
+};
+use picket_channel::{ChannelId, Closure, Message, Msat, decode, encode};
 use picket_router::{Backlog, Store};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -14,10 +20,9 @@ fn pay_twice(node: &mut Fixture) {
 
 /// Each way for two takeovers to come at one message boundary of what `begin` starts, played to its end.
 /// The second successor finds only what the first has passed on.
-fn at_each_boundary(begin: fn(&mut Fixture)) -> Vec<Fixture> {
+fn at_each_boundary(begin: impl Fn(&mut Fixture)) -> Vec<Fixture> {
     let after = |steps| {
-        let mut node = Fixture::new();
-        node.logs_streams = true;
+        let mut node = with_streams();
         begin(&mut node);
         (0..steps).all(|_| node.step()).then_some(())?;
         assert_eq!([(); 2].map(|()| node.take_over_resuming()), [[true; 2]; 2], "step {steps}");
@@ -62,6 +67,107 @@ fn so_it_does_while_a_channel_with_payments_closes_by_agreement() {
         assert!(matches!(node.channel(index).closure(), Some(Closure::Cooperative(_))));
         assert_eq!((node.peers[PAYER].outcomes.len(), node.refusals()), (2, Vec::new()));
     }
+}
+
+#[test]
+fn so_it_does_while_channels_are_in_doubt_which_only_their_peers_lift() {
+    let begin = |node: &mut Fixture| {
+        crate::doubt::restart_in_doubt(node);
+        [PAYER, RECEIVER].into_iter().for_each(|index| node.connect(index));
+    };
+    let ends = at_each_boundary(|node| {
+        begin(node);
+        pay_twice(node);
+    });
+    ends.iter().for_each(assert_each_ended_once);
+
+    let mut node = with_streams();
+    begin(&mut node);
+    node.take_raw(PAYER);
+    assert_eq!(node.take_over_resuming(), [true; 2]);
+    node.overlook_messages(PAYER);
+    node.settle();
+    let vouched = node.items().into_iter().filter_map(|item| match item {
+        picket_router::Item::Vouched(key) => Some(key),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(vouched), [node.key(RECEIVER)]);
+}
+
+fn with_streams() -> Fixture {
+    let mut node = Fixture::new();
+    node.logs_streams = true;
+    node
+}
+
+fn any_signature() -> Signature {
+    Signature::from_compact(&[1; 64]).unwrap()
+}
+
+#[test]
+fn an_opening_is_refused_by_both_its_ids_and_its_connection_goes_on() {
+    let mut node = with_streams();
+    let open = node.open_channel(7);
+    let temporary_id = decode(&open).unwrap().channel_id();
+    node.send_raw(PAYER, open);
+    node.step();
+    node.take_last_sent(PAYER);
+    assert_eq!([(); 2].map(|()| node.take_over_resuming()), [[true; 2]; 2]);
+    let funding = bitcoin::OutPoint::new(bitcoin::Txid::from_byte_array([9; 32]), 1);
+    let created = FundingCreated {
+        temporary_channel_id: temporary_id.into(),
+        funding_txid: funding.txid,
+        funding_output_index: 1,
+        signature: any_signature(),
+    };
+    let peer = node.channel(PAYER).peer();
+    node.turn(PAYER, |shard| shard.handle_message(peer, &encode(&created)));
+    let refused = [(); 2].map(|()| match decode(&node.take_last_sent(PAYER)) {
+        Ok(error @ Message::Error(_)) => error.channel_id(),
+        other => panic!("{other:?}"),
+    });
+    assert_eq!(refused, [ChannelId::of_funding(funding), temporary_id]);
+    pay_twice(&mut node);
+    node.settle();
+    assert_each_ended_once(&node);
+}
+
+#[test]
+fn a_successor_answers_each_query_that_was_waiting_once() {
+    let (mut node, chain_hash) = (with_streams(), ChainHash::REGTEST);
+    let range = encode(&QueryChannelRange { chain_hash, first_blocknum: 0, number_of_blocks: 9 });
+    let ids = encode(&QueryShortChannelIds { chain_hash, short_channel_ids: (0..500).collect() });
+    node.turn(PAYER, |shard| shard.hush(std::time::Duration::from_secs(1)));
+    [range, ids].into_iter().for_each(|query| node.send_raw(PAYER, query));
+    node.wait_ms(500);
+    let answers = |node: &Fixture| [264, 262].map(|kind| node.heard(PAYER, kind).len());
+    assert_eq!(answers(&node), [0, 0]);
+    for _ in 0..3 {
+        assert_eq!(node.take_over_resuming(), [true; 2]);
+        (0..30).for_each(|_| node.wait_ms(20));
+        assert_eq!(answers(&node), [1, 1]);
+    }
+}
+
+#[test]
+fn announcement_signatures_that_came_early_are_judged_by_the_successor() {
+    let mut node = Fixture::without_channels([(); 2].map(|()| usual_limits()), |_| ());
+    node.logs_streams = true;
+    node.open_as_usual(RECEIVER);
+    node.open_by_peer(PAYER, halved());
+    let channel = node.peers[PAYER].channel.as_ref().unwrap().id();
+    let early = AnnouncementSignatures {
+        channel_id: channel.into(),
+        short_channel_id: 1,
+        node_signature: any_signature(),
+        bitcoin_signature: any_signature(),
+    };
+    node.send_raw(PAYER, encode(&early));
+    node.settle();
+    assert_eq!(node.take_over_resuming(), [true; 2]);
+    assert_eq!(node.heard(PAYER, 1).len(), 0);
+    node.confirm(PAYER, sibling(1));
+    assert_eq!(node.heard(PAYER, 1).len(), 1, "it is warned of the wrong id");
 }
 
 #[test]

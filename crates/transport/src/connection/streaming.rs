@@ -215,7 +215,12 @@ impl Connection {
     }
 
     /// The last `placed` messages are this turn's.
-    fn offer(&mut self, Bequest { memo, notes }: Bequest, placed: usize, room: usize) -> Option<Step> {
+    fn offer(
+        &mut self,
+        Bequest { memo, notes }: Bequest,
+        placed: usize,
+        room: usize,
+    ) -> Option<Step> {
         let Cipher::Stream(streaming, decryptor) = &self.cipher else { return None };
         let ((sending, sent), (receiving, received, frame)) =
             (streaming.transcript.start(), decryptor.state());
@@ -242,9 +247,11 @@ impl Connection {
         }
         let input_bytes = pieces.iter().flatten().map(Piece::new_bytes).sum::<usize>();
         // Gossip is the worker's to pay for, and what follows from a change to a channel is free.
-        let answers = output.clone().filter(|it| !streaming.has_effects && it.as_gossip().is_none());
-        let cost =
-            input_bytes + new_frame.bytes.len() + answers.map(|it| it.stored_bytes()).sum::<usize>();
+        let answers =
+            output.clone().filter(|it| !streaming.has_effects && it.as_gossip().is_none());
+        let cost = input_bytes
+            + new_frame.bytes.len()
+            + answers.map(|it| it.stored_bytes()).sum::<usize>();
         let ended_notes = old.map_or(0, |it| it.notes.len().saturating_sub(notes.len()));
         let frame_bytes = frame.bytes.len();
         let advance = Advance {

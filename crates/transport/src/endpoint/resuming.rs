@@ -45,7 +45,11 @@ impl Endpoint {
     /// those before any channel changes. The floating address is not claimed until every worker has.
     ///
     /// `updates` gives each message that adds, fulfils or fails an HTLC, and that a peer may lack.
-    pub fn resume(&mut self, updates: impl Fn(&PublicKey) -> Vec<Vec<u8>>, events: &mut Vec<Event>) {
+    pub fn resume(
+        &mut self,
+        updates: impl Fn(&PublicKey) -> Vec<Vec<u8>>,
+        events: &mut Vec<Event>,
+    ) {
         let Some(resuming) = &self.resuming else { return };
         let (floating, verdicts) = (resuming.floating.clone(), resuming.verdicts.0.clone());
         let heirlooms = floating.inherit(|peer| (self.shared.options.shard_of)(peer) == self.index);

@@ -21,7 +21,11 @@ pub(crate) enum Said {
     Padded(Text, u16),
     /// The update that gives this `tag` at this place, so no other can be taken for it. The `hint`
     /// saves trying most of them.
-    Update { bytes: u16, hint: [u8; 2], tag: Tag },
+    Update {
+        bytes: u16,
+        hint: [u8; 2],
+        tag: Tag,
+    },
     /// A [phrase](super::phrases) from before the start of this reader's log.
     Unknown,
 }
@@ -40,7 +44,11 @@ impl Said {
 
     /// Its text, if other peers are likely to be sent the same: all from gossip's types up.
     pub fn as_gossip(&self) -> Option<&Text> {
-        if let Self::Text(text) = self { Some(text).filter(|it| it.first() > Some(&0)) } else { None }
+        if let Self::Text(text) = self {
+            Some(text).filter(|it| it.first() > Some(&0))
+        } else {
+            None
+        }
     }
 
     pub fn stored_bytes(&self) -> usize {

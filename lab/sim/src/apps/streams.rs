@@ -78,7 +78,9 @@ impl Streams {
     ) -> Resumption {
         // The transport logs only the tags of these.
         let updates = shard.updates_under_way(id);
-        for message in resumption.output.iter().filter(|it| matches!(it[..], [0, 128 | 130 | 131, ..])) {
+        for message in
+            resumption.output.iter().filter(|it| matches!(it[..], [0, 128 | 130 | 131, ..]))
+        {
             assert!(updates.contains(message), "a logged update cannot be made again");
         }
         let notes = Vec::from_iter(notes.into_iter().map(Into::into));
