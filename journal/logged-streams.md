@@ -15,14 +15,14 @@ the result, and [where the time goes](where-the-time-goes.md) has its figures be
 | Plaintext, with signatures and onions made again by the successor | By arithmetic, 20 to 50% more log. Signing overlaps the commit | Any difference in a remade byte reuses a nonce. It needs digests, versions of the encoding, and a reset on a mismatch |
 | **Ciphertext, as it goes on the wire** | Nothing is made twice, so no release can differ from another. Trimming is by bytes | It doubles the log: 11.3 kB an attempt in `zones.toml`, against 5.8. Signatures are made before the append |
 
-Only the second was built, because it is the one that is plainly safe. The first is the way to shrink the log. The
+The second was built first, because it is the one that is plainly safe. [A third form](stream-output.md) has replaced it. The
 largest parts to refer to, and not to copy, are the onion of each outgoing HTLC, an unsigned `update_add_htlc` that
 `Accepted` then holds again, and attribution data.
 
-Gossip is the exception. Each subscriber gets the same megabytes, so beyond an allowance only the length is logged.
-The successor then needs the peer to have those bytes already, which is what a rest needed of all output. The limit was
+Gossip was the exception. Each subscriber gets the same megabytes, so beyond an allowance only the length was logged.
+The successor then needed the peer to have those bytes already, which is what a rest needed of all output. The limit was
 first 2 KiB a turn and no more, with the room for all sessions divided evenly among the workers. [One run](bugs/stream-with-a-hole.md) then lost 33
-sessions to unlogged output. Both limits were widened, and each case is now logged at the level `debug`. That showed gossip for new subscribers, which is still far beyond them.
+sessions to unlogged output. Both limits were widened, and each case is now logged at the level `debug`. That showed gossip for new subscribers, which was still far beyond them.
 
 ## What a successor needs besides bytes
 
@@ -35,6 +35,13 @@ sessions to unlogged output. Both limits were widened, and each case is now logg
 Whatever has no note yet *withdraws* the session, as ending a rest did. That made it possible to land the parts one by
 one. Closes and reconnections were withdrawn at first. They cost one more kind of note, and matter because one closing
 channel of an exchange would otherwise expose its other nineteen for as long as an HTLC is held.
+
+Openings, queries, early `announcement_signatures` and doubt came last. Doubt needed nothing: a channel that waits for
+`channel_reestablish` has a note that says so. A query by short ids is noted whole and answered from its start, since a
+note of what is left would be logged again at each step.
+
+An opening is not carried on but refused, which keeps the connection and the payments on it. Carrying it on needs its
+key in the log. On an old store a peer could then fund a second channel with keys whose secrets it has seen.
 
 ## Sending again
 
@@ -77,9 +84,5 @@ of 1,154 payments.
 
 ## What is left
 
-- A subscriber that is catching up on gossip can still lose its connection.
-- Openings, queries for gossip, early `announcement_signatures` and doubt still withdraw a session.
-- A session that is offered again has no logged output yet, so a takeover within a round trip can still end it.
 - The floating address is not behind the tunnel, and keeps only sessions at rest. Neither does IPv6.
-- The log is not shrunk.
 - New output waits a round trip and a commit for evidence. The model shows that no successor may skip that.

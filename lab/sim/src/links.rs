@@ -72,6 +72,7 @@ impl Links {
         if self.current[link.peer] != Some(id) {
             return self.send_to_node(id, Input::Disconnected, schedule);
         }
+        assert!(from.output_from <= link.arrived, "the peer lacks output that the log lacks");
         schedule.coverage.note("connections carried on");
         let lacking = link.input[from.received..].to_vec();
         for bytes in lacking {

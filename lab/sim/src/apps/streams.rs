@@ -73,15 +73,15 @@ impl Streams {
     pub fn inherit(
         &mut self,
         (peer, id): (usize, NodeId),
-        Stream { resumption, memo, notes }: Stream,
+        Stream { mut resumption, memo, notes }: Stream,
         shard: &mut Shard,
     ) -> Resumption {
-        // The transport logs only the tags of these.
+        // The transport logs only the tags of updates, so the peer must have any that cannot be made again.
         let updates = shard.updates_under_way(id);
-        for message in
-            resumption.output.iter().filter(|it| matches!(it[..], [0, 128 | 130 | 131, ..]))
-        {
-            assert!(updates.contains(message), "a logged update cannot be made again");
+        let is_lost =
+            |it: &Vec<u8>| matches!(it[..], [0, 128 | 130 | 131, ..]) && !updates.contains(it);
+        if let Some(last) = resumption.output.iter().rposition(is_lost) {
+            resumption.trim(resumption.output_from + last + 1);
         }
         let notes = Vec::from_iter(notes.into_iter().map(Into::into));
         let features = picket_router::features(picket_format::Level::NEWEST);
