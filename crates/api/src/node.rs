@@ -219,8 +219,8 @@ pub trait Node: Send + Sync {
     fn hand_over(&self, to: Option<HostId>);
     /// The same, for a planned stop.
     fn stop(&self, id: StopId);
-    /// Asks for a move of the routed address, and returns at once.
-    fn move_entry(&self, to: HostId) -> anyhow::Result<()>;
+    /// Asks for a move of the address, and returns at once. With no host, an anycast one is at all.
+    fn move_entry(&self, to: Option<HostId>) -> anyhow::Result<()>;
 }
 
 /// Why the node gave no answer.

@@ -77,7 +77,8 @@ impl Operator for Operations {
     }
 
     async fn move_entry(&self, request: Request<MoveEntryRequest>) -> Answer<Empty> {
-        let to = request.into_inner().to.parse().map_err(Status::invalid_argument)?;
+        let to = Some(request.into_inner().to).filter(|to| !to.is_empty());
+        let to = to.map(|to| to.parse()).transpose().map_err(Status::invalid_argument)?;
         let moved = self.0.active()?.change(move |node| Ok(node.move_entry(to))).await?;
         moved.map(|()| Empty {}.into()).map_err(|why| Status::failed_precondition(why.to_string()))
     }

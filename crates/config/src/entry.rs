@@ -13,6 +13,8 @@ use crate::{Config, HostId};
 pub enum Layout {
     /// One address, which the network sends to one host at a time
     Routed,
+    /// One address, which all hosts announce at once
+    Anycast,
     /// The address of a TCP proxy in front of the hosts
     Proxy,
     /// The hosts' own addresses
@@ -25,7 +27,7 @@ pub enum Layout {
 pub struct Entry {
     /// What the peers know the node by.
     pub layout: Layout,
-    /// The routed address, or the proxy's.
+    /// The routed or anycast address, or the proxy's.
     pub address: Option<Ipv4Addr>,
     /// Whether the network rewrites the routed address to the own address of the host that has it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -41,7 +43,7 @@ pub struct EntryArgs {
     /// In a cloud or another routed network, in place of a floating address: what peers dial
     #[arg(long, value_name = "LAYOUT")]
     pub entry: Option<Layout>,
-    /// The routed address, or the proxy's
+    /// The routed or anycast address, or the proxy's
     #[arg(long, value_name = "IP", requires = "entry")]
     pub entry_address: Option<Ipv4Addr>,
     /// The network rewrites the routed address to a host's own, as with an AWS Elastic IP
@@ -73,6 +75,16 @@ impl Config {
         self.entry.as_ref().filter(|entry| entry.layout == Layout::Routed)?.address
     }
 
+    /// The address that the network spreads over the hosts, if the layout has one.
+    pub fn anycast_address(&self) -> Option<Ipv4Addr> {
+        self.entry.as_ref().filter(|entry| entry.layout == Layout::Anycast)?.address
+    }
+
+    /// Either of those two. Its connections outlast the host at which they enter.
+    pub fn shared_address(&self) -> Option<Ipv4Addr> {
+        self.routed_address().or(self.anycast_address())
+    }
+
     /// Whether peers call through a TCP proxy.
     pub fn is_behind_proxy(&self) -> bool {
         self.entry.as_ref().is_some_and(|entry| entry.layout == Layout::Proxy)
@@ -81,7 +93,7 @@ impl Config {
     /// The destination of peers' packets as they arrive at `host`, if there is an `[entry]`.
     pub fn arrival_address(&self, host: HostId) -> Option<Ipv4Addr> {
         let (entry, IpAddr::V4(own)) = (self.entry.as_ref()?, self.ip(host)) else { return None };
-        Some(self.routed_address().filter(|_| !entry.translated).unwrap_or(own))
+        Some(self.shared_address().filter(|_| !entry.translated).unwrap_or(own))
     }
 }
 

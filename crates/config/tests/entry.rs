@@ -29,6 +29,7 @@ fn each_layout_says_what_is_announced_and_where_packets_arrive() {
             "203.0.113.7:9735",
             "10.0.1.9",
         ),
+        (Layout::Anycast, ("", ""), "203.0.113.7:9735", "203.0.113.7"),
         (Layout::Proxy, ("", ""), "203.0.113.7:9735", "10.0.1.9"),
         (Layout::Own, ("", ""), "10.0.1.9:9735 10.0.2.9:9735 10.0.3.9:9735", "10.0.1.9"),
     ] {
@@ -45,6 +46,7 @@ fn settings_that_cannot_work_together_are_refused_by_name() {
         (("\"routed\"", "\"bgp\""), "`entry.layout`"),
         (("\"routed\"", "\"own\""), "has no `entry.address`"),
         (("\"routed\"", "\"proxy\"\ntranslated = true"), "\"routed\" only"),
+        (("\"routed\"", "\"anycast\"\ntranslated = true"), "\"routed\" only"),
         (("\"routed\"", "\"routed\"\nmove_command = [\"aws\"]"), "full path"),
         (("address = \"203.0.113.7\"", ""), "`entry.address` (--entry-address) is missing"),
         (("\"203.0.113.7\"", "\"10.0.2.9\""), "no host's own"),

@@ -8,9 +8,11 @@
 //! |---|---|
 //! | A relay passes nothing on from a superseded instance | `permit.rs` |
 //! | An address moves only when its host fails it, and only a packet proves a move | `routed.rs` |
+//! | An anycast address is at each sound host, and always at some | `anycast.rs` |
 //! | Only a channel peer's answer shows that a host's way out works | `uplink.rs` |
 //! | A relay that is cut off stops asking for packets | `relay.rs` |
 
+mod anycast;
 mod link;
 mod links;
 mod messages;

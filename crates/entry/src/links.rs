@@ -6,6 +6,7 @@ use std::time::Duration;
 use picket_log::{Epoch, Gate, GateState, Loan, Time};
 use serde::{Deserialize, Serialize};
 
+use crate::anycast::{self, Anycast};
 use crate::link::{self, Link};
 use crate::messages::Placement;
 use crate::routed::Routed;
@@ -30,6 +31,8 @@ pub enum Layout {
     },
     /// A proxy, or the peers themselves, choose a host. Each host is a path.
     Fixed,
+    /// One address is at all sound hosts. There is one path, with a lane for each host.
+    Anycast,
 }
 
 /// What [`Links`] start with.
@@ -105,6 +108,7 @@ struct Tenure {
     is_leaving: bool,
     placement: Option<Placement>,
     routed: Option<Routed>,
+    anycast: Anycast,
 }
 
 impl Links {
@@ -116,8 +120,9 @@ impl Links {
 
     /// The instance has won `epoch`.
     pub fn open(&mut self, epoch: Epoch, gate: Gate) {
-        let (loans, placement, routed) = (from_fn(|_| gate.loan()), None, None);
-        self.tenure = Some(Tenure { epoch, gate, loans, is_leaving: false, placement, routed });
+        let (loans, (is_leaving, placement, routed, anycast)) =
+            (from_fn(|_| gate.loan()), Default::default());
+        self.tenure = Some(Tenure { epoch, gate, loans, is_leaving, placement, routed, anycast });
         self.has_news = true;
     }
 
@@ -147,7 +152,9 @@ impl Links {
         sender: Sender,
         proof: Option<Proof>,
     ) -> Option<usize> {
-        let Layout::Routed { is_translated } = self.options.layout else { return Some(host) };
+        let Layout::Routed { is_translated } = self.options.layout else {
+            return Some(host % self.paths());
+        };
         // With translation, a packet may have been for the host's own address.
         let is_sure = match sender {
             Sender::Stranger => false,
@@ -221,18 +228,26 @@ impl Links {
         self.links.iter_mut().zip(stalled).for_each(|(link, has)| link.has_stalled = has);
     }
 
-    /// Has the routed address move to `host`, unless that could not serve.
+    /// Has the routed address move to `host`, unless that could not serve. An anycast one is only
+    /// there for half a minute, or until it is [spread](Self::spread).
     pub fn move_to(&mut self, now: Time, host: usize) -> Result<(), Defect> {
         self.defect(now, host).map_or(Ok(()), Err)?;
         self.tenure.iter_mut().flat_map(|it| &mut it.routed).for_each(|it| it.want(now, host));
+        self.tenure.iter_mut().for_each(|it| it.anycast.single_out(now, Some(host)));
         self.decide(now);
         Ok(())
+    }
+
+    /// Has all sound hosts ask for the anycast address again.
+    pub fn spread(&mut self, now: Time) {
+        self.tenure.iter_mut().for_each(|it| it.anycast.single_out(now, None));
     }
 
     /// The host through which a packet of `path` leaves, and its permit, if the gate lets it go.
     pub fn permit(&self, now: Time, path: usize) -> Option<(usize, Permit)> {
         let host = match self.options.layout {
             Layout::Fixed => path,
+            Layout::Anycast => self.carrier(now, path)?,
             Layout::Routed { is_translated: true } if !self.must_speak_first() => {
                 self.carrier(now, path)?
             }
@@ -307,6 +322,7 @@ impl Links {
         let has_heard_all = answering == HOSTS || self.number > greetings_in(self.options.lease);
         let known = self.placement().or(has_heard_all.then(Placement::default));
         let kept = from_fn(|host| !self.is_lost(now, host));
+        let answers = from_fn(|host| !self.is_silent(host));
         let stalled = self.links.each_ref().map(|link| link.has_stalled);
 
         let Some(tenure) = &mut self.tenure else { return };
@@ -329,6 +345,9 @@ impl Links {
             (placement.carrier, placement.is_moving) =
                 (routed.carrier, routed.moving_since.is_some());
             (placement.is_gone, placement.passes_knocks) = (routed.is_gone, routed.passes_knocks());
+        }
+        if self.options.layout == Layout::Anycast {
+            placement.asking = tenure.anycast.decide(now, known.asking, &fit, answers);
         }
         self.has_news |= placement.asking != known.asking;
         tenure.placement = Some(placement);
@@ -387,12 +406,16 @@ impl Links {
         self.routed().map_or(self.links.iter().any(is_waited_for), |it| it.is_unsettled(now))
     }
 
-    /// The host through which the packets of `path` pass both ways.
+    /// The host through which the packets of `path` pass both ways, or those of an anycast lane leave.
     pub fn carrier(&self, now: Time, path: usize) -> Option<usize> {
         let serves =
             |&host: &usize| !self.is_silent(host) && self.links[host].says(|it| it.is_served);
         if self.options.layout == Layout::Fixed {
             return Some(path).filter(serves).filter(|_| !self.is_lost(now, path));
+        }
+        if self.options.layout == Layout::Anycast {
+            let asking = self.tenure.as_ref()?.placement?.asking;
+            return anycast::exit((path, self.options.own), asking, serves);
         }
         let routed = self.routed()?;
         routed.present().filter(serves).or(routed.presumed(now).filter(serves))
@@ -417,9 +440,8 @@ impl Links {
     /// What to show an operator.
     pub fn view(&self, now: Time) -> View {
         let is_proven = |host| self.routed().is_none_or(|it| it.present() == Some(host));
-        let carries = |host| {
-            is_proven(host) && (0..self.paths()).any(|path| self.carrier(now, path) == Some(host))
-        };
+        let carries =
+            |host| is_proven(host) && (0..HOSTS).any(|path| self.carrier(now, path) == Some(host));
         View {
             defects: from_fn(|host| self.defect(now, host)),
             asking: self.placement().unwrap_or_default().asking,

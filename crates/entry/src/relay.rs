@@ -150,6 +150,12 @@ impl Relay {
             || heard > 0 && is_recent(self.served, lapse)
     }
 
+    /// Whether an active serves, and has another host ask for packets.
+    pub fn has_stand_in(&self, now: Time) -> bool {
+        let asks = |host| host != self.own && self.placement.is_some_and(|it| it.asking[host]);
+        self.has_heard_active(now, self.cut_off_after) && (0..HOSTS).any(asks)
+    }
+
     /// Has the active move the routed address away, and says whether it is still worth waiting for that.
     pub fn prepare_to_stop(&mut self, now: Time) -> bool {
         self.is_stopping = true;

@@ -6,7 +6,7 @@
 use std::array::from_fn;
 use std::time::Duration;
 
-use picket_entry::{Answer, Greeting, Layout, Links, Options, PathState, Permit, Relay, RelayId};
+use picket_entry::{Answer, Greeting, Layout, Links, Options, Permit, Relay, RelayId};
 use picket_log::{Epoch, HolderId, Kernel};
 use rand::Rng;
 
@@ -21,6 +21,7 @@ const OFFLINE_AFTER: Duration = ms(3_000);
 
 /// What one host has in a routed network.
 pub struct Zone {
+    layout: Layout,
     relay: Relay,
     frozen_until: Duration,
     /// The highest epoch that this relay has sent for.
@@ -44,15 +45,16 @@ pub enum ToRelay {
 }
 
 impl Zone {
-    fn new(host: usize, schedule: &mut Schedule) -> Self {
+    fn new(host: usize, layout: Layout, schedule: &mut Schedule) -> Self {
         let relay = Relay::new(RelayId(schedule.rng.random()), host, OFFLINE_AFTER);
-        Self { relay, frozen_until: Duration::ZERO, sent_for: Epoch(0), links: None }
+        Self { layout, relay, frozen_until: Duration::ZERO, sent_for: Epoch(0), links: None }
     }
 }
 
 impl<A: App> World<A> {
     pub fn in_zones(mut self) -> Self {
-        self.zones = Some(from_fn(|host| Zone::new(host, &mut self.schedule)));
+        let layout = if self.schedule.one_in(2) { Layout::Fixed } else { Layout::Anycast };
+        self.zones = Some(from_fn(|host| Zone::new(host, layout, &mut self.schedule)));
         self
     }
 
@@ -71,7 +73,7 @@ impl<A: App> World<A> {
         };
         let (id, holder, now) = (process.id, process.holder, process.kernel.now());
         let options =
-            Options { layout: Layout::Fixed, own, lease: LEASE, lost_after: OFFLINE_AFTER };
+            Options { layout: zones[own].layout, own, lease: LEASE, lost_after: OFFLINE_AFTER };
         zones[own].links.take_if(|(owner, ..)| *owner != id);
         let (_, links, is_open) =
             zones[own].links.get_or_insert_with(|| (id, Links::new(options), false));
@@ -176,7 +178,10 @@ impl<A: App> World<A> {
             return;
         }
         if self.schedule.one_in(2) {
-            *zone = Zone { links: zone.links.take(), ..Zone::new(host, &mut self.schedule) };
+            *zone = Zone {
+                links: zone.links.take(),
+                ..Zone::new(host, zone.layout, &mut self.schedule)
+            };
         } else {
             zone.frozen_until = self.schedule.soon(1..=3_000);
         }
@@ -199,8 +204,7 @@ impl<A: App> World<A> {
         let now = self.hosts[host].clock.read(self.schedule.now);
         let mut links = self.zones.iter().flat_map(|zones| &zones[host].links);
         links.any(|(owner, links, _)| {
-            self.is_alive(*owner)
-                && (0..HOSTS).all(|path| links.state(now, path) == PathState::Carrying)
+            self.is_alive(*owner) && (0..HOSTS).all(|path| links.carrier(now, path) == Some(path))
         })
     }
 }

@@ -19,6 +19,12 @@ use crate::proto::picket::{self, Cluster, MoveEntryRequest};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
+/// The network has this long to leave the hosts that no longer ask for an anycast address.
+const FOLLOWED_WITHIN: Duration = Duration::from_secs(20);
+/// So many calls come from as many ports, and so all but surely enter at each host.
+const SPREAD_CALLS: usize = 24;
+const NOT_KEPT: &str = "something keeps connections on their first host, drops those that it did not \
+                        see begin, or does not let this host send from the address";
 
 #[derive(clap::Args)]
 pub struct Entry {
@@ -29,6 +35,8 @@ pub struct Entry {
 #[derive(clap::Subcommand)]
 enum Action {
     /// Move the routed address to a host, and wait until it is there
+    ///
+    /// An anycast address is at that host alone for 30 s.
     Move {
         /// 1, 2 or 3
         #[arg(value_name = "HOST")]
@@ -36,7 +44,7 @@ enum Action {
     },
     /// Test the network as a peer would use it. Run it on a machine that is not one of the hosts
     ///
-    /// It moves a routed address to each host in turn, so a faulty network can cost peers their connections.
+    /// It moves a routed or anycast address to each host in turn, so a faulty network can cost peers their connections.
     Check,
 }
 
@@ -94,7 +102,11 @@ async fn check(mut session: Session, printer: Printer<'_>) -> Result<()> {
     );
     let info = session.lnd.get_info(GetInfoRequest {}).await?.into_inner();
     let (node, mut findings) = (info.identity_pubkey.parse()?, links(&cluster));
-    match config.routed_address() {
+    match config.shared_address() {
+        Some(address) if config.anycast_address().is_some() => {
+            let address = (address, config.ports.of(Service::Peers)).into();
+            check_anycast(&mut session, || call(address, &node), &mut findings).await?;
+        }
         Some(address) => {
             let first = HostId::ALL[entry.hosts.iter().position(|it| it.asks).unwrap_or_default()];
             let address = (address, config.ports.of(Service::Peers)).into();
@@ -160,10 +172,7 @@ async fn tour(
         findings.push((format!("a move to {host}"), moved));
         let Some(pinged) = pinged else { continue };
         visitor.take_if(|_| pinged.is_err());
-        let kept = pinged.map(|()| String::new()).map_err(explain).context(
-            "something keeps connections on their first host, drops those that it did not see begin, or \
-             does not let this host send from the address",
-        );
+        let kept = pinged.map(|()| String::new()).map_err(explain).context(NOT_KEPT);
         findings.push((format!("the same connection through {host}"), kept));
     }
     let has_knocks = entry_of(&ask(session).await?)?.hears_knocks.then(String::new);
@@ -171,6 +180,61 @@ async fn tour(
         "the hosts cannot reach the address themselves, so a move waits for a peer to speak";
     findings.push(("knocks".into(), has_knocks.context(advice)));
     Ok(())
+}
+
+/// Makes calls while all hosts ask, and then takes one connection to each host alone.
+async fn check_anycast(
+    session: &mut Session,
+    call: impl Fn() -> Result<Visitor>,
+    findings: &mut Vec<Finding>,
+) -> Result<()> {
+    let mut visitor = None;
+    let spread = entering(session, || {
+        (0..SPREAD_CALLS).try_for_each(|_| call().map(|it| visitor = Some(it))).context(
+            "a call's first answer leaves from the active's host, wherever it enters, so nothing on \
+             the way may track connections",
+        )
+    });
+    let spread = spread.await.map(|hosts| format!("packets entered at {hosts}"));
+    findings.push((format!("{SPREAD_CALLS} calls to the anycast address"), spread));
+    for host in HostId::ALL {
+        let Some(kept) = &mut visitor else { break };
+        let through = leave_others(session, host, kept).await;
+        visitor.take_if(|_| through.is_err());
+        findings.push((format!("the same connection through {host} alone"), through));
+    }
+    session.operator.move_entry(MoveEntryRequest::default()).await?;
+    Ok(())
+}
+
+/// Says how long the network took to send packets to no other `host`.
+async fn leave_others(
+    session: &mut Session,
+    host: HostId,
+    visitor: &mut Visitor,
+) -> Result<String> {
+    let began = Instant::now();
+    move_to(session, host).await?;
+    loop {
+        let hosts = entering(session, || visitor.ping().map_err(explain).context(NOT_KEPT)).await?;
+        if hosts == host.to_string() {
+            return Ok(format!("{:.1} s", began.elapsed().as_secs_f64()));
+        }
+        ensure!(
+            began.elapsed() < FOLLOWED_WITHIN,
+            "packets still enter at {hosts}; the network must leave a host that no longer asks"
+        );
+        sleep(LOOK_EVERY).await;
+    }
+}
+
+/// Names the hosts at which packets enter during `traffic`.
+async fn entering(session: &mut Session, traffic: impl FnOnce() -> Result<()>) -> Result<String> {
+    let before = entry_of(&ask(session).await?)?;
+    traffic()?;
+    Ok(entry_of(&ask(session).await?)?.names(|host| {
+        before.hosts.iter().any(|it| it.name == host.name && it.packets != host.packets)
+    }))
 }
 
 fn call(address: SocketAddr, node: &PublicKey) -> Result<Visitor> {

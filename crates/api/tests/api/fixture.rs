@@ -757,7 +757,7 @@ impl Node for Scripted {
         world.offline = Some(Offline::Stopped);
     }
 
-    fn move_entry(&self, _: HostId) -> anyhow::Result<()> {
+    fn move_entry(&self, _: Option<HostId>) -> anyhow::Result<()> {
         anyhow::bail!("the cluster has no routed address")
     }
 

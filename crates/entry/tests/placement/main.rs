@@ -1,5 +1,6 @@
 //! Where packets enter, through each kind of fault.
 
+mod anycast;
 mod lasting;
 mod zones;
 

@@ -419,7 +419,7 @@ impl Node for Ties {
         self.insist()
     }
 
-    fn move_entry(&self, to: HostId) -> anyhow::Result<()> {
+    fn move_entry(&self, to: Option<HostId>) -> anyhow::Result<()> {
         self.0.entry.move_to(&self.0.config, to)
     }
 

@@ -50,22 +50,26 @@ impl Entry {
         Ok(Some(tunnel.clone()))
     }
 
-    /// Asks for a move of the routed address.
-    pub fn move_to(&self, config: &Config, host: HostId) -> Result<()> {
-        let tunnel = config.routed_address().and(self.tunnel.as_ref());
-        let moved = tunnel.context("the cluster has no routed address")?.move_to(host.index());
-        moved.map_err(|defect| {
+    /// Asks for a move of the routed or anycast address. With no `host`, the latter is at all again.
+    pub fn move_to(&self, config: &Config, host: Option<HostId>) -> Result<()> {
+        let tunnel = config.shared_address().and(self.tunnel.as_ref());
+        let tunnel = tunnel.context("the cluster has no routed address")?;
+        let Some(host) = host else {
+            return config.anycast_address().map(|_| tunnel.spread()).context("name a host");
+        };
+        tunnel.move_to(host.index()).map_err(|defect| {
             anyhow!("peers cannot enter at {host}: {}", self.explain(host, defect))
         })
     }
 
     /// What the API shows.
     pub fn show(&self, is_active: bool) -> Option<api::Entry> {
-        let view = self.tunnel.as_ref()?.view();
+        let (view, entered) = self.tunnel.as_ref().map(|it| (it.view(), it.entered()))?;
         let hosts = HostId::ALL.map(|host| api::EntryHost {
             name: host.to_string(),
             asks: view.asking[host.index()],
             carries: view.carrying[host.index()],
+            packets: entered[host.index()],
             defect: view.defects[host.index()].map(|it| self.explain(host, it)).unwrap_or_default(),
         });
         let moving_ms = view.moving_for.map(|span| span.as_millis() as u64);
@@ -109,6 +113,10 @@ pub fn inner_addresses(config: &Config) -> Vec<Ipv4Addr> {
 }
 
 fn layout(config: &Config) -> Option<Layout> {
-    let is_translated = config.entry.as_ref()?.translated;
-    Some(config.routed_address().map_or(Layout::Fixed, |_| Layout::Routed { is_translated }))
+    use picket_config::Layout::{Anycast, Own, Proxy, Routed};
+    config.entry.as_ref().map(|entry| match entry.layout {
+        Routed => Layout::Routed { is_translated: entry.translated },
+        Anycast => Layout::Anycast,
+        Proxy | Own => Layout::Fixed,
+    })
 }

@@ -1,4 +1,4 @@
-//! Asks the network for the routed address: by a route that a BGP daemon exports, and by the operator's
+//! Asks the network for the routed or anycast address: by a route that a BGP daemon exports, and by the operator's
 //! command. A balancer asks for itself.
 
 use std::net::Ipv4Addr;
@@ -18,7 +18,7 @@ const RENEW_EVERY: Duration = Duration::from_millis(500);
 
 /// Call it in a runtime.
 pub fn start(config: &Config, relay: &Arc<Relay>) -> Result<()> {
-    let (Some(entry), Some(address)) = (&config.entry, config.routed_address()) else {
+    let (Some(entry), Some(address)) = (&config.entry, config.shared_address()) else {
         return Ok(());
     };
     let is_translated = entry.translated;
@@ -30,14 +30,14 @@ pub fn start(config: &Config, relay: &Arc<Relay>) -> Result<()> {
     tokio::spawn(async move {
         loop {
             let ask = async {
-                tracing::info!(%address, "this host asks for the routed address");
+                tracing::info!(%address, "this host asks for the address");
                 if let Err(error) = asking.forget_tracked_connections() {
                     tracing::warn!(%error, "this host's firewall may drop peers that come back");
                 }
                 if is_translated { std::future::pending().await } else { announce(address).await }
             };
             during(|| asking.request() != Request::Withdraw, ask).await;
-            tracing::info!(%address, "this host no longer asks for the routed address");
+            tracing::info!(%address, "this host no longer asks for the address");
         }
     });
     if let [program, arguments @ ..] = &entry.move_command[..] {
@@ -55,7 +55,7 @@ async fn keep_accepting(address: Ipv4Addr) {
     loop {
         sleep(RENEW_EVERY).await;
         if let Err(error) = tunnel::accept_packets_for(address) {
-            tracing::error!(%error, "cannot keep the routed address on this host");
+            tracing::error!(%error, "cannot keep the address on this host");
         }
     }
 }
@@ -69,7 +69,7 @@ async fn announce(address: Ipv4Addr) {
         }
     };
     while let Err(error) = keep().await {
-        tracing::error!(%error, "cannot announce the routed address");
+        tracing::error!(%error, "cannot announce the address");
         sleep(RENEW_EVERY).await;
     }
 }

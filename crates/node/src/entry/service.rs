@@ -24,6 +24,8 @@ use super::{keys, mover};
 const LEAVE_WITHIN: Duration = Duration::from_secs(30);
 /// How long after a relay's end its host resets no connection.
 const LONGEST_HUSH: Duration = Duration::from_secs(60);
+/// A relay that is alone for so many leases withdraws an anycast address.
+const ANYCAST_LEASES: u32 = 3;
 
 pub struct RelayService {
     config: Config,
@@ -65,10 +67,11 @@ impl RelayService {
         self.runtime.block_on(async { tokio::try_join!(first, second, third) }).map(drop)
     }
 
-    /// Goes on passing packets until the routed address is at another host.
+    /// Goes on passing packets until they enter at other hosts.
     pub fn stop(self) {
-        let began = Instant::now();
-        while self.relay.prepare_to_stop() && began.elapsed() < LEAVE_WITHIN {
+        let (began, is_anycast) = (Instant::now(), self.config.anycast_address().is_some());
+        let is_needed = || self.relay.prepare_to_stop() || is_anycast && self.relay.is_draining();
+        while is_needed() && began.elapsed() < LEAVE_WITHIN {
             sleep(Duration::from_millis(20));
         }
     }
@@ -83,8 +86,14 @@ fn start_relay(config: &Config) -> Result<Relay> {
     let peers = config.ports.of(Service::Peers);
     let ports: Vec<_> = [peers].into_iter().chain(config.ports.dials()).collect();
     // Connections that cannot follow an address elsewhere are soon given up, and a reset frees their peers.
-    let cut_off_after = config.timings().offline_after;
-    let hush = config.routed_address().map_or(cut_off_after.min(LONGEST_HUSH), |_| LONGEST_HUSH);
+    let timings = config.timings();
+    let hush =
+        config.shared_address().map_or(timings.offline_after.min(LONGEST_HUSH), |_| LONGEST_HUSH);
+    // A host that withdraws an anycast address ends no connection, and one that keeps it loses packets.
+    let cut_off_after = match config.anycast_address() {
+        Some(_) => timings.offline_after.min(ANYCAST_LEASES * timings.lease),
+        None => timings.offline_after,
+    };
     let filter = Filter::install_for_relay(listen.port(), outer, &ports, hush);
     if let Some(fault) = filter.as_ref().map_or_else(|error| Some(error.to_string()), Filter::fault)
     {

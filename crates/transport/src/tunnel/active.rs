@@ -13,6 +13,7 @@ use picket_log::priority::Mutex;
 use picket_log::{Callback, Epoch, Gate, GateState, Time};
 
 use super::aliases::{self, Aliases};
+use super::flows::Flows;
 use super::holding::{Hold, Holding};
 use super::holds::Start;
 use super::last_leg::LastLeg;
@@ -76,8 +77,11 @@ struct State {
     access: [Option<Access>; HOSTS],
     aliases: Aliases,
     paths: Vec<Path>,
-    /// For each path.
+    /// For each path, or each lane of an anycast address.
     outbound: [Waiting; HOSTS],
+    flows: Option<Flows>,
+    /// How many packets have entered at each host.
+    entered: [u64; HOSTS],
     /// For each host.
     receipts: [Receipts; HOSTS],
     /// Input waits while the gate is shut, so that its sessions stay at rest for a successor.
@@ -104,6 +108,9 @@ impl Tunnel {
             access: Default::default(),
             aliases: Aliases::new(options.own),
             outbound: Default::default(),
+            flows: (options.layout == Layout::Anycast)
+                .then(|| Flows::new(options.own, paths[0].inner)),
+            entered: [0; HOSTS],
             receipts: from_fn(|_| Receipts::to_peers(options.layout)),
             inbound: VecDeque::new(),
             last_leg: LastLeg::new(SocketAddrV4::new(paths[0].inner, port)),
@@ -186,6 +193,16 @@ impl Tunnel {
     /// As [`Links::move_to`].
     pub fn move_to(&self, host: usize) -> Result<(), Defect> {
         self.shared.state.lock().links.move_to(Time::now(), host)
+    }
+
+    /// As [`Links::spread`].
+    pub fn spread(&self) {
+        self.shared.state.lock().links.spread(Time::now());
+    }
+
+    /// How many packets have entered at each host in this epoch.
+    pub fn entered(&self) -> [u64; HOSTS] {
+        self.shared.state.lock().entered
     }
 
     /// Says that the connection between these ends, of which ours is inner, is a channel peer's.
@@ -272,8 +289,7 @@ impl Shared {
                     self.tell(state.access[host].as_ref()?, &Message::Replay);
                 }
                 state.links.handle_answer(Time::now(), host, answer);
-                let worked = state.receipts[host].doubted_since().unwrap_or_else(Time::now);
-                state.outbound.iter_mut().for_each(|waiting| waiting.confirm(host, worked));
+                state.confirm(host, Time::now());
             }
             Message::Inbound { proof, packet } => self.pass_in(state, host, proof, packet)?,
             Message::Replayed { packet } => self.pass_copy(state, host, packet)?,
@@ -322,7 +338,11 @@ impl Shared {
         };
         if is_receipt && proof == Some(Proof::Peer) && state.links.handle_receipt(now, host, sender)
         {
-            state.outbound[path].handle_return(host, now);
+            state.outbound.iter_mut().for_each(|waiting| waiting.handle_return(host, now));
+        }
+        state.entered[host] += 1;
+        if let Some(&(ends, _)) = segment.as_ref().filter(|_| sender != Sender::Stranger) {
+            state.follow_flow(ends, host, now);
         }
         let mut may_pass = state.links.handle_arrival(now, host, sender, proof).is_some();
         if let Some((ends, tcp)) = segment.filter(|_| proof != Some(Proof::Knock)) {
@@ -362,9 +382,9 @@ impl Shared {
             self.take_output(state, &mut ack, now);
         }
         let mut outbound = std::mem::take(&mut state.outbound);
-        for (path, waiting) in outbound.iter_mut().enumerate() {
-            if state.paths.get(path).is_some_and(|it| it.state == PathState::Carrying) {
-                let send = |packet: &mut _| self.send(state, (path, None), packet, now).is_some();
+        for (lane, waiting) in outbound.iter_mut().enumerate() {
+            if state.paths[lane % state.paths.len()].state == PathState::Carrying {
+                let send = |packet: &mut _| self.send(state, (lane, None), packet, now).is_some();
                 has_more |= waiting.send(PACKETS_PER_TURN, now, send);
             }
         }
@@ -380,7 +400,8 @@ impl Shared {
         if early.is_some() {
             return self.send(state, (path, early), packet, now);
         }
-        state.outbound[path].push(packet);
+        let lane = state.flows.as_mut().map_or(path, |flows| flows.handle_output(packet));
+        state.outbound[lane].push(packet);
         // An answer would show that the address has moved, also from a host that still carries.
         let is_keepalive = packets::is_bare_ack(packet);
         let exit = is_keepalive.then(|| state.links.exit_for_keepalive(now)).flatten();
@@ -421,6 +442,25 @@ impl Shared {
 }
 
 impl State {
+    /// The relay of `host` has answered.
+    fn confirm(&mut self, host: usize, now: Time) {
+        let worked = self.receipts[host].doubted_since().unwrap_or(now);
+        for (lane, waiting) in self.outbound.iter_mut().enumerate() {
+            let of_lane = |flows: &Flows| flows.answerable_until(lane, worked, now);
+            waiting.confirm(host, self.flows.as_ref().map_or(worked, of_lane));
+        }
+    }
+
+    /// A channel peer's packet has entered at `host`.
+    fn follow_flow(&mut self, ends: Ends, host: usize, now: Time) -> Option<()> {
+        let flows = self.flows.as_mut()?;
+        let left = flows.handle_input(ends, host, now)?;
+        tracing::debug!(host = left + 1, "the network sends no more packets to a host");
+        self.outbound[left].send_again(now);
+        flows.leave(left, now).iter().for_each(|error| self.outbound[left].push(error));
+        Some(())
+    }
+
     fn early_host(&self, ends: Ends) -> Option<usize> {
         self.early_calls.get(&ends).copied().filter(|&host| self.links.takes_early_calls(host))
     }
@@ -444,7 +484,9 @@ impl State {
             if let Some(arrival) = packets::arrival(&packet)
                 && let Some(path) = self.paths.iter().position(|it| it.inner == *arrival.ours.ip())
             {
-                self.outbound[path].note_arrival(arrival, now);
+                let ends = (arrival.ours.port(), arrival.theirs);
+                let lane = self.flows.as_ref().map_or(path, |flows| flows.lane(ends));
+                self.outbound[lane].note_arrival(arrival, now);
             }
             true
         })
@@ -456,8 +498,15 @@ impl State {
         if !(0..HOSTS).any(|host| self.links.takes_early_calls(host)) {
             self.early_calls.clear();
         }
+        for (lane, waiting) in self.outbound.iter_mut().enumerate() {
+            let carrier = self.links.carrier(now, lane);
+            waiting.follow(carrier, now);
+            // Answers to what goes again by another host are no receipts of this one.
+            if self.flows.is_some() && carrier != Some(lane) {
+                self.receipts[lane] = Receipts::to_peers(Layout::Anycast);
+            }
+        }
         for (index, path) in self.paths.iter_mut().enumerate() {
-            self.outbound[index].follow(self.links.carrier(now, index), now);
             let state = self.links.state(now, index);
             if state != path.state {
                 let after_ms = now.since(path.since).as_millis() as u64;

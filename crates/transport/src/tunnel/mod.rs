@@ -10,6 +10,7 @@
 mod active;
 mod address;
 mod aliases;
+mod flows;
 mod holding;
 mod holds;
 mod knock;

@@ -27,6 +27,8 @@ use super::{PACKETS_PER_TURN, Pump, make_room, open_raw, open_udp, wait_for_any}
 pub const GRANTED_FOR: Duration = Duration::from_secs(30);
 /// The packet filter is told of a permit that is longer by this much.
 const FILTER_STEP: Duration = Duration::from_millis(5);
+/// With no packet for this long, the network is taken to send them elsewhere.
+const DRAINED_AFTER: Duration = Duration::from_millis(500);
 
 /// What a [`Relay`] starts with.
 pub struct RelayOptions {
@@ -75,6 +77,8 @@ struct State {
     /// Whose packets have the filter's present tag.
     filtered_for: Option<HolderId>,
     recent: Recent,
+    /// When a packet last came for the active.
+    entered: Time,
     /// The instance that last asked for those, and what it has yet to get.
     replay: Option<(HolderId, VecDeque<Vec<u8>>)>,
 }
@@ -106,14 +110,22 @@ impl Relay {
         let knocker = options.routed.map(|to| Knocker::new(&options.secret, options.listen, to));
         let id = RelayId(rand::random());
         let rules = picket_entry::Relay::new(id, options.host, options.cut_off_after);
-        let (grants, filtered_from, filtered_for, recent, replay) = Default::default();
+        let (grants, filtered_from, filtered_for, recent, entered, replay) = Default::default();
         let shared = Arc::new(Shared {
             udp: open_udp(options.listen.into())?,
             inbound,
             outbound,
             knocker: knocker.transpose()?,
             _listeners: ends.map(deaf_listener).collect::<io::Result<_>>()?,
-            state: Mutex::new(State { rules, grants, filtered_from, filtered_for, recent, replay }),
+            state: Mutex::new(State {
+                rules,
+                grants,
+                filtered_from,
+                filtered_for,
+                recent,
+                entered,
+                replay,
+            }),
             options,
         });
         let (pumped, mut buffer) = (shared.clone(), vec![0; u16::MAX.into()]);
@@ -155,6 +167,14 @@ impl Relay {
     pub fn prepare_to_stop(&self) -> bool {
         self.shared.state.lock().rules.prepare_to_stop(Time::now())
     }
+
+    /// Whether packets still enter here, though another host could take them.
+    pub fn is_draining(&self) -> bool {
+        let (state, now) = (self.shared.state.lock(), Time::now());
+        state.rules.has_stand_in(now)
+            && (state.rules.request(now) != Request::Withdraw
+                || now < state.entered + DRAINED_AFTER)
+    }
 }
 
 impl Shared {
@@ -188,6 +208,7 @@ impl Shared {
     fn pass_in(&self, state: &mut State, packet: &[u8]) -> Option<()> {
         let active = state.rules.serves().filter(|_| self.is_ours(packet, Way::Inbound))?;
         let (proof, now) = (self.proof(state, packet), Time::now());
+        state.entered = now;
         packets::split(packet, |packet| {
             state.recent.handle_inbound(packet, now);
             self.tell(state.grants.get(&active), &Message::Inbound { proof, packet });

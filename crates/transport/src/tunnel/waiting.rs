@@ -32,7 +32,7 @@ pub(super) struct Arrival {
     pub sequence: u32,
 }
 
-/// The outbound packets of one path.
+/// The outbound packets of one path, or of one [lane](super::flows).
 #[derive(Default)]
 pub(super) struct Waiting {
     /// The host whose relay carries the path.
@@ -100,7 +100,7 @@ impl Waiting {
         }
     }
 
-    fn send_again(&mut self, now: Time) {
+    pub fn send_again(&mut self, now: Time) {
         self.unconfirmed.drain(..).rev().for_each(|(_, packet)| self.unsent.push_front(packet));
         if self.carrier.is_some() {
             self.drop_ended();

@@ -30,25 +30,23 @@ fn keeps_a_connection_when_its_zone_is_lost(cloud: &Cloud) -> usize {
     standby
 }
 
+fn start_birds(cloud: &Cloud) {
+    let bird = |machine: usize, settings: &str| {
+        fs::write(path(&format!("bird-{machine}.conf")), settings).unwrap();
+        let line = format!("bird -d -c bird-{machine}.conf -s bird-{machine}.ctl");
+        cloud.spawn(machine, "bird", &line);
+    };
+    for host in HOSTS {
+        bird(host, &recipe("picket-entry*").replace("ROUTER", &format!("10.0.{host}.1")));
+    }
+    bird(ROUTER, recipe("merge paths"));
+}
+
 #[test]
 fn bird_announces_the_address_and_a_restart_of_its_host_ends_no_connection() {
     isolated(|| {
         let cloud = Cloud::new(ROUTED);
-        let bird = |machine: usize, settings: String| {
-            fs::write(path(&format!("bird-{machine}.conf")), settings).unwrap();
-            cloud.spawn(
-                machine,
-                "bird",
-                &format!("bird -d -c bird-{machine}.conf -s bird-{machine}.ctl"),
-            );
-        };
-        let neighbours = HOSTS.map(|host| {
-            bird(host, recipe("protocol bgp").replace("ROUTER", &format!("10.0.{host}.1")));
-            format!("protocol bgp {{ local as 65000; neighbor 10.0.{host}.9 as 65001; bfd on; error wait time 1, 2; connect delay time 1; connect retry time 1; ipv4 {{ import all; export none; }}; }}\n")
-        });
-        let common =
-            "protocol device { }\nprotocol bfd { }\nprotocol kernel { ipv4 { export all; }; }\n";
-        bird(ROUTER, common.to_owned() + &neighbours.concat());
+        start_birds(&cloud);
         cloud.start();
         passes_the_check(11);
 
@@ -69,6 +67,49 @@ fn bird_announces_the_address_and_a_restart_of_its_host_ends_no_connection() {
         cloud.run(ROUTER, "nft delete table ip fault");
         until("its relay", || picket("entry").ok().filter(|rows| rows[lost - 1]["defect"] == ""));
         picket(&format!("entry move {lost}")).unwrap();
+    });
+}
+
+#[test]
+fn with_bird_an_anycast_address_is_at_all_sound_hosts_and_no_fault_of_one_ends_a_connection() {
+    isolated(|| {
+        let cloud = Cloud::new(&ROUTED.replace("routed", "anycast"));
+        cloud.run(ROUTER, recipe("fib_multipath_hash_policy"));
+        start_birds(&cloud);
+        cloud.start();
+        let leads_to = |hosts: &[usize]| {
+            until("the router to follow", || {
+                let route = cloud.run(ROUTER, &format!("ip route show {ADDRESS}"));
+                let has = |host| route.contains(&format!("10.0.{host}.9"));
+                HOSTS.iter().all(|host| has(host) == hosts.contains(host)).then_some(())
+            })
+        };
+        leads_to(&HOSTS);
+        let said = picket("entry check").unwrap_err();
+        assert!(said.contains("may track connections"), "{said}");
+        HOSTS.iter().for_each(|&host| drop(cloud.run(host, recipe("notrack"))));
+        passes_the_check(7);
+
+        leads_to(&HOSTS);
+        let mut visitors = [(); 12].map(|()| visit(ADDRESS));
+        let mut all_answer = || visitors.iter_mut().for_each(|it| it.ping().unwrap());
+        let standby = host_with("status", "role", "standby");
+        let others = Vec::from_iter(HOSTS.into_iter().filter(|&host| host != standby));
+        for signal in ["TERM", "KILL"] {
+            cloud.restart_node(standby, signal);
+            all_answer();
+            leads_to(&HOSTS);
+        }
+        // Its router hears it, and its cluster does not.
+        cloud.drop_packets(&format!("ip saddr 10.0.{standby}.9 udp sport 9742"));
+        leads_to(&others);
+        all_answer();
+        cloud.run(ROUTER, "nft delete table ip fault");
+        leads_to(&HOSTS);
+
+        cloud.lose_zone(standby);
+        all_answer();
+        leads_to(&others);
     });
 }
 

@@ -24,6 +24,12 @@ fn a_routed_address_keeps_connections_through_the_loss_of_a_zone_and_a_crash() {
 }
 
 #[test]
+fn an_anycast_address_keeps_connections_through_the_loss_of_a_zone_and_a_crash() {
+    let [_, crash, _, loss] = takeovers();
+    keeps_connections("entry = 'anycast'\nmove_s = 0.3", &[loss, crash]);
+}
+
+#[test]
 fn a_proxy_keeps_connections_through_a_handover_a_crash_and_a_hosts_pause() {
     let ([handover, crash, ..], pause) =
         (takeovers(), Fault::new(Target::ActiveHost, Action::Freeze, 1.0));
