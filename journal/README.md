@@ -81,7 +81,7 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [moving-in](moving-in.md) | Importing a live LND node |
 | [lnd-exporter](lnd-exporter.md), [import-proofs](import-proofs.md), [import-phases](import-phases.md) | Reading and marking LND; proving its channels; going live in steps |
 | [sealed-seed](sealed-seed.md), [ceiling](ceiling.md) | Keys at rest, and the limit on mainnet |
-| [blinded-paths](blinded-paths.md), [attribution](attribution.md) | Blinded payments, and hold times |
+| [blinded-paths](blinded-paths.md), [attribution](attribution.md), [accountable](accountable.md) | Blinded payments, hold times, and the signal against jamming |
 | [zero-conf](zero-conf.md) | Channels before their funding confirms, within a bound |
 | [new-features](new-features.md), [onion-messages](onion-messages.md), [relaying-gossip](relaying-gossip.md) | Feature bits by level, and what the node relays |
 | [total-loss](total-loss.md) | Recovery from the seed |

@@ -4,9 +4,10 @@ use bitcoin::secp256k1::{PublicKey, SecretKey};
 use ring::aead;
 use serde::{Deserialize, Serialize};
 
+use crate::accountable::ACCEPTED_IN_PATH;
 use crate::failure::BadOnion;
 use crate::onion::SharedSecret;
-use crate::tlv::{read_fields, read_truncated};
+use crate::tlv::{self, read_fields, read_truncated};
 use crate::{Failure, Height, Msat, NodeId, Onion, Point, ShortChannelId, curve};
 
 const MILLION: u128 = 1_000_000;
@@ -94,6 +95,7 @@ pub struct Toll {
 pub(crate) struct Relay {
     pub next: Next,
     pub toll: Toll,
+    pub accepts_accountable: bool,
     /// Takes the place of the next path key, where two paths are joined.
     next_key: Option<PublicKey>,
     latest: Height,
@@ -130,7 +132,8 @@ impl Relay {
             }
             Some(())
         })?;
-        Some(Self { next: next?, toll: toll?, next_key, latest, least })
+        let accepts_accountable = tlv::has(data, ACCEPTED_IN_PATH);
+        Some(Self { next: next?, toll: toll?, accepts_accountable, next_key, latest, least })
     }
 
     /// What goes on of an HTLC, if the payee allows that.
@@ -168,6 +171,15 @@ mod tests {
     fn read(data: &str) -> Option<(Next, (Msat, Height))> {
         let relay = Relay::read(&hex::decode(data).unwrap())?;
         Some((relay.next, relay.forward(Msat(10_110), Height(1_000))?))
+    }
+
+    #[test]
+    fn a_payee_may_accept_being_held_accountable() {
+        let accepts = |field| {
+            let data = hex::decode(format!("{CHANNEL}{field}{TERMS}")).unwrap();
+            Relay::read(&data).unwrap().accepts_accountable
+        };
+        assert_eq!(["0300", "0500", ""].map(accepts), [true, false, false]);
     }
 
     #[test]

@@ -77,8 +77,8 @@ pub enum Event {
     ResolvedOnChain(HtlcId, Outcome),
     /// The channel was stopped because the peer claims that we are behind, or resumed.
     Stopped(bool),
-    /// An update of this HTLC has extras. It precedes the event that logs the update, in the same
-    /// record, and takes format level 2.
+    /// An update of this HTLC has extras. It is in the record that logs the update, ahead of that
+    /// unless it is the peer's offer, and takes format level 2.
     Extras(Carrier, HtlcId, Extras),
     /// An incoming HTLC is in a blinded path. It follows the event that logs the HTLC, in the same
     /// record, and takes format level 2.

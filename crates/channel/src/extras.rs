@@ -23,6 +23,8 @@ pub enum Carrier {
     OurAdd,
     /// The peer fulfilled or failed it.
     PeerRemoval,
+    /// The peer offered an incoming HTLC that has no outcome yet. They go on with it. From level 4.
+    PeerAdd,
 }
 
 /// The tagged fields of one update, as the wire has them.
@@ -38,6 +40,16 @@ impl Extras {
     /// Those of an HTLC that goes on in a blinded path.
     pub fn with_path_key(key: Point) -> Self {
         Self::new([(PATH_KEY, &key.0[..])])
+    }
+
+    /// These, and then `later` ones, which must have higher tags.
+    pub fn and(&self, later: &Self) -> Self {
+        Self([self.bytes(), later.bytes()].concat().into())
+    }
+
+    /// Whether they are those of an HTLC in a blinded path.
+    pub fn has_path_key(&self) -> bool {
+        self.get(PATH_KEY).is_some()
     }
 
     /// The fields to pass on from the `stream` that follows an `outcome`.

@@ -12,6 +12,7 @@
 //! A `Channel` serializes as its [`stored::Image`]. Image plus later events gives the same durable
 //! state on any host, with no curve operation.
 
+mod accountable;
 mod address;
 mod attribution;
 mod blinded_path;

@@ -89,6 +89,8 @@ pub struct AddHtlc {
     pub onion_key: Option<PublicKey>,
     /// Its path key, if it is in a blinded path that began at an earlier node.
     pub path_key: Option<PublicKey>,
+    /// Its signals of accountability.
+    pub signals: Extras,
 }
 
 /// Why bytes are not a [`Message`].
@@ -189,6 +191,7 @@ fn decode_add(body: &[u8]) -> Result<AddHtlc, DecodeError> {
         onion: Arc::new(Onion(field(body, ONION_AT))),
         onion_key: add.onion_routing_packet.public_key.ok(),
         path_key: add.blinding_point,
+        signals: crate::accountable::read(&body[ONION_AT + Onion::LENGTH..]),
     })
 }
 

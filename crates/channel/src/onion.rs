@@ -21,8 +21,8 @@ use crate::failure::BadOnion;
 use crate::keys::payment_secret_key;
 use crate::tlv::{self, read_fields, read_truncated, take_sized};
 use crate::{
-    AddHtlc, Blinding, Env, Failure, FailureCode, Height, Msat, Path, Point, Preimage, Route,
-    ShortChannelId, curve,
+    AddHtlc, Blinding, Env, Extras, Failure, FailureCode, Height, Msat, Path, Point, Preimage,
+    Route, ShortChannelId, accountable, curve,
 };
 
 const PAYLOADS_LENGTH: usize = 1300;
@@ -106,6 +106,8 @@ pub(crate) struct Peeled {
     pub secret: Option<SharedSecret>,
     /// Only from format level 2. Below it a blinded HTLC is rejected with the failure that it must get.
     pub blinding: Option<Blinding>,
+    /// The signals that go on with a forward.
+    pub signals: Extras,
 }
 
 pub(crate) fn peel(
@@ -119,6 +121,7 @@ pub(crate) fn peel(
         route: Route::Reject(Failure::malformed(fault, &add.onion)),
         secret: None,
         blinding: None,
+        signals: Extras::default(),
     };
     let path_key = add.path_key.map(|key| PathKey::new(key, node_secret));
     let own_key = path_key.as_ref().map_or(*node_secret, |key| key.blind(node_secret));
@@ -143,7 +146,9 @@ pub(crate) fn peel(
     let is_introduction = path_key.is_none() && layer.as_ref().is_some_and(Layer::introduces);
     let mut blinding =
         (is_introduction || path_key.is_some()).then(|| Blinding::new(is_introduction, &add.onion));
+    let mut signals = Extras::default();
     let route = layer.and_then(|layer| {
+        let mut accepts_accountable = tlv::has(layer.payload, accountable::ACCEPTED_IN_PAYLOAD);
         let (scid, amount, expiry) = match &mut blinding {
             None if layer.is_last() => {
                 return receive(layer.payload, node_secret, add, env.height, env.level);
@@ -154,6 +159,7 @@ pub(crate) fn peel(
             Some(blinding) => {
                 let (relay, next_key) = unblind(layer.payload, path_key, node_secret)?;
                 let (amount, expiry) = relay.forward(add.amount, add.expiry)?;
+                accepts_accountable = relay.accepts_accountable;
                 blinding.next_key = Some(next_key);
                 blinding.names_node = matches!(relay.next, Next::Node(_));
                 let scid = match relay.next {
@@ -165,13 +171,14 @@ pub(crate) fn peel(
         };
         let next_key = ahead.map(|it| it.next_key.0).or_else(|| secret.next_key(&key))?;
         let onion = layer.next_onion(&next_key);
+        signals = accountable::relayed(&add.signals, accepts_accountable);
         Some(Route::Forward { scid, amount, expiry, onion })
     });
     let invalid =
         blinding.as_ref().map_or(FailureCode::InvalidOnionPayload.into(), Blinding::failure);
     let (route, blinding) =
         (route.unwrap_or(Route::Reject(invalid)), blinding.filter(|_| may_blind));
-    Peeled { route, secret: Some(secret), blinding }
+    Peeled { route, secret: Some(secret), blinding, signals }
 }
 
 impl AddHtlc {
@@ -217,7 +224,7 @@ impl Layer<'_> {
 
     /// Whether a blinded path begins here, and goes on.
     fn introduces(&self) -> bool {
-        !self.is_last() && tlv::fields(self.payload).any(|(tag, _)| tag == CURRENT_PATH_KEY)
+        !self.is_last() && tlv::has(self.payload, CURRENT_PATH_KEY)
     }
 
     fn next_onion(&self, key: &PublicKey) -> Arc<Onion> {

@@ -34,6 +34,11 @@ pub(crate) fn fields(mut stream: &[u8]) -> impl Iterator<Item = (u64, &[u8])> {
     std::iter::from_fn(move || take_field(&mut stream))
 }
 
+/// Whether one of them has this `tag`.
+pub(crate) fn has(stream: &[u8], tag: u64) -> bool {
+    fields(stream).any(|(found, _)| found == tag)
+}
+
 /// Takes the first field off `stream`, and gives its tag and value.
 pub(crate) fn take_field<'a>(stream: &mut &'a [u8]) -> Option<(u64, &'a [u8])> {
     Some((BigSize::read(stream).ok()?.0, take_sized(stream)?))

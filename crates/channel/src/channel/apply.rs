@@ -44,6 +44,7 @@ impl Channel {
             Event::Settled { id, outcome } => {
                 let index = self.incoming_index(*id).expect(OUT_OF_ORDER);
                 self.incoming[index].fate = Fate::Settled(outcome.clone());
+                self.extras.remove(&(Carrier::PeerAdd, *id));
                 notices.push(Notice::Settled(*id));
             }
             Event::FundingConfirmed(scid) => {

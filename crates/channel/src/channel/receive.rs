@@ -282,7 +282,7 @@ impl Channel {
         held: usize,
         notes: &mut Vec<Event>,
     ) -> ReceivedHtlc {
-        let onion::Peeled { mut route, secret, blinding } =
+        let onion::Peeled { mut route, secret, blinding, signals } =
             onion::peel(&env.keys.node_secret(), add, ahead, env);
         let hold = match &blinding {
             // The true time would tell the payer how far off the payee is.
@@ -294,6 +294,8 @@ impl Channel {
         let unwanted = self.is_shutting_down() || held >= env.max_onions;
         if unwanted && let Some(code) = route.refusal() {
             route = Route::Reject(code.into());
+        } else if env.level >= Level::FOUR && !signals.is_empty() {
+            notes.push(Event::Extras(Carrier::PeerAdd, add.id, signals));
         }
         ReceivedHtlc { amount: add.amount, hash: add.hash, expiry: add.expiry, route, secret }
     }

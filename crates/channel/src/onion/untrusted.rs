@@ -24,6 +24,7 @@ fn read_layer(start: &[u8]) -> bool {
         onion: Arc::new(Onion([0; Onion::LENGTH])),
         onion_key: None,
         path_key: None,
+        signals: Default::default(),
     };
     let is_plain = read_payload(layer.payload).is_some()
         | receive(

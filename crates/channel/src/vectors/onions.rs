@@ -33,6 +33,7 @@ fn htlc(vector: &Value, onion: &Value, amount: Msat, expiry: Height) -> AddHtlc 
         onion: Arc::new(Onion(bytes(string(onion)))),
         onion_key: None,
         path_key: None,
+        signals: Default::default(),
     }
 }
 

@@ -143,6 +143,7 @@ fn htlcs_that_leave_our_commitment_too_little_fee_to_relay_fail_the_channel() {
             onion,
             onion_key: None,
             path_key: None,
+            signals: Default::default(),
         };
         network.hub.receive(OPENED, Message::AddHtlc(add)).unwrap();
     }

@@ -234,7 +234,7 @@ impl Round {
             return Verdict::Fail(FailureCode::PermanentChannelFailure.into());
         }
         // A path key is an even field. Such a peer would hang up on it, and on every retransmission.
-        if !htlc.extras.is_empty() && !self.takes_path_keys {
+        if htlc.extras.has_path_key() && !self.takes_path_keys {
             return Verdict::Fail(FailureCode::InvalidOnionPayload.into());
         }
         let is_timely = checks::expiry(env.height, self.max_expiry, &it.forward);

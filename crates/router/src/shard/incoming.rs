@@ -4,7 +4,8 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use picket_channel::{
-    ChannelKey, Extras, Failure, FailureCode, NewHtlc, Outcome, Route, ShortChannelId, Source,
+    Carrier, ChannelKey, Extras, Failure, FailureCode, NewHtlc, Outcome, Route, ShortChannelId,
+    Source,
 };
 use picket_history::Entry;
 use picket_sabotage::sabotaged;
@@ -100,6 +101,7 @@ impl Shard {
                 let extra = picket_channel::Msat(sabotaged("overpay").into());
                 let (next_key, names_node) =
                     incoming.blinding().map(|it| (it.next_key, it.names_node)).unwrap_or_default();
+                let path_key = next_key.map(Extras::with_path_key).unwrap_or_default();
                 let htlc = NewHtlc {
                     source,
                     source_amount: incoming.amount + extra,
@@ -107,7 +109,7 @@ impl Shard {
                     hash: incoming.hash,
                     expiry: *expiry,
                     onion: onion.clone(),
-                    extras: next_key.map(Extras::with_path_key).unwrap_or_default(),
+                    extras: path_key.and(&channel.extras(Carrier::PeerAdd, source.htlc)),
                 };
                 let inbound_fees = link.inbound_fees.honoured(self.now.unix_s());
                 let forward = Forward {

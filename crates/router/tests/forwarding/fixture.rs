@@ -9,12 +9,14 @@ mod own;
 mod peer;
 mod replies;
 mod resuming;
+mod rewriting;
 mod wire;
 
 pub use chain::Close;
 pub(crate) use limits::{also_with_lifted_limits, lift_limits, usual_limits};
 pub use opening::halved;
 pub use peer::Peer;
+pub use rewriting::ADD_BYTES;
 
 use std::collections::VecDeque;
 use std::sync::Arc;

@@ -1,5 +1,6 @@
 //! Forwarding between two channels, with takeovers, absent peers and bad offers.
 
+mod accountable;
 mod announcing;
 mod attribution;
 mod backlog;
