@@ -4,15 +4,17 @@
 //! pay for. A close gives the first to miners, and a peer can take the others once they expire.
 //! `journal/unclaimable-htlcs.md` has the reasons for the figures.
 
+mod bands;
 mod pool;
 
-use std::ops::{Add, Range, Sub};
+use std::ops::{Add, Sub};
 
-use bitcoin::{Amount, FeeRate, Weight};
+use bitcoin::{Amount, Weight};
 use picket_channel::{Limits, Msat, Terms};
 
+pub use self::bands::Bands;
+use self::pool::Pool;
 pub use self::pool::Sums;
-use self::pool::{Class, Pool, WITH_A_LOAN};
 use crate::{Feerates, View, reserve};
 
 /// An HTLC below the fee for this is not claimed: a transaction of its own with a coin and change
@@ -122,117 +124,6 @@ impl Shape {
     }
 }
 
-/// The HTLCs of these `sizes` may add up to `budget`.
-#[derive(Clone)]
-struct Band {
-    sizes: Range<Amount>,
-    budget: Msat,
-    held: Msat,
-    count: u64,
-    /// So many fit whatever their sum.
-    places: u64,
-    lack: Lack,
-}
-
-impl Band {
-    fn fits(&self, amount: Msat) -> bool {
-        self.held + amount <= self.budget || self.count < self.places
-    }
-}
-
-/// One channel's own limits in one direction, and what it holds under each.
-#[derive(Clone)]
-pub struct Bands([Band; 5]);
-
-impl Bands {
-    /// For a channel with no HTLC, at the `going` fee rate.
-    ///
-    /// Each direction has half of the bound on dust. With one shared sum, dust that has come in could
-    /// take all of it, here or at a neighbour, and wait for dust that finds no room to go out.
-    /// An HTLC of over half goes only alone.
-    pub fn new(shape: Shape, limits: &Limits, going: FeeRate) -> Self {
-        let Shape { capacity, dust_limit, most_dust } = shape;
-        let band = |sizes, budget, places, lack| Band {
-            sizes,
-            budget,
-            held: Msat::ZERO,
-            count: 0,
-            places,
-            lack,
-        };
-        let [usual, spike, worst] = Class::all(going).map(|class| {
-            let (budget, places) = match limits.max_unclaimable_sat {
-                Some(sat) => (Amount::from_sat(sat), 0),
-                None => (class.share(capacity), WITH_A_LOAN),
-            };
-            band(dust_limit..class.threshold, budget.into(), places, Lack::Room)
-        });
-        let dust = band(Amount::ZERO..dust_limit, most_dust, 0, Lack::Dust);
-        let half = Band { budget: Msat(dust.budget.0 / 2), places: 1, ..dust.clone() };
-        Self([dust, half, usual, spike, worst])
-    }
-
-    /// So many `percent` of each limit, with nothing held. One HTLC always fits.
-    pub fn part(&self, percent: u8) -> Self {
-        let part = |whole: u64| (u128::from(whole) * u128::from(percent) / 100) as u64;
-        Self(self.0.clone().map(|band| Band {
-            budget: Msat(part(band.budget.0)),
-            places: part(band.places).max(1),
-            held: Msat::ZERO,
-            count: 0,
-            ..band
-        }))
-    }
-
-    /// Counts a pending HTLC.
-    pub fn add(&mut self, amount: Msat) {
-        for band in self.0.iter_mut().filter(|band| band.sizes.contains(&amount.floor())) {
-            band.held += amount;
-            band.count += 1;
-        }
-    }
-
-    /// Counts the `opposite` HTLCs' dust towards the whole bound. That matters only if it is past its
-    /// half, as one large HTLC is, or dust from before the bound was lowered.
-    pub fn add_opposite(&mut self, opposite: impl IntoIterator<Item = Msat>) {
-        let [dust, ..] = &mut self.0;
-        dust.held += opposite.into_iter().filter(|it| dust.sizes.contains(&it.floor())).sum();
-    }
-
-    /// Whether one more HTLC fits.
-    pub fn check(&self, amount: Msat) -> Result<(), Lack> {
-        self.of(amount).find(|it| !it.fits(amount)).map_or(Ok(()), |it| Err(it.lack))
-    }
-
-    /// Whether it would fit only on loan from the pool.
-    pub fn needs_loan(&self, amount: Msat) -> bool {
-        self.of(amount).any(|it| it.lack == Lack::Room && it.held + amount > it.budget)
-    }
-
-    /// Whether it is dust that would take this direction past half of its room, beside other dust.
-    pub fn crowds_dust(&self, amount: Msat) -> bool {
-        let [_, Band { sizes, held, budget, .. }, ..] = &self.0;
-        sizes.contains(&amount.floor()) && *held > Msat::ZERO && (*held + amount).0 > budget.0 / 2
-    }
-
-    /// The amounts of dust for which there is no room.
-    pub fn excluded_dust(&self) -> Range<Msat> {
-        let [dust, half, ..] = &self.0;
-        let bounds = [dust, half].into_iter().filter(|band| band.count >= band.places);
-        let room = bounds.map(|band| band.budget.saturating_sub(band.held)).min();
-        room.unwrap_or_default() + Msat(1)..dust.sizes.end.into()
-    }
-
-    /// Whether it would fit once all others had ended.
-    pub fn could_hold(&self, amount: Msat) -> bool {
-        self.of(amount).all(|band| amount <= band.budget || band.places > 0)
-    }
-
-    fn of(&self, amount: Msat) -> impl Iterator<Item = &Band> {
-        self.0.iter().filter(move |band| band.sizes.contains(&amount.floor()))
-    }
-}
-
 /// What one channel holds in one direction, and may hold beside the node's other channels.
 #[derive(Clone)]
 pub struct Exposure {
@@ -315,6 +206,7 @@ impl Exposure {
 
 #[cfg(test)]
 mod tests {
+    use bitcoin::FeeRate;
     use bitcoin::hashes::Hash;
 
     use super::*;

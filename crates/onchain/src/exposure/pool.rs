@@ -16,8 +16,8 @@ const SPIKES: [(FeeRate, u64); 2] =
 /// However small the channel, its share is so many of the largest such HTLCs. Taking them costs the
 /// peer a channel's opening and close, which is most of their value.
 const LEAST_SHARE: u64 = 2;
-/// By borrowing it may hold so many, which is what the slots of Eclair and Core Lightning allow.
-/// A sum in its place would let in more of the smaller ones, which a lesser spike takes.
+/// By borrowing it may risk, at each fee rate, what so many slots would. Eclair and Core Lightning
+/// have them. One sum for a class would let in more of the smaller ones, which a lesser spike takes.
 pub(super) const WITH_A_LOAN: u64 = 30;
 /// This part of all shares is lent, so that borrowers leave the others theirs.
 const LENT_DIVISOR: u64 = 16;
