@@ -98,6 +98,7 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [stream-model](stream-model.md) | The rules for carrying on a session from any point, and what counts as evidence |
 | [zones](zones.md) | Takeovers in a routed network, by relays and a tunnel |
 | [zones-entry](zones-entry.md) | Where packets enter, and how permits are recalled |
+| [asking-early](asking-early.md) | Moving the routed address before the epoch, and before a planned stop |
 | [peer-addresses](peer-addresses.md) | Keeping the address that worked; names and a proxy |
 
 ### Speed

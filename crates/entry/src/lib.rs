@@ -10,9 +10,11 @@
 //! | An address moves only when its host fails it, and only a packet proves a move | `routed.rs` |
 //! | An anycast address is at each sound host, and always at some | `anycast.rs` |
 //! | Only a channel peer's answer shows that a host's way out works | `uplink.rs` |
+//! | Two hosts that miss the address's host ask for it, with no epoch | `heir.rs` |
 //! | A relay that is cut off stops asking for packets | `relay.rs` |
 
 mod anycast;
+mod heir;
 mod link;
 mod links;
 mod messages;

@@ -76,6 +76,11 @@ impl Link {
             || sent > self.timely + patience + BURST
     }
 
+    /// Whether it has only just stopped answering: for half the `patience`, and not yet for twice that.
+    pub fn is_missed(&self, sent: u64, patience: u64) -> bool {
+        self.answer.is_some() && (patience / 2 + 1..=2 * patience).contains(&(sent - self.heard))
+    }
+
     pub fn says(&self, such: impl FnOnce(&Answer) -> bool) -> bool {
         self.answer.as_ref().is_some_and(such)
     }

@@ -14,7 +14,7 @@ use crate::{Answer, Defect, Greeting, HOSTS, Permit, Proof, Sender};
 
 /// How often each relay is greeted.
 pub const GREET_EVERY: Duration = Duration::from_millis(25);
-/// One greeting in so many may ask for a knock.
+/// One greeting in so many may ask for a knock, and each does during a move.
 const KNOCK_EVERY: u64 = 2;
 /// A fixed path is kept for this long after its uplink was found to be out. That takes 3 s, and it
 /// leaves 4 s of the promised ten for dialling.
@@ -62,7 +62,7 @@ pub enum PathState {
 /// What a standby's store shows of the lease.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Lease {
-    /// A takeover may be on its way.
+    /// Renewals have stopped, and a takeover may be on its way.
     #[default]
     MayPass,
     /// This host is renewing it.
@@ -98,6 +98,8 @@ pub struct Links {
     /// Whether the relays should be greeted ahead of that.
     has_news: bool,
     lease: Lease,
+    /// Whether this instance is about to end with its host's service.
+    is_stopping: bool,
     tenure: Option<Tenure>,
 }
 
@@ -114,8 +116,8 @@ struct Tenure {
 impl Links {
     /// The links of a standby.
     pub fn new(options: Options) -> Self {
-        let (links, greet_at, lease) = Default::default();
-        Self { options, links, number: 0, greet_at, has_news: false, lease, tenure: None }
+        let (links, number, greet_at, has_news, lease, is_stopping) = Default::default();
+        Self { options, links, number, greet_at, has_news, lease, is_stopping, tenure: None }
     }
 
     /// The instance has won `epoch`.
@@ -243,6 +245,14 @@ impl Links {
         self.tenure.iter_mut().for_each(|it| it.anycast.single_out(now, None));
     }
 
+    /// Has packets enter elsewhere, ahead of a stop. Says whether it is still worth waiting for that.
+    pub fn prepare_to_stop(&mut self, now: Time) -> bool {
+        self.is_stopping = true;
+        self.decide(now);
+        let own = Some(self.options.own);
+        self.routed().is_some_and(|it| it.present() == own && it.wanted != own)
+    }
+
     /// The host through which a packet of `path` leaves, and its permit, if the gate lets it go.
     pub fn permit(&self, now: Time, path: usize) -> Option<(usize, Permit)> {
         let host = match self.options.layout {
@@ -295,8 +305,10 @@ impl Links {
             permit: permit
                 .map(|(tenure, clock)| clock.permit(tenure.epoch, tenure.gate.deadline())),
             placement: self.placement(),
-            knock: self.number.is_multiple_of(KNOCK_EVERY)
-                && routed.is_some_and(|it| it.needs_knock(now) && it.wanted != Some(host)),
+            knock: routed.is_some_and(|it| {
+                let is_due = it.moving_since.is_some() || self.number.is_multiple_of(KNOCK_EVERY);
+                is_due && it.needs_knock(now) && it.wanted != Some(host)
+            }),
             recall: self.tenure.as_ref().is_some_and(|it| it.is_leaving),
             expects_no_takeover: match self.lease {
                 _ if self.tenure.is_some() => false,
@@ -304,7 +316,28 @@ impl Links {
                 Lease::RenewedBy(holder) => self.is_silent(holder),
                 Lease::Beyond => true,
             },
+            names_heir: self.heir(now) == Some(host),
         }
+    }
+
+    /// See [`crate::heir`]. A holder that still renews may be serving where it cannot be heard.
+    fn heir(&self, now: Time) -> Option<usize> {
+        let wanted = self.placement()?.asking.iter().position(|&asks| asks)?;
+        let first = match (&self.tenure, self.lease) {
+            (Some(tenure), _) if tenure.gate.state() == GateState::Open => self.options.own,
+            (None, Lease::RenewedBy(holder)) if holder != wanted => holder,
+            (None, Lease::MayPass) => wanted,
+            _ => return None,
+        };
+        let is_missed = matches!(self.options.layout, Layout::Routed { .. })
+            && self.links[wanted].is_missed(self.number, greetings_in(self.options.lease));
+        self.fit(now, first).find(|&host| is_missed && host != wanted)
+    }
+
+    /// The hosts at which packets may enter, from `first` on.
+    fn fit(&self, now: Time, first: usize) -> impl Iterator<Item = usize> {
+        let hosts = (0..HOSTS).map(move |step| (first + step) % HOSTS);
+        hosts.filter(move |&host| self.defect(now, host).is_none())
     }
 
     /// Our own, or else the latest that a relay knows.
@@ -316,11 +349,13 @@ impl Links {
     }
 
     fn decide(&mut self, now: Time) {
-        let by_preference = (0..HOSTS).map(|step| (self.options.own + step) % HOSTS);
-        let fit: Vec<_> = by_preference.filter(|&host| self.defect(now, host).is_none()).collect();
+        let fit = Vec::from_iter(self.fit(now, self.options.own));
         let answering = (0..HOSTS).filter(|&host| !self.is_silent(host)).count();
         let has_heard_all = answering == HOSTS || self.number > greetings_in(self.options.lease);
         let known = self.placement().or(has_heard_all.then(Placement::default));
+        let asking = known.map(|it| it.asking);
+        let claims = |it: &Answer| it.claims && it.placement.map(|it| it.asking) == asking;
+        let heir = fit.iter().copied().find(|&host| self.links[host].says(claims));
         let kept = from_fn(|host| !self.is_lost(now, host));
         let answers = from_fn(|host| !self.is_silent(host));
         let stalled = self.links.each_ref().map(|link| link.has_stalled);
@@ -340,6 +375,7 @@ impl Links {
         if let Layout::Routed { is_translated } = self.options.layout {
             let routed =
                 tenure.routed.get_or_insert_with(|| Routed::inherit(now, known, is_translated));
+            heir.into_iter().for_each(|host| routed.want(now, host));
             routed.decide(now, &fit, stalled);
             placement.asking = from_fn(|host| routed.wanted == Some(host));
             (placement.carrier, placement.is_moving) =
@@ -373,11 +409,13 @@ impl Links {
 
     fn sure_defect(&self, now: Time, host: usize) -> Option<Defect> {
         let link = &self.links[host];
+        let is_stopping =
+            link.says(|it| it.is_stopping) || self.is_stopping && host == self.options.own;
         first([
             (self.is_silent(host), Defect::Silent),
             (link.is_narrow(), Defect::Narrow),
             (link.uplink.is_out(now, Duration::ZERO), Defect::NoUplink),
-            (link.says(|it| it.is_stopping), Defect::Stopping),
+            (is_stopping, Defect::Stopping),
         ])
     }
 

@@ -37,8 +37,11 @@ pub struct Greeting {
     /// Whether the sender's permits end now.
     pub(crate) recall: bool,
     /// Whether the sender is a standby that has no takeover to wait for: see [`Lease`](crate::Lease).
-    #[serde(deserialize_with = "false_if_missing")]
+    #[serde(deserialize_with = "default_if_missing")]
     pub(crate) expects_no_takeover: bool,
+    /// Whether the sender names this relay as the routed address's [heir](crate::heir).
+    #[serde(deserialize_with = "default_if_missing")]
+    pub(crate) names_heir: bool,
 }
 
 /// A relay's answer to a [`Greeting`].
@@ -55,11 +58,16 @@ pub struct Answer {
     pub(crate) is_recalled: bool,
     pub(crate) is_stopping: bool,
     pub(crate) placement: Option<Placement>,
+    /// Whether it asks for the routed address as the heir of that placement.
+    #[serde(deserialize_with = "default_if_missing")]
+    pub(crate) claims: bool,
 }
 
 /// An earlier release's message ends before the field.
-fn false_if_missing<'de, D: Deserializer<'de>>(rest: D) -> Result<bool, D::Error> {
-    Ok(bool::deserialize(rest).unwrap_or(false))
+fn default_if_missing<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    rest: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(rest).unwrap_or_default())
 }
 
 /// Why a packet shows that the routed address is where it arrived.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use picket_log::{HolderId, Time};
 use picket_sabotage::sabotaged;
 
+use crate::heir::Claim;
 use crate::messages::Placement;
 use crate::permit::Fence;
 use crate::{Answer, Greeting, HOSTS, Permit, RelayId};
@@ -40,6 +41,7 @@ pub struct Relay {
     /// When an active was last known to serve: it spoke, or a standby passed on a later placement.
     served: Option<Time>,
     placement: Option<Placement>,
+    claim: Claim,
     is_stopping: bool,
     /// The last word of this host's instance.
     expects_no_takeover: bool,
@@ -58,6 +60,7 @@ impl Relay {
             heard,
             served,
             placement,
+            claim: Claim::default(),
             is_stopping,
             expects_no_takeover,
         }
@@ -87,6 +90,9 @@ impl Relay {
             self.served = Some(now);
         }
         self.heard[host] = Some(now);
+        if let Some(Placement { asking, .. }) = self.placement {
+            self.claim.handle_greeting(now, host, greeting.names_heir && !asking[self.own], asking);
+        }
         if host == self.own {
             self.expects_no_takeover = greeting.expects_no_takeover;
         }
@@ -100,6 +106,7 @@ impl Relay {
             is_recalled: self.fence.is_recalled(sender),
             is_stopping: self.is_stopping,
             placement: self.placement,
+            claims: self.claim.stands(now, self.cut_off_after),
         }
     }
 
@@ -130,6 +137,7 @@ impl Relay {
     /// It outlasts an active, so that a takeover moves nothing.
     pub fn request(&self, now: Time) -> Request {
         match self.placement.filter(|it| it.asking[self.own] && self.is_latest(now, it)) {
+            None if self.claim.stands(now, self.cut_off_after) => Request::Move,
             None => Request::Withdraw,
             Some(placement) if placement.is_moving => Request::Move,
             Some(_) => Request::Keep,

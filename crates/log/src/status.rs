@@ -93,6 +93,12 @@ pub struct Status {
     pub lag_batches: u64,
     /// Whether a write, this member's or the holder's, was lately seen to commit.
     pub quorum: bool,
+    /// Whether a standby misses the holder's renewals.
+    #[serde(skip)]
+    pub misses_holder: bool,
+    /// Whether it has also found the store working, with no renewal.
+    #[serde(skip)]
+    pub has_probed: bool,
     /// Why this member refuses work, if it does.
     pub offline: Option<Offline>,
     /// The highest point of the log that this host has seen.

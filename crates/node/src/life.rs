@@ -147,12 +147,13 @@ fn live(args: Args) -> Result<()> {
     Ok(())
 }
 
-/// Finishes the API's calls. An active instance then hands over, and waits only so long for a store
-/// that does not answer.
+/// Finishes the API's calls. An active instance then moves the routed address, and hands over. It
+/// waits only so long for a store that does not answer.
 fn stop_on_signal(instance: &Instance, mut signals: Signals) {
     signals.forever().next();
     instance.api.close();
     if let Some(active) = instance.active.get() {
+        instance.entry.vacate();
         active.hand_over(Cause::Shutdown, None);
         thread::sleep(instance.config.timings().offline_after);
     }

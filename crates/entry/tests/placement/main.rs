@@ -37,15 +37,69 @@ fn a_takeover_moves_nothing_however_long_it_takes() {
 }
 
 #[test]
-fn a_successor_asks_at_once_for_the_address_of_a_lost_host_and_a_knock_proves_the_move() {
-    for move_ms in [1_000, 8_000] {
-        let mut zones = after_zone_loss(Zones::settled(ROUTED, 0));
-        zones.hosts[1].move_ms = move_ms;
-        assert!(zones.ms_until(|it| it.requests()[1] == Move) <= 25);
-        assert!(zones.ms_until(carries).abs_diff(move_ms) <= 50);
+fn the_address_of_a_lost_host_is_asked_for_within_half_a_lease_and_a_knock_proves_the_move() {
+    for (move_ms, active) in [1_000, 8_000].into_iter().flat_map(|it| [(it, 0), (it, 1), (it, 2)]) {
+        let (mut zones, heir) = (Zones::settled(ROUTED, active), active.max(1));
+        zones.hosts[heir].move_ms = move_ms;
+        zones.lose(0);
+        let asked_ms = zones.ms_until(|it| it.requests()[heir] == Move);
+        assert!((100..=125).contains(&asked_ms), "{asked_ms}");
+        zones.run(100);
+        if active == 0 {
+            zones.take_over(2);
+        }
+        assert!(zones.ms_until(carries).abs_diff(move_ms - 100) <= 25);
         zones.start(0);
         zones.run(60_000);
-        assert_eq!((zones.moves, zones.requests()), (1, [Withdraw, Keep, Withdraw]));
+        assert_eq!((zones.moves, zones.exit()), (1, Some(heir)));
+        assert_eq!(zones.requests(), [0, 1, 2].map(|it| if it == heir { Keep } else { Withdraw }));
+    }
+}
+
+/// The lease is renewed throughout, as with a cut of the tunnel's port alone, or beyond arbiters.
+#[test]
+fn standbys_that_cannot_hear_an_active_leave_it_the_address() {
+    let mut zones = Zones::settled(ROUTED, 0);
+    zones.is_cut = [[false, true, true], [true, false, false], [true, false, false]];
+    for _ in 0..1_000 {
+        zones.run(5);
+        assert_eq!(zones.requests(), [Keep, Withdraw, Withdraw]);
+    }
+}
+
+#[test]
+fn a_host_that_returns_as_its_heir_asks_lets_the_move_finish_and_a_shorter_pause_moves_nothing() {
+    for (pause_ms, moves, exit) in [(75, 0, 0), (150, 1, 1)] {
+        let mut zones = Zones::settled(TRANSLATED, 0);
+        let paused = (zones.hosts[0].relay.take(), zones.hosts[0].instance.take());
+        zones.run(pause_ms);
+        (zones.hosts[0].relay, zones.hosts[0].instance) = paused;
+        zones.run(60_000);
+        assert_eq!((zones.moves, zones.exit()), (moves, Some(exit)));
+    }
+}
+
+#[test]
+fn a_claim_that_no_active_adopts_lapses() {
+    let mut zones = Zones::settled(ROUTED, 0);
+    zones.lose(0);
+    zones.run(200);
+    assert!(zones.ms_until(|it| it.requests() == [Withdraw; 3]).abs_diff(3_200) <= 25);
+}
+
+#[test]
+fn an_active_that_stops_waits_for_the_address_to_leave_if_it_has_anywhere_to_go() {
+    for (others_stop, expected_ms, exit) in [(false, 1_000, 1), (true, 0, 0)] {
+        let mut zones = Zones::settled(ROUTED, 0);
+        for host in zones.hosts[1..].iter_mut().filter(|_| others_stop) {
+            host.relay.as_mut().unwrap().prepare_to_stop(zones.now);
+        }
+        zones.run(50);
+        let waited_ms = zones.ms_until(|zones| {
+            let now = zones.now;
+            carries(zones) && !zones.links().prepare_to_stop(now)
+        });
+        assert!(waited_ms.abs_diff(expected_ms) <= 30 && zones.exit() == Some(exit), "{waited_ms}");
     }
 }
 
@@ -54,7 +108,7 @@ fn where_the_network_translates_nothing_leaves_a_host_before_it_has_the_address(
     for (layout, early_exit) in [(ROUTED, Some(1)), (TRANSLATED, None)] {
         let mut zones = after_zone_loss(Zones::settled(layout, 0));
         zones.hosts[1].move_ms = 8_000;
-        zones.run(7_900);
+        zones.run(7_800);
         assert_eq!((zones.state(0), zones.exit()), (Dark, early_exit));
         zones.run(200);
         assert_eq!(zones.exit(), Some(1));

@@ -7,6 +7,8 @@ mod service;
 
 use std::net::Ipv4Addr;
 use std::sync::Arc;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use picket_api::proto::picket as api;
@@ -19,6 +21,9 @@ use tokio::runtime::Handle;
 
 use self::keys::Refusals;
 pub use self::service::RelayService;
+
+/// After this the active hands over all the same, and its parent goes on waiting.
+const VACATED_WITHIN: Duration = Duration::from_secs(10);
 
 /// An instance's tunnel, if the cluster has an `[entry]`.
 #[derive(Clone, Default)]
@@ -60,6 +65,16 @@ impl Entry {
         tunnel.move_to(host.index()).map_err(|defect| {
             anyhow!("peers cannot enter at {host}: {}", self.explain(host, defect))
         })
+    }
+
+    /// Waits for the routed address to leave this host, which stops.
+    pub fn vacate(&self) {
+        let began = Instant::now();
+        while self.tunnel.as_ref().is_some_and(|it| it.prepare_to_stop())
+            && began.elapsed() < VACATED_WITHIN
+        {
+            sleep(Duration::from_millis(5));
+        }
     }
 
     /// What the API shows.

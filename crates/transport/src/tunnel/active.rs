@@ -205,6 +205,11 @@ impl Tunnel {
         self.shared.state.lock().entered
     }
 
+    /// As [`Links::prepare_to_stop`].
+    pub fn prepare_to_stop(&self) -> bool {
+        self.shared.state.lock().links.prepare_to_stop(Time::now())
+    }
+
     /// Says that the connection between these ends, of which ours is inner, is a channel peer's.
     pub fn vouch(&self, ours: SocketAddrV4, theirs: SocketAddrV4) -> Voucher {
         self.shared.channel_peers.vouch(ours, theirs)

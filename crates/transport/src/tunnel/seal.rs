@@ -89,8 +89,8 @@ mod tests {
     }
 
     #[test]
-    fn a_greeting_of_0_7_0_lacks_its_last_field_and_opens_as_its_answer_does() {
-        for (variant, fields, added) in [(0, 7, 1), (1, 16, 0)] {
+    fn older_greetings_and_answers_lack_the_last_fields_and_open() {
+        for (variant, fields, added) in [(0, 7, 2), (0, 8, 1), (1, 16, 1)] {
             let old = [vec![variant], vec![0; fields]].concat();
             let message: Message = postcard::from_bytes(&old).unwrap();
             assert_eq!(postcard::to_stdvec(&message).unwrap(), [old, vec![0; added]].concat());

@@ -39,10 +39,11 @@ const ZONES: [&str; 12] = [
     "two-at-once",
 ];
 /// Faults that are not clean, judged over payments, and traffic that is hard on the limits.
-const HARD: [&str; 12] = [
+const HARD: [&str; 13] = [
     "exchanges",
     "anycast",
     "crashes",
+    "reboots",
     "pauses",
     "many-wallets",
     "lossy",

@@ -455,6 +455,7 @@ impl Holder {
             mark: Some(self.head().into()),
             eligible: self.eligible,
             counters: Counters { parkings: self.lease.parkings, ..self.counters },
+            ..Status::default()
         }
     }
 

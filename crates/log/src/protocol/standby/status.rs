@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::Standby;
-use crate::protocol::Remembered;
+use crate::protocol::{CallId, Remembered};
 use crate::{Offline, Report, Role, Status, Takeovers, Time};
 
 /// How long no write is seen to commit before the quorum counts as lost.
@@ -40,6 +40,8 @@ impl Standby {
             head: self.newest.clone(),
             lag_batches: committed.saturating_sub(self.tail.sequence().0),
             quorum,
+            misses_holder: self.doubting_since.is_some(),
+            has_probed: self.probes.confirm_head_after(CallId::default()),
             offline,
             mark: self.remembered.mark,
             eligible: self.eligible,
