@@ -125,6 +125,11 @@ impl picket_log::Replica for Replica {
             observed.drain(..last);
             self.reset();
         }
+        let writer =
+            |it: &_| if let Observed::Record { epoch, .. } = *it { Some(epoch) } else { None };
+        if let Some(epoch) = observed.iter().rev().find_map(writer) {
+            self.routes.set_last_writer(epoch);
+        }
         let records = Vec::from_iter(observed.iter().filter_map(|observed| match observed {
             Observed::Kept(bytes) => Some((None, &bytes[..])),
             Observed::Record { sequence, bytes, .. } => Some((Some(*sequence), bytes)),

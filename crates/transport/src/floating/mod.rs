@@ -184,16 +184,22 @@ impl FloatingAddress {
         log: impl RouteLog + 'static,
     ) -> io::Result<Floating> {
         let were_open = routes.iter().filter(|(_, entry)| entry.is_open).count();
-        let resumes = self.resumes && !is_in_doubt && routes.were_kept_until(epoch);
+        let silent = routes.silent_epochs(epoch).filter(|_| self.resumes && !is_in_doubt);
+        let (resumes, silent) = (silent.is_some(), silent.unwrap_or(epoch.0..epoch.0));
+        // The stall may have been before them.
+        let follows_stall = follows_stall || !silent.is_empty();
         let tunnelled = carrier.map(|carrier| Tunnelled::new(carrier, self.packets.addresses()));
         if let Some(tunnelled) = &tunnelled {
             // Only channel peers' sessions are saved, if any are.
             let known = routes.iter().filter(|(_, entry)| entry.saved.is_some() || !self.resumes);
             tunnelled.inherited.lock().extend(known.filter_map(|it| tunnelled.vouch(it.1.route)));
         }
-        let taken_over = Record::TakenOver { epoch, resumes };
-        log.append(&taken_over.encode());
-        routes.change(taken_over);
+        // A silent epoch may have probed the peers, so its timestamps are spent too.
+        for epoch in (silent.start..=epoch.0).map(Epoch) {
+            let taken_over = Record::TakenOver { epoch, resumes };
+            log.append(&taken_over.encode());
+            routes.change(taken_over);
+        }
 
         let (mut heirlooms, mut inherited, mut forgotten, mut unfit) =
             (Vec::new(), Unanswered::default(), Vec::new(), Vec::new());

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::{Ipv4Addr, SocketAddrV4};
+use std::ops::Range;
 
 use bitcoin::secp256k1::PublicKey;
 use picket_log::Epoch;
@@ -16,6 +17,8 @@ use crate::noise::{KeyUses, Keys};
 use crate::socket::Offsets;
 
 const FORMAT_VERSION: u8 = 1;
+/// Each moves the sessions' timestamps on, and a peer takes a leap of 24 days for a step back.
+const MOST_SILENT_EPOCHS: u64 = 1_000;
 
 /// Tells apart two connections that used the same ports one after the other.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -116,6 +119,8 @@ pub struct Routes {
     unused: RouteId,
     /// The epoch that last kept this list.
     epoch: Option<Epoch>,
+    /// The epoch of the log's last record of any kind, if that is known.
+    last_writer: Option<Epoch>,
 }
 
 /// A session that the log offers to a successor.
@@ -190,6 +195,11 @@ impl Routes {
             (version, _) => return Err(BadRecord::Version(version)),
         }
         Ok(())
+    }
+
+    /// Says which epoch wrote the last record that was applied, of whatever kind.
+    pub fn set_last_writer(&mut self, epoch: Epoch) {
+        self.last_writer = Some(epoch);
     }
 
     /// How many connections are listed.
@@ -289,9 +299,12 @@ impl Routes {
         self.entries.get_mut(&id).map(edit);
     }
 
-    /// An epoch in between may have changed channels without keeping this list.
-    pub(super) fn were_kept_until(&self, epoch: Epoch) -> bool {
-        self.epoch.is_some_and(|kept| kept.0 + 1 == epoch.0)
+    /// The epochs between the last that kept this list and `epoch`, which have logged nothing.
+    /// `None` if one of them may have changed channels without keeping it.
+    pub(super) fn silent_epochs(&self, epoch: Epoch) -> Option<Range<u64>> {
+        let between = self.epoch?.0 + 1..epoch.0;
+        let most = if self.last_writer == self.epoch { MOST_SILENT_EPOCHS } else { 0 };
+        (between.end.checked_sub(between.start)? <= most).then_some(between)
     }
 
     /// An image of up to `count` connections from `first` on, and where the next one starts.
@@ -330,6 +343,19 @@ impl Routes {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_epoch_in_between_is_silent_only_if_the_log_shows_that_it_wrote_nothing() {
+        let silent = |last_writer: Option<u64>, epoch| {
+            let mut routes = Routes { last_writer: last_writer.map(Epoch), ..Routes::default() };
+            routes.change(Record::TakenOver { epoch: Epoch(1), resumes: true });
+            routes.silent_epochs(Epoch(epoch))
+        };
+        assert_eq!([silent(None, 2), silent(Some(1), 4)], [Some(2..2), Some(2..4)]);
+        let unsure =
+            [silent(None, 3), silent(Some(2), 3), silent(Some(1), 1), silent(Some(1), 9_999)];
+        assert_eq!(unsure, [const { None }; 4]);
+    }
 
     #[test]
     fn an_inner_address_outlasts_the_log_and_a_checkpoint_and_others_stay_at_level_one() {

@@ -19,7 +19,7 @@ pub const ADDRESS: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 100);
 pub const PEERS_ADDRESS: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 254);
 
 #[derive(Clone, Default)]
-pub struct MemoryLog(Arc<Mutex<Vec<Vec<u8>>>>, Arc<Mutex<Position>>);
+pub struct MemoryLog(Arc<Mutex<Vec<Vec<u8>>>>, Arc<Mutex<Position>>, Option<Epoch>);
 
 impl RouteLog for MemoryLog {
     fn append(&self, record: &[u8]) -> Position {
@@ -37,7 +37,13 @@ impl MemoryLog {
     pub fn replay(&self) -> Routes {
         let mut routes = Routes::default();
         self.0.lock().iter().for_each(|record| routes.apply(record).unwrap());
+        self.2.into_iter().for_each(|epoch| routes.set_last_writer(epoch));
         routes
+    }
+
+    /// Says that no later epoch has written to it.
+    pub fn written_by(self, epoch: Epoch) -> Self {
+        Self(self.0, self.1, Some(epoch))
     }
 
     pub fn tail(&self) -> Position {
@@ -58,6 +64,7 @@ impl MemoryLog {
         Self(
             Arc::new(Mutex::new(self.0.lock()[from.0 as usize..to.0 as usize].to_vec())),
             Arc::default(),
+            None,
         )
     }
 

@@ -241,6 +241,31 @@ fn input_that_was_read_and_never_committed_comes_again() {
     });
 }
 
+/// The peer has seen that one's timestamps, and would drop the next one's if they were lower.
+fn outlives_a_silent_successor(logs_streams: bool) {
+    isolated(|| {
+        let (mut cluster, mut peer, _) = Cluster::start(logs_streams);
+        let committed = cluster.commit(&peer);
+        let [_, conn] = [2, 3].map(|_| {
+            cluster.lose_host();
+            let (conn, _) = cluster.succeed(committed.so_far().written_by(Epoch(1)), &peer);
+            cluster.expect_counted(1, 0);
+            conn
+        });
+        cluster.talk(&mut peer, conn);
+    });
+}
+
+#[test]
+fn a_successor_that_is_lost_before_its_first_commit_ends_no_stream() {
+    outlives_a_silent_successor(true);
+}
+
+#[test]
+fn nor_does_it_end_a_session_at_rest() {
+    outlives_a_silent_successor(false);
+}
+
 fn sends_output_that_committed_and_never_arrived(messages: &[Vec<u8>]) {
     isolated(|| {
         let (mut cluster, mut peer, conn) = Cluster::start(true);
