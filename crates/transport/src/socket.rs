@@ -220,6 +220,21 @@ impl GatedSocket {
         }
     }
 
+    /// Whether each of its packets passes the gate, where its ACKs can be held.
+    pub fn is_held(&self) -> bool {
+        !matches!(&self.0, Stream::Direct(stream) if !stream.is_spared())
+    }
+
+    /// Has a socket at the floating address send by the [detour](crate::tunnel::Detour), or no longer.
+    pub fn set_held(&mut self, is_held: bool) -> io::Result<()> {
+        let Stream::Direct(stream) = &mut self.0 else { return Ok(()) };
+        // At no moment may it both send by itself and be spared.
+        stream.set_spared(false);
+        SockRef::from(&**stream).set_mark(if is_held { crate::tunnel::MARK } else { 0 })?;
+        stream.set_spared(is_held);
+        Ok(())
+    }
+
     /// Its address, if it is behind the tunnel.
     pub fn inner(&self) -> Option<Ipv4Addr> {
         if let Stream::Tunnelled(_, inner) = self.0 { Some(inner) } else { None }

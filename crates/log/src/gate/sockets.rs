@@ -14,7 +14,8 @@ use super::Gate;
 pub struct Registration<S> {
     socket: S,
     gate: Gate,
-    slot: usize,
+    /// `None` while parking leaves it alone.
+    slot: Option<usize>,
 }
 
 impl Gate {
@@ -26,7 +27,7 @@ impl Gate {
     /// owner then sees `ECONNRESET`.
     pub fn register<S: AsFd>(&self, socket: S) -> io::Result<Registration<S>> {
         self.enlist(&socket)?;
-        let slot = self.0.sockets.lock().insert(socket.as_fd().as_raw_fd());
+        let slot = Some(self.0.sockets.lock().insert(socket.as_fd().as_raw_fd()));
         Ok(Registration { socket, gate: self.clone(), slot })
     }
 
@@ -46,12 +47,27 @@ impl Gate {
     }
 }
 
+impl<S: AsFd> Registration<S> {
+    /// While it `is_spared` it is as if only [enlisted](Gate::enlist), on the same condition.
+    pub fn set_spared(&mut self, is_spared: bool) {
+        let mut sockets = self.gate.0.sockets.lock();
+        self.slot.take().map(|slot| sockets.remove(slot));
+        self.slot = (!is_spared).then(|| sockets.insert(self.socket.as_fd().as_raw_fd()));
+    }
+
+    /// What that was last told.
+    pub fn is_spared(&self) -> bool {
+        self.slot.is_none()
+    }
+}
+
 impl<S> Drop for Registration<S> {
     fn drop(&mut self) {
         // The socket closes a moment after it leaves the list, and parking may fall in between.
         let mut sockets = self.gate.0.sockets.lock();
-        let socket = sockets.remove(self.slot);
-        if is_unsettled(socket) {
+        if let Some(socket) = self.slot.map(|slot| sockets.remove(slot))
+            && is_unsettled(socket)
+        {
             reset(socket);
         }
     }

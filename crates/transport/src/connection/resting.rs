@@ -23,11 +23,10 @@ impl Connection {
         let Session { encryptor, decryptor } = heirloom.session();
         let (mut outbox, mut resumed_at) = (Outbox::default(), None);
         let cipher = match (&heirloom.legacy, output) {
-            (Legacy::Stream(stream), Some(output)) => {
+            (Legacy::Stream(stream), Some((output, hold))) => {
                 if !output.unproven.is_empty() {
                     outbox.push_sealed(Held::new(Position::default(), output.unproven));
                 }
-                let hold = route.hold(subject.offsets, true);
                 let streaming = Streaming::inherited(output.transcript, hold, (saved, stream));
                 Cipher::Stream(streaming.into(), decryptor.within(stream.frame.clone()))
             }

@@ -11,14 +11,13 @@ use picket_sabotage::sabotaged;
 
 use super::allowance::Allowance;
 use super::{Cipher, Connection, Ended, Phase};
-use crate::floating::{Advance, Bequest, Note, Piece, Place, Saved, Saying, Stream, Transcript};
+use crate::floating::{
+    Advance, Bequest, LoggedRoute, Note, Piece, Place, Saved, Saying, Stream, Transcript,
+};
 use crate::noise::{Frame, KeyUses};
 use crate::outbox::Flushed;
 use crate::socket::{Offsets, unread_bytes};
 use crate::tunnel::Hold;
-
-/// While more output than this is logged, the log is told each second how much the peer has.
-const IDLE_OUTPUT_BYTES: usize = 4 << 10;
 
 pub struct Streaming {
     transcript: Transcript,
@@ -120,9 +119,10 @@ impl Streaming {
         !self.unplaced.is_empty() || matches!(self.proof, Proof::Heard)
     }
 
-    /// Whether a turn with nothing else to do could offer it again, or free some of the log.
+    /// Whether a turn with nothing else to do could offer it again, or log that the peer has its
+    /// output. A successor would otherwise send that again to every idle peer at once.
     pub fn is_worth_review(&self) -> bool {
-        self.offered.is_none() || self.transcript.stored_bytes() > IDLE_OUTPUT_BYTES
+        self.offered.is_none() || !self.transcript.messages().is_empty()
     }
 
     pub fn is_offered(&self) -> bool {
@@ -159,18 +159,31 @@ impl Connection {
         if let Cipher::Stream(streaming, _) = &mut self.cipher { Some(streaming) } else { None }
     }
 
-    /// Whether it is behind the tunnel, and at a point from which its turns could be logged.
+    /// Whether it is at a point from which its turns could be logged.
     pub fn could_stream(&self) -> bool {
-        self.socket.inner().is_some() && self.is_quiet() && self.has_spoken_both_ways()
+        self.is_quiet() && self.has_spoken_both_ways() && self.can_be_held()
     }
 
-    /// Has its turns logged from now on, unless the kernel may have acknowledged input that has not
-    /// been read. The present turn must then [advance](Self::advance) it.
+    fn can_be_held(&self) -> bool {
+        self.route.as_ref().is_some_and(LoggedRoute::can_stream)
+    }
+
+    /// Has its ACKs held, unless the kernel may have acknowledged input that has not been read.
+    fn hold_acks(&mut self) -> io::Result<bool> {
+        // In this order, or input could be acknowledged in between.
+        self.socket.set_held(true)?;
+        let is_read = unread_bytes(self.socket.descriptor())? == 0;
+        if !is_read {
+            self.socket.set_held(false)?;
+        }
+        Ok(is_read)
+    }
+
+    /// Has its turns logged from now on, if its ACKs can be held. The present turn must then [advance](Self::advance) it.
     pub fn begin_streaming(&mut self) -> io::Result<bool> {
         let (offsets, Some(route)) = (self.socket.offsets(), &self.route) else { return Ok(false) };
-        // In this order, or input could be acknowledged in between.
-        let hold = route.hold(offsets, false);
-        if unread_bytes(self.socket.descriptor())? > 0 {
+        let hold = route.hold(offsets)?;
+        if !self.hold_acks()? {
             return Ok(false);
         }
         self.stir();
@@ -199,7 +212,12 @@ impl Connection {
         };
         streaming.transcript.trim(unacknowledged as usize, room);
         let was_offered = streaming.is_offered();
-        let bequest = bequest.filter(|_| self.phase == Phase::Live && self.kept);
+        let is_held = match (self.can_be_held(), self.socket.is_held()) {
+            (true, true) => true,
+            (true, false) => self.hold_acks()?,
+            (false, _) => self.socket.set_held(false).map(|()| false)?,
+        };
+        let bequest = bequest.filter(|_| self.phase == Phase::Live && self.kept && is_held);
         let has_bequest = bequest.is_some();
         let step = bequest.and_then(|bequest| self.offer(bequest, placed, room));
         let streaming = self.streaming_mut().expect("it was just seen");

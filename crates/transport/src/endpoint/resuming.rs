@@ -74,7 +74,7 @@ impl Endpoint {
         let restored = floating.restore(&heirloom, updates, &self.shared.offer.read(), &self.gate);
         let restored = restored.map_err(|error| error.to_string())?;
         let (subject, address) = (restored.subject, heirloom.remote().into());
-        let cleared = restored.output.as_ref().map(|it| it.cleared.clone());
+        let cleared = restored.output.as_ref().map(|(it, _)| it.cleared.clone());
         let mut connection = Connection::resumed(restored, address, &heirloom);
         connection.set_kept(true);
         let conn = self.insert(connection).ok_or("its socket cannot be watched")?;

@@ -1,4 +1,4 @@
-//! The part that sessions behind the tunnel have in each turn's record, from level 4.
+//! The part that sessions have in each turn's record, from level 4.
 //!
 //! A turn [places](Endpoint::place) its messages, has the endpoint [advance](Endpoint::advance) its
 //! streams, appends that with its own record, and then [releases](Endpoint::release) them.
@@ -43,11 +43,10 @@ impl Streams {
 }
 
 impl Endpoint {
-    /// Logs every turn of kept peers' sessions from now on, if they are behind the tunnel and may be
-    /// resumed, and says whether they are. It needs level 4.
+    /// Logs every turn of kept peers' sessions from now on, if they may be resumed, and says whether
+    /// they are. It needs level 4.
     pub fn log_streams(&mut self) -> bool {
-        self.streams.is_on =
-            self.floating.as_ref().is_some_and(|it| it.is_tunnelled() && it.resumes());
+        self.streams.is_on = self.resuming.is_some();
         self.streams.is_on
     }
 
@@ -57,9 +56,7 @@ impl Endpoint {
         let connection = &self.connections[conn];
         let is_due = match connection.streaming() {
             Some(streaming) => streaming.has_news(),
-            None if self.streams.is_on && connection.socket.inner().is_some() => {
-                connection.could_stream()
-            }
+            None if self.streams.is_on => connection.could_stream(),
             None => return false,
         };
         self.streams.moved.extend(is_due.then_some(conn));

@@ -45,7 +45,11 @@ impl Endpoint {
     pub(super) fn follow_gate(&mut self) {
         let outlasts = self.floating.as_ref().is_some_and(Floating::may_end_with_us);
         if std::mem::replace(&mut self.outlasts_address, outlasts) != outlasts {
-            self.connections.values().for_each(|it| it.socket.outlast_address(outlasts));
+            for conn in Vec::from_iter(self.connections.keys()) {
+                self.connections[conn].socket.outlast_address(outlasts);
+                // No reset leaves by the detour once the process has ended.
+                self.must_advance(conn);
+            }
         }
         let has_address = self.floating.as_ref().is_none_or(Floating::is_claimed);
         let state = match self.gate.state() {

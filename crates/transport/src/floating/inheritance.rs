@@ -18,6 +18,7 @@ use super::{Floating, LoggedRoute, repair};
 use crate::control::Offer;
 use crate::noise::{KeyUses, Session};
 use crate::socket::{GatedSocket, Offsets};
+use crate::tunnel::Hold;
 
 pub(crate) struct Heirloom {
     id: RouteId,
@@ -55,7 +56,7 @@ pub(crate) struct Restored {
     pub socket: GatedSocket,
     pub subject: Subject,
     /// For a stream.
-    pub output: Option<Retold>,
+    pub output: Option<(Retold, Hold)>,
 }
 
 /// The output that the log has of a stream.
@@ -129,10 +130,13 @@ impl Floating {
         let output = heirloom.retell(updates)?;
         let local = SocketAddrV4::new(self.0.shared.packets.local(*route), route.local_port);
         let (tcp, timestamps) = (logged.tcp, logged.timestamps);
-        let socket = GatedSocket::restore((route.inner, route.remote), *offsets, gate, |socket| {
-            let streams = (*offsets, output.as_ref().map_or(&[][..], |it| &it.cleared));
-            repair::restore(socket, (local, route.remote), streams, (tcp, timestamps))
-        })?;
+        let mut socket =
+            GatedSocket::restore((route.inner, route.remote), *offsets, gate, |socket| {
+                let streams = (*offsets, output.as_ref().map_or(&[][..], |it| &it.cleared));
+                repair::restore(socket, (local, route.remote), streams, (tcp, timestamps))
+            })?;
+        socket.set_held(output.is_some())?;
+        let output = output.map(|it| logged.hold(*offsets).map(|hold| (it, hold))).transpose()?;
         let subject = Subject { route: logged.route, offsets: *offsets, tcp, timestamps };
         Ok(Restored { route: logged, socket, subject, output })
     }

@@ -14,6 +14,7 @@ use super::arp::Arp;
 use super::device::Device;
 use super::routes::{Record, RouteId};
 use super::trials::Court;
+use crate::tunnel::Detour;
 
 /// The waits between repeats of a packet, since any one can be lost. Linux answers a stray ACK at
 /// most twice a second, so only the first repeat is quick.
@@ -203,6 +204,9 @@ impl Keeper {
             self.renew_at = Instant::now() + RENEW_EVERY;
             if let Err(error) = self.add_address() {
                 tracing::error!(%error, "cannot renew the floating address");
+            }
+            if let Some(Err(error)) = self.shared.detour.as_ref().map(Detour::restore_routes) {
+                tracing::error!(%error, "cannot keep the routes for the floating address");
             }
         }
         self.renew_at

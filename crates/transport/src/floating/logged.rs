@@ -1,5 +1,6 @@
 //! One connection's entry in the log, for as long as the connection lasts.
 
+use std::io;
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
@@ -97,14 +98,24 @@ impl LoggedRoute {
         self.timestamps.clock()
     }
 
-    /// Has the tunnel, which it must be behind, acknowledge nothing past these `offsets` for now.
-    pub fn hold(&self, Offsets { sent, received }: Offsets, is_inherited: bool) -> Hold {
+    /// Has the tunnel or the detour acknowledge nothing past these `offsets` for now.
+    pub fn hold(&self, Offsets { sent, received }: Offsets) -> io::Result<Hold> {
         let (shared, Route { local_port, remote, .. }) = (&self.floating.0.shared, self.route);
-        let tunnel = &shared.tunnelled.as_ref().expect("it has an inner address").carrier.tunnel;
-        let inherited_at = is_inherited.then(|| self.timestamps.first());
-        let start =
-            Start { sent, received, window_scale: self.tcp.our_window_scale(), inherited_at };
-        tunnel.hold(SocketAddrV4::new(shared.packets.local(self.route), local_port), remote, start)
+        let ours = SocketAddrV4::new(shared.packets.local(self.route), local_port);
+        let start = Start { sent, received, window_scale: self.tcp.our_window_scale() };
+        if let Some(detour) = &shared.detour {
+            // Our own segments must keep their order with the kernel's.
+            return shared.packets.take_detour().map(|()| detour.hold(ours, remote, start));
+        }
+        let tunnelled = shared.tunnelled.as_ref().expect("only resumed sessions are held");
+        Ok(tunnelled.carrier.tunnel.hold(ours, remote, start))
+    }
+
+    /// Whether its ACKs can be held, and a successor would find it there.
+    pub fn can_stream(&self) -> bool {
+        let detour = self.floating.0.shared.detour.as_ref();
+        detour.is_none_or(|it| it.leads_to(*self.route.remote.ip()))
+            && !self.floating.may_end_with_us()
     }
 
     /// Logs that its stream is not to be carried on.

@@ -69,6 +69,8 @@ pub use self::tunnelled::Carrier;
 use self::tunnelled::Tunnelled;
 use self::unanswered::Unanswered;
 use crate::socket::{GatedSocket, Offsets};
+use crate::tun::Tun;
+use crate::tunnel::Detour;
 
 /// A checkpoint logs this many connections at a time, about 16 KB, and this often.
 const ROUTES_PER_IMAGE: usize = 64;
@@ -87,6 +89,7 @@ pub struct FloatingAddress {
     device: Device,
     packets: Packets,
     arp: Option<Arp>,
+    detour: Option<Arc<Tun>>,
     resumes: bool,
 }
 
@@ -129,6 +132,8 @@ struct Shared {
     packets: Packets,
     arp: Option<Arp>,
     tunnelled: Option<Tunnelled>,
+    /// In its place on a segment, if sessions are resumed.
+    detour: Option<Detour>,
     log: Box<dyn RouteLog>,
     checkpoints: AtomicU64,
     claimed: AtomicBool,
@@ -157,8 +162,10 @@ impl FloatingAddress {
     ///
     /// Unless it `resumes`, no session's keys are logged, and a takeover resets every connection.
     pub fn prepare(address: Ipv4Addr, resumes: bool) -> io::Result<Self> {
-        let open =
-            || Ok(Self { arp: Some(Arp::open(address)?), ..Self::open(&[address], resumes)? });
+        let open = || {
+            let (arp, rest) = (Some(Arp::open(address)?), Self::open(&[address], resumes)?);
+            Ok(Self { arp, detour: resumes.then(|| Detour::prepare(address)).transpose()?, ..rest })
+        };
         open().map_err(|error| explain(&format!("the floating address {address}"), error))
     }
 
@@ -172,7 +179,7 @@ impl FloatingAddress {
         if resumes {
             device.outrank_sockets()?;
         }
-        Ok(Self { device, packets, arp: None, resumes })
+        Ok(Self { device, packets, arp: None, detour: None, resumes })
     }
 
     /// Holds the address whenever `gate` is open, and resumes or resets the predecessor's
@@ -218,6 +225,7 @@ impl FloatingAddress {
         }
         tracing::info!(were_open, at_rest = heirlooms.len(), "inherited the peers' connections");
         let (notices, inbox) = unbounded();
+        let detour = self.detour.map(|it| Detour::open(self.packets.addresses()[0], it, &gate));
         let shared = Arc::new(Shared {
             routes: Mutex::new(routes),
             inherited: Mutex::new(inherited),
@@ -226,6 +234,7 @@ impl FloatingAddress {
             // Behind the tunnel, a stalled instance's kernel gets nothing to acknowledge.
             follows_stall: follows_stall && tunnelled.is_none(),
             tunnelled,
+            detour: detour.transpose()?,
             log: Box::new(log),
             checkpoints: AtomicU64::new(0),
             claimed: AtomicBool::new(false),

@@ -33,6 +33,11 @@ impl Packets {
         Ok(Self { addresses: addresses.to_vec(), time_to_live: ip.ttl_v4()? as u8, ip })
     }
 
+    /// Sends by the [detour](crate::tunnel::Detour) from now on.
+    pub fn take_detour(&self) -> io::Result<()> {
+        self.ip.set_mark(crate::tunnel::MARK)
+    }
+
     pub fn addresses(&self) -> &[Ipv4Addr] {
         &self.addresses
     }

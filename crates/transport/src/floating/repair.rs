@@ -64,6 +64,12 @@ impl Clock {
     pub fn for_successor(self) -> Self {
         Self(self.0.wrapping_add(16))
     }
+
+    /// About 52 minutes on. The peer may acknowledge a stream's logged output with the echo of a
+    /// predecessor's timestamp, and Linux takes one of up to 36 minutes for a round trip.
+    pub fn for_successor_of_stream(self) -> Self {
+        Self(self.0.wrapping_add(48))
+    }
 }
 
 impl Timestamps {
@@ -71,10 +77,6 @@ impl Timestamps {
     pub fn starting_at(clock: Clock) -> Self {
         let extra_ms = 2 * rand::random_range(0..1 << 17);
         Self((u32::from(clock.0) << 16).wrapping_add(extra_ms), Instant::now())
-    }
-
-    pub fn first(self) -> u32 {
-        self.0
     }
 
     /// Whether this instance may have sent `timestamp`. Zero stands for none.

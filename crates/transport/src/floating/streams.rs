@@ -1,4 +1,4 @@
-//! What the log holds of a session behind the tunnel, from level 4: enough to carry it on from any turn.
+//! What the log holds of a session, from level 4: enough to carry it on from any turn.
 //!
 //! The record of each turn says how far the turn has read, what of that is kept only in memory, and
 //! which bytes it sends. So whichever record is the last to commit, the session agrees with the
@@ -129,7 +129,7 @@ impl Stream {
 
     pub(super) fn take_over(&mut self) {
         let place = &mut self.place;
-        place.clock = place.clock.for_successor();
+        place.clock = place.clock.for_successor_of_stream();
         place.unproven_from.get_or_insert(place.offsets.sent);
     }
 

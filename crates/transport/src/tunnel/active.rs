@@ -137,7 +137,7 @@ impl Tunnel {
     pub fn open(&self, epoch: Epoch, gate: Gate) -> io::Result<()> {
         assert!(
             self.shared.holding.set(Holding::new(gate.clone())?).is_ok()
-                && self.shared.device.set(routing::open_device()?).is_ok(),
+                && self.shared.device.set(routing::open_device("picket-tun")?).is_ok(),
             "an instance has one epoch"
         );
         self.restore_routes()?;
@@ -365,9 +365,6 @@ impl Shared {
     }
 
     fn take_input(&self, state: &mut State, mut packet: Vec<u8>, inner: Ipv4Addr) -> Option<()> {
-        if let Some(holding) = self.holding.get() {
-            holding.handle_input(inner, &mut packet);
-        }
         packets::translate(&mut packet, Way::Inbound, inner)?;
         (state.inbound.len() < MOST_PACKETS).then(|| state.inbound.push_back(packet))
     }

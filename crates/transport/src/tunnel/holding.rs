@@ -1,7 +1,7 @@
 //! The [holds](super::holds) as the workers and the tunnel's thread share them.
 
 use std::io;
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::net::SocketAddrV4;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 
@@ -52,11 +52,6 @@ impl Holding {
         let (leaves, next) = self.holds.lock().handle_output(packet, self.gate.committed());
         self.ring_at(next);
         leaves
-    }
-
-    /// As [`Holds::handle_input`].
-    pub fn handle_input(&self, inner: Ipv4Addr, packet: &mut [u8]) {
-        self.holds.lock().handle_input(inner, packet);
     }
 
     /// As [`Holds::poll_acks`].

@@ -25,8 +25,6 @@ pub struct Start {
     pub received: u32,
     /// The shift of our windows.
     pub window_scale: u8,
-    /// Our first timestamp, if the connection is inherited and has any.
-    pub inherited_at: Option<u32>,
 }
 
 struct Held {
@@ -169,17 +167,6 @@ impl Holds {
         (leaves, held.waits_for())
     }
 
-    /// A predecessor's timestamps are a quarter of an hour behind ours. Our kernel would take the
-    /// echo of one for a round trip, and wait minutes to retransmit.
-    pub fn handle_input(&self, inner: Ipv4Addr, packet: &mut [u8]) -> Option<()> {
-        /// The kernel times nothing by an older echo.
-        const LEAPS: u32 = 1 << 23;
-        let ((_, ends), mut segment) = Segment::of(packet, Way::Inbound)?;
-        let first = self.held.get(&(inner, ends))?.start.inherited_at?;
-        let (stamp, echo) = segment.timestamps()?;
-        (1..LEAPS).contains(&first.wrapping_sub(echo)).then(|| segment.set_timestamps(stamp, 0))
-    }
-
     /// The ACKs that may go further now, for [`handle_output`](Self::handle_output).
     pub fn poll_acks(&mut self, committed: Position) -> (Vec<Vec<u8>>, Option<Position>) {
         let (mut acks, mut next) = (Vec::new(), None);
@@ -238,8 +225,8 @@ mod tests {
     impl Connection {
         fn new() -> Self {
             let key = (INNER.into(), (1, std::net::SocketAddrV4::new(PEER.into(), 2)));
-            let (mut holds, inherited_at) = (Holds::default(), Some(2_000_000));
-            let start = Start { sent: FIRST, received: FIRST, window_scale: 2, inherited_at };
+            let mut holds = Holds::default();
+            let start = Start { sent: FIRST, received: FIRST, window_scale: 2 };
             Self { name: (key, holds.begin(key, start)), holds, committed: Position(0) }
         }
 
@@ -326,15 +313,9 @@ mod tests {
     }
 
     #[test]
-    fn our_timestamps_never_go_back_and_the_echo_of_a_predecessors_is_blanked() {
+    fn our_timestamps_never_go_back() {
         let mut it = Connection::new();
         let stamps = [9, 7, 10].map(|at| it.pass(packet(0, (0, &[]), &[Timestamp(at, 1)])));
         assert_eq!(stamps.map(|it| it.unwrap().3), [9, 9, 10].map(|at| vec![Timestamp(at, 1)]));
-        for (echo, left) in [(1_000_000, 0), (2_000_000, 2_000_000), (2_000_001, 2_000_001)] {
-            let (tcp, mut packet) = (PacketBuilder::ipv4(PEER, INNER, 64).tcp(2, 1, 0, 9), vec![]);
-            tcp.ack(0).options(&[Timestamp(5, echo)]).unwrap().write(&mut packet, &[]).unwrap();
-            it.holds.handle_input(INNER.into(), &mut packet);
-            assert_eq!(seen(&packet).3, [Timestamp(5, left)]);
-        }
     }
 }

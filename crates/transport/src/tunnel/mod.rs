@@ -10,6 +10,7 @@
 mod active;
 mod address;
 mod aliases;
+mod detour;
 mod flows;
 mod holding;
 mod holds;
@@ -38,6 +39,7 @@ use socket2::{Domain, Protocol, Socket, Type};
 
 pub use self::active::{Access, Path, Tunnel, inner_addresses};
 pub use self::address::{Announcement, accept_packets_for};
+pub(crate) use self::detour::{Detour, MARK};
 pub(crate) use self::holding::Hold;
 pub(crate) use self::holds::Start;
 pub(crate) use self::packets::is_after;

@@ -1,10 +1,11 @@
-//! Sessions behind the tunnel whose every turn is logged. A peer of the fixture panics at a frame with
+//! Sessions whose every turn is logged. A peer of the fixture panics at a frame with
 //! a wrong nonce, and is behind a stateful firewall.
 
 use std::io::{ErrorKind, Write};
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -27,6 +28,9 @@ const PING: [u8; 6] = [0, 18, 0, 1, 0, 0];
 const PONG: [u8; 5] = [0, 19, 0, 1, 0];
 const ALL: Position = Position(u64::MAX - 1);
 
+/// Each test has a process of its own.
+static IS_FLOATING: AtomicBool = AtomicBool::new(false);
+
 /// A message of a channel's kind, which is logged however large it is.
 fn update(size: usize, fill: u8) -> Vec<u8> {
     [&[0, 201][..], &vec![fill; size]].concat()
@@ -46,9 +50,9 @@ fn on_new_host<T: Send>(number: u8, start: impl FnOnce() -> T + Send) -> T {
     started
 }
 
-/// One relay, on a host of its own, and the instances in turn.
+/// The instances in turn, and unless the address floats one relay, on a host of its own.
 struct Cluster {
-    relay: Relay,
+    relay: Option<Relay>,
     log: MemoryLog,
     node: Node,
     number: u8,
@@ -70,11 +74,14 @@ impl Cluster {
             cut_off_after: PATIENCE,
             filter: None,
         };
-        let relay = on_new_host(ADDRESS.octets()[3], || Relay::start(options).unwrap());
+        let start_relay = || on_new_host(ADDRESS.octets()[3], || Relay::start(options).unwrap());
+        let relay = (!IS_FLOATING.load(Relaxed)).then(start_relay);
         let log = MemoryLog::default();
-        let mut node = start_instance(&relay, 1, &log, logs_streams);
+        let mut node = start_instance(relay.as_ref(), 1, &log, logs_streams);
         node.keeper.commit(Position(2));
-        wait_until("the relay asks for the address", || relay.request() != Request::Withdraw);
+        wait_until("the relay asks for the address", || {
+            relay.iter().all(|it| it.request() != Request::Withdraw)
+        });
         wait_until("the node listens", || node.floating.as_ref().unwrap().is_claimed());
         let (peer, conn) = node.connect_kept();
         wait_until("it is offered", || log.replay().offered().count() == 1);
@@ -98,7 +105,7 @@ impl Cluster {
     fn succeed(&mut self, log: MemoryLog, peer: &Peer) -> (ConnId, Vec<Note>) {
         self.number += 1;
         self.log = log;
-        self.node = start_instance(&self.relay, self.number, &self.log, self.logs_streams);
+        self.node = start_instance(self.relay.as_ref(), self.number, &self.log, self.logs_streams);
         self.node.keeper.commit(ALL);
         match self.node.next() {
             Event::Resumed { conn, peer: id, notes, .. } if id == peer.id => (conn, notes),
@@ -120,27 +127,34 @@ impl Cluster {
 }
 
 /// Each host holds the epoch of its number.
-fn start_instance(relay: &Relay, number: u8, log: &MemoryLog, logs_streams: bool) -> Node {
+fn start_instance(relay: Option<&Relay>, number: u8, log: &MemoryLog, logs_streams: bool) -> Node {
     let layout = Layout::Routed { is_translated: false };
     on_new_host(number, || {
         let ((gate, keeper), lease, holder) = (Gate::detached(), 5 * QUIET, HolderId::random());
-        let entry = picket_entry::Options { layout, own: 0, lease, lost_after: PATIENCE };
-        let tunnel = Tunnel::start(Ipv4Addr::new(192, 0, 2, number).into(), 9735, entry).unwrap();
-        let key = Key::new(holder, &SECRET, &relay.grant(holder, usize::from(number) - 1));
-        tunnel.set_access(0, Some(Access { relay: RELAY.into(), outer: ADDRESS, key }));
-        tunnel.open(Epoch(number.into()), gate.clone()).unwrap();
+        let carrier = relay.map(|relay| {
+            let entry = picket_entry::Options { layout, own: 0, lease, lost_after: PATIENCE };
+            let tunnel =
+                Tunnel::start(Ipv4Addr::new(192, 0, 2, number).into(), 9735, entry).unwrap();
+            let key = Key::new(holder, &SECRET, &relay.grant(holder, usize::from(number) - 1));
+            tunnel.set_access(0, Some(Access { relay: RELAY.into(), outer: ADDRESS, key }));
+            tunnel.open(Epoch(number.into()), gate.clone()).unwrap();
+            Carrier { tunnel: Arc::new(tunnel), dial_ports: 9750..=9765, lease }
+        });
         let succession = Succession {
             epoch: Epoch(number.into()),
             routes: log.replay(),
             is_in_doubt: false,
             follows_stall: false,
-            carrier: Some(Carrier { tunnel: Arc::new(tunnel), dial_ports: 9750..=9765, lease }),
+            carrier,
         };
-        let floating = FloatingAddress::behind_tunnel(&inner_addresses(layout), true).unwrap();
-        let floating = floating.claim(gate, succession, log.clone()).unwrap();
+        let (floating, listen) = match relay {
+            Some(_) => (FloatingAddress::behind_tunnel(&inner_addresses(layout), true), number),
+            None => (FloatingAddress::prepare(ADDRESS, true), ADDRESS.octets()[3]),
+        };
+        let floating = floating.unwrap().claim(gate, succession, log.clone()).unwrap();
         let options = Options {
             node_secret: SecretKey::from_slice(&[7; 32]).unwrap(),
-            listen: (Ipv4Addr::new(192, 0, 2, number), 9735).into(),
+            listen: (Ipv4Addr::new(192, 0, 2, listen), 9735).into(),
             ..options(2, Limits::default())
         };
         let mut node =
@@ -466,4 +480,105 @@ fn gossip_is_logged_once_however_often_it_is_sent_and_again_after_a_checkpoint()
         assert_eq!(peer.receive().unwrap(), gossip);
         cluster.talk(&mut peer, conn);
     });
+}
+
+/// Its first ACK echoes the predecessor's timestamp. That must not pass for a round trip.
+#[test]
+fn a_successor_soon_repeats_a_lost_packet_after_its_peer_has_acknowledged_logged_output() {
+    isolated(|| {
+        let (mut cluster, mut peer, conn) = Cluster::start(true);
+        cluster.node.send(&peer, conn, 0, &NOTE);
+        let committed = cluster.commit(&peer);
+        assert_eq!(peer.receive().unwrap(), NOTE);
+        cluster.lose_host();
+        cut("input", FROM_NODE);
+        peer.send(&NOTE).unwrap();
+        let (conn, _) = cluster.succeed(committed, &peer);
+        cluster.node.expect_note(&peer, conn);
+        mend();
+        cluster.expect_counted(1, 0);
+        cut("input", FROM_NODE);
+        cluster.node.send(&peer, conn, 0, &NOTE);
+        sleep(QUIET);
+        mend();
+        assert_eq!(peer.receive().unwrap(), NOTE);
+    });
+}
+
+#[test]
+fn parking_sends_nothing_and_ends_no_stream_that_has_output_on_its_way() {
+    isolated(|| {
+        let (mut cluster, mut peer, conn) = Cluster::start(true);
+        cut("input", FROM_NODE);
+        cluster.node.send(&peer, conn, 0, &NOTE);
+        cluster.commit(&peer);
+        sleep(QUIET);
+        cluster.node.keeper.park();
+        sleep(QUIET);
+        mend();
+        (0..4).for_each(|_| expect_silence(&peer.stream));
+        cluster.node.keeper.open_until(picket_log::Time::NEVER);
+        cluster.node.keeper.commit(ALL);
+        assert_eq!(peer.receive().unwrap(), NOTE);
+        cluster.talk(&mut peer, conn);
+    });
+}
+
+mod at_a_floating_address {
+    use super::*;
+
+    macro_rules! also {
+        ($($test:ident,)*) => {$(
+            #[test]
+            fn $test() {
+                IS_FLOATING.store(true, Relaxed);
+                super::$test();
+            }
+        )*};
+    }
+
+    also!(
+        neither_an_ack_nor_an_answer_leaves_until_its_turn_has_committed,
+        input_that_was_read_and_never_committed_comes_again,
+        a_successor_sends_a_message_that_committed_and_never_arrived,
+        so_it_does_with_several_windows_of_them,
+        half_a_frame_is_acknowledged_and_passed_on_with_the_notes_through_a_checkpoint,
+        what_a_successor_could_not_send_yet_is_sent_by_the_next,
+        an_old_log_sends_nothing_new_even_through_a_second_takeover,
+        a_peer_that_lacks_an_update_which_cannot_be_made_again_is_reset,
+        a_session_is_withdrawn_while_its_worker_says_so_and_its_input_is_still_acknowledged,
+        a_successor_soon_repeats_a_lost_packet_after_its_peer_has_acknowledged_logged_output,
+        parking_sends_nothing_and_ends_no_stream_that_has_output_on_its_way,
+    );
+
+    #[test]
+    fn no_ack_gets_past_a_device_that_was_deleted_and_the_stream_goes_on_by_a_new_one() {
+        IS_FLOATING.store(true, Relaxed);
+        isolated(|| {
+            let (mut cluster, mut peer, conn) = Cluster::start(true);
+            cluster.commit(&peer);
+            wait_for_acks(&peer);
+            on_host(&cluster.node, || ip("link delete picket-out0"));
+            peer.send(&NOTE).unwrap();
+            cluster.node.expect_note(&peer, conn);
+            expect_silence(&peer.stream);
+            assert!(unacknowledged(&peer) > 0);
+            cluster.node.keeper.commit(ALL);
+            cluster.talk(&mut peer, conn);
+        });
+    }
+
+    #[test]
+    fn a_stream_is_withdrawn_while_a_standby_has_another_address() {
+        IS_FLOATING.store(true, Relaxed);
+        isolated(|| {
+            let (mut cluster, mut peer, conn) = Cluster::start(true);
+            cluster.node.keeper.commit(ALL);
+            for (is_elsewhere, offered) in [(true, 0), (false, 1)] {
+                cluster.node.floating.as_ref().unwrap().note_standby(1, is_elsewhere);
+                wait_until("the log says so", || cluster.log.replay().offered().count() == offered);
+                cluster.talk(&mut peer, conn);
+            }
+        });
+    }
 }
