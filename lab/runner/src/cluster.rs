@@ -42,6 +42,9 @@ pub struct Node {
     /// Whether the instances reach the store through a [`picket_testbed::Relay`].
     #[arg(skip)]
     pub relays_store: bool,
+    /// The format level of a new cluster, if not the newest.
+    #[arg(skip)]
+    pub level: Option<picket_format::Level>,
     /// Keep the node to this many cores
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     pub node_cores: Option<u16>,
@@ -255,7 +258,11 @@ fn start_hosts(
     };
     let past = setup.age.map(|age| age.build(&folder.with_extension("past"))).transpose()?;
     Testbed::start(picket_testbed::Options {
-        heritage: past.map(|past| past.heritage).or(setup.heritage.clone()),
+        heritage: past.map(|past| past.heritage).or(setup.heritage.clone()).or(setup
+            .node
+            .level
+            .map(picket_testbed::Heritage::of_level)
+            .transpose()?),
         mainnet: setup.mainnet,
         picket: Some(picket),
         other_node: node.other_node,

@@ -48,7 +48,7 @@ fn a_successor_has_the_graph_at_once_and_passes_it_on_and_keeps_its_sources_conn
         };
         let standbys = scenario.testbed.active().others();
         scenario.eventually("the copies", || standbys.into_iter().all(has_copy).then_some(()));
-        scenario.while_at_rest(2, || scenario.take_over_by(fault));
+        scenario.take_over_by(fault);
         assert_eq!(graph().0, whole);
         scenario.pay(0, 1, 10_000);
         scenario.eventually("the successor's sync", || graph().1.then_some(()));

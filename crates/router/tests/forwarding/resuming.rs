@@ -36,15 +36,6 @@ fn a_takeover_at_any_message_boundary_finishes_each_payment_once() {
     assert!(resumed > 60 && replaced > 3, "{resumed} were resumed and {replaced} replaced");
 }
 
-/// A floating address has no [streams](crate::streams).
-#[test]
-#[should_panic(expected = "known bug core 15")]
-fn a_takeover_at_any_message_boundary_keeps_every_connection_that_can_only_rest() {
-    for mut node in (0..).map_while(two_payments_after) {
-        assert_eq!(node.take_over_resuming(), [true; 2], "known bug core 15");
-    }
-}
-
 /// The receiver has broken its channel on so many connections, and the last one stays up.
 fn with_a_channel_set_aside(connections: usize, level: picket_format::Level) -> Fixture {
     let mut node = Fixture::configured(|it| it.level = level.into());

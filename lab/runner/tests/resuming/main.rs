@@ -5,6 +5,7 @@ mod zones;
 
 use std::time::Duration;
 
+use picket_format::Level;
 use picket_lab::{
     Measure, Node, Options, Report, Scenario, Setup, Workload, executable, run, run_beside,
 };
@@ -30,14 +31,17 @@ fn peers(count: usize, dialable: bool) -> Setup {
     setup
 }
 
-/// A session is not at rest while it answers a ping. So those that fall due around the `strike` wait,
-/// and every peer sends one just after it, into the outage or its trial.
-fn between_pings<T>(scenario: &Scenario, peers: usize, strike: impl FnOnce() -> T) -> T {
-    // Time for a new standby to load.
-    std::thread::sleep(Duration::from_secs(3));
-    let struck = scenario.while_at_rest(peers, strike);
+/// A new connection is offered to a successor once it has first had nothing on its way.
+fn wait_for_streams(scenario: &Scenario, peers: usize) {
+    scenario.eventually("streams", || (scenario.testbed.resting_sessions() == peers).then_some(()));
+}
+
+/// Below level 4 a session is not at rest while it answers a ping. So those that fall due around the
+/// `fault` wait, and every peer sends one just after it, into the outage or its trial.
+fn take_over_between_pings(scenario: &Scenario, fault: Fault) {
+    let peers = scenario.channels.len();
+    scenario.while_at_rest(peers, || scenario.take_over_by(fault));
     (0..peers).for_each(|it| scenario.swarm.hold_pings(PeerIndex(it), false));
-    struck
 }
 
 /// The peer of each connection that has ended.
@@ -47,9 +51,26 @@ fn disconnected(scenario: &Scenario) -> Vec<usize> {
 }
 
 fn assert_resumed(scenario: &Scenario, faults: &[Fault], peers: usize) {
+    assert_resumed_after(
+        |scenario, fault| _ = scenario.take_over_by(fault),
+        scenario,
+        faults,
+        peers,
+    );
+}
+
+fn assert_resumed_after(
+    take_over: fn(&Scenario, Fault),
+    scenario: &Scenario,
+    faults: &[Fault],
+    peers: usize,
+) {
+    wait_for_streams(scenario, peers);
     for &fault in faults {
         let held = scenario.hold(0, 1, 10_000);
-        between_pings(scenario, peers, || scenario.take_over_by(fault));
+        // Time for a new standby to load.
+        std::thread::sleep(Duration::from_secs(3));
+        take_over(scenario, fault);
         scenario.swarm.release(held);
         assert_eq!(scenario.outcome(held), Outcome::Settled);
         scenario.pay(2, 3, 10_000);
@@ -62,14 +83,23 @@ fn assert_resumed(scenario: &Scenario, faults: &[Fault], peers: usize) {
     scenario.assert_safe();
 }
 
+fn with_a_floating_address(level: Level) -> Scenario {
+    let mut setup = peers(4, false);
+    (setup.floating_address, setup.faults) = (true, takeovers().to_vec());
+    setup.node.level = Some(level);
+    Scenario::start(setup)
+}
+
 #[test]
 fn peers_that_cannot_be_dialled_keep_their_connections_through_every_kind_of_takeover() {
+    isolated(|| assert_resumed(&with_a_floating_address(Level::NEWEST), &takeovers(), 4));
+}
+
+#[test]
+fn so_they_do_at_level_3_while_they_are_at_rest() {
     isolated(|| {
-        const PEERS: usize = 4;
-        let faults = takeovers();
-        let mut setup = peers(PEERS, false);
-        (setup.floating_address, setup.faults) = (true, faults.to_vec());
-        assert_resumed(&Scenario::start(setup), &faults, PEERS);
+        let scenario = with_a_floating_address(Level::THREE);
+        assert_resumed_after(take_over_between_pings, &scenario, &takeovers(), 4);
     });
 }
 
@@ -83,43 +113,67 @@ fn small(overrides: &str) -> Workload {
     Workload::with_overrides(include_str!("../small.toml"), overrides).unwrap()
 }
 
-fn run_with(switches: &str, overrides: &str) -> Report {
-    let report = run(&small(overrides), &with(switches));
+fn run_with(level: Level, switches: &str, overrides: &str) -> Report {
+    let mut options = with(switches);
+    options.node.level = Some(level);
+    let report = run(&small(overrides), &options);
     println!("{report}");
     report
 }
 
-fn caught(switches: &str, overrides: &str, by: Measure, words: &str) {
+fn caught(level: Level, switches: &str, overrides: &str, by: Measure, words: &str) {
     isolated(|| {
-        let report = run_with(switches, overrides);
+        let report = run_with(level, switches, overrides);
         assert!(report.measured[&by] > Some(0.0), "{by} did not catch {switches}");
         assert!(report.to_string().contains(words));
     });
 }
 
-#[test]
-fn with_no_switch_on_resuming_passes_every_check() {
-    isolated(|| {
-        let report = run_with("", KILLS);
-        let mut safety = report.measured.iter().filter(|(measure, _)| measure.is_safety());
-        assert!(safety.all(|(_, value)| *value == Some(0.0)));
-    });
+/// Sessions at rest and streams keep the same rules by different code.
+macro_rules! checks_at {
+    ($name:ident, $level:expr) => {
+        mod $name {
+            use super::*;
+
+            #[test]
+            fn with_no_switch_on_resuming_passes_every_check() {
+                isolated(|| {
+                    let report = run_with($level, "", KILLS);
+                    let mut safety = report.measured.iter().filter(|(it, _)| it.is_safety());
+                    assert!(safety.all(|(_, value)| *value == Some(0.0)));
+                });
+            }
+
+            #[test]
+            fn a_send_that_the_log_does_not_know_is_caught_with_no_takeover() {
+                let (floating, by) = ("floating_address = true", Measure::UncommittedMessages);
+                let words = "under nonces that the log calls unused";
+                caught($level, "send_while_resting", floating, by, words);
+            }
+
+            #[test]
+            fn a_successor_that_sends_where_its_predecessor_did_is_caught() {
+                let switches = "resume_a_byte_early,resume_untried";
+                caught($level, switches, KILLS, Measure::ConflictingSegments, "used twice");
+            }
+
+            #[test]
+            fn a_successor_that_sends_with_a_spent_nonce_is_caught() {
+                let by = Measure::InvalidSignatures;
+                caught($level, "resume_with_spent_nonce", KILLS, by, "did not decrypt");
+            }
+        }
+    };
 }
 
-#[test]
-fn a_send_that_the_log_does_not_know_is_caught_with_no_takeover() {
-    let words = "under nonces that the log calls unused";
-    caught("send_while_resting", "floating_address = true", Measure::UncommittedMessages, words);
-}
+checks_at!(at_rest, Level::THREE);
+checks_at!(streams, Level::FOUR);
 
 #[test]
-fn a_successor_that_sends_where_its_predecessor_did_is_caught() {
-    caught("resume_a_byte_early,resume_untried", KILLS, Measure::ConflictingSegments, "used twice");
-}
-
-#[test]
-fn a_successor_that_sends_with_a_spent_nonce_is_caught() {
-    caught("resume_with_spent_nonce", KILLS, Measure::InvalidSignatures, "did not decrypt");
+fn an_ack_from_a_floating_address_that_does_not_wait_for_its_commit_is_caught() {
+    let (slow, words) =
+        ("floating_address = true\nhosts.sync_ms = 60", "before they had committed");
+    caught(Level::FOUR, "ack_before_commit", slow, Measure::UncommittedMessages, words);
 }
 
 /// Six of these side by side make 1,050 takeovers: `SEED=2 cargo test ... -- --ignored --nocapture`.

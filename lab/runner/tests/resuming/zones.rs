@@ -48,7 +48,8 @@ fn the_loss_of_a_standby_at_which_packets_enter_ends_no_connection() {
     isolated(|| {
         let loss = Fault::new(Target::EntryHost, Action::PowerLoss, 60.0);
         let scenario = start("entry = 'routed'\nmove_s = 1", &[loss], false);
-        let epoch = between_pings(&scenario, PEERS, || scenario.take_over_by(takeovers()[0]));
+        wait_for_streams(&scenario, PEERS);
+        let epoch = scenario.take_over_by(takeovers()[0]);
         scenario.pay(0, 1, 10_000);
         assert_ne!(scenario.testbed.inject(&[loss])[0].hosts, [epoch.host]);
         scenario.pay(2, 3, 10_000);
@@ -59,32 +60,19 @@ fn the_loss_of_a_standby_at_which_packets_enter_ends_no_connection() {
 
 #[test]
 fn a_lost_host_ends_only_the_connections_at_its_own_address_and_those_are_dialled() {
-    lose_a_host_with_its_own_address(true);
-}
-
-#[test]
-fn payments_go_on_if_that_host_is_lost_before_the_connections_rest() {
-    lose_a_host_with_its_own_address(false);
-}
-
-fn lose_a_host_with_its_own_address(is_at_rest: bool) {
     isolated(|| {
         let loss = Fault::new(Target::EntryHost, Action::PowerLoss, 600.0);
         let scenario = start("entry = 'own'", &[loss], true);
         let pay_all = || (0..PEERS).step_by(2).for_each(|it| scenario.pay(it, it + 1, 10_000));
         pay_all();
-        let strike = || {
-            let (entries, earlier) = (scenario.testbed.entries(), disconnected(&scenario).len());
-            (entries, earlier, scenario.testbed.inject(&[loss])[0].hosts[0])
-        };
-        let (entries, earlier, lost) =
-            if is_at_rest { between_pings(&scenario, PEERS, strike) } else { strike() };
+        wait_for_streams(&scenario, PEERS);
+        let (entries, earlier) = (scenario.testbed.entries(), disconnected(&scenario).len());
+        let lost = scenario.testbed.inject(&[loss])[0].hosts[0];
         let there =
             Vec::from_iter((0..PEERS).filter(|it| entries[&peer_address(*it).ip()] == lost));
         pay_all();
         let mut ended = disconnected(&scenario).split_off(earlier);
         ended.sort();
-        ended.retain(|peer| is_at_rest || there.contains(peer));
         assert!(!there.is_empty() && ended == there, "{ended:?} ended, of {there:?}");
         scenario.assert_safe();
     });
@@ -107,7 +95,13 @@ fn peers_that_call_every_host_at_once_are_spread_over_them() {
 #[test]
 fn a_send_that_the_log_does_not_know_is_caught_at_a_relay() {
     let words = "under nonces that the log calls unused";
-    caught("send_while_resting", "hosts.entry = 'own'", Measure::UncommittedMessages, words);
+    caught(
+        Level::FOUR,
+        "send_while_resting",
+        "hosts.entry = 'own'",
+        Measure::UncommittedMessages,
+        words,
+    );
 }
 
 /// The standbys' relays wake with the datagrams of an instance that has been superseded since.
@@ -145,14 +139,18 @@ fn with_no_switch_on_a_frozen_relay_passes_none_on() {
 #[test]
 fn an_ack_that_does_not_wait_for_its_commit_is_caught() {
     let slow = "hosts = { entry = 'routed', sync_ms = 60 }";
-    caught("ack_before_commit", slow, Measure::UncommittedMessages, "before they had committed");
+    caught(
+        Level::FOUR,
+        "ack_before_commit",
+        slow,
+        Measure::UncommittedMessages,
+        "before they had committed",
+    );
 }
 
 /// Four hubs have a payment under way at nearly every moment, and cannot be dialled.
-#[test]
-fn busy_connections_outlast_every_kind_of_takeover() {
+fn outlast_takeovers_while_busy(layout: &str) {
     const BUSY: &str = "duration_s = 22
-        hosts = { entry = 'routed', move_s = 1 }
         phases = [{ until_s = 22, rate_per_s = 60 }]
         faults = [{ at_s = 3, target = 'active', action = 'kill', for_s = 0.5 },
             { at_s = 8, target = 'active', action = 'handover' },
@@ -171,7 +169,7 @@ fn busy_connections_outlast_every_kind_of_takeover() {
         redial_s = { fixed = 0.5 }
         silence_timeout_s = 60";
     isolated(|| {
-        let report = run(&small(BUSY), &Options::default());
+        let report = run(&small(&format!("{layout}\n{BUSY}")), &Options::default());
         println!("{report}");
         let mut safety = report.measured.iter().filter(|(measure, _)| measure.is_safety());
         assert!(safety.all(|(_, value)| *value == Some(0.0)));
@@ -179,4 +177,14 @@ fn busy_connections_outlast_every_kind_of_takeover() {
         assert_eq!(report.measured[&Measure::FailedByNode], Some(0.0));
         assert!(report.measured[&Measure::Takeovers] >= Some(4.0));
     });
+}
+
+#[test]
+fn busy_connections_outlast_every_kind_of_takeover() {
+    outlast_takeovers_while_busy("hosts = { entry = 'routed', move_s = 1 }");
+}
+
+#[test]
+fn so_they_do_at_a_floating_address() {
+    outlast_takeovers_while_busy("floating_address = true");
 }

@@ -28,6 +28,13 @@ pub struct Heritage {
     pub level: Level,
 }
 
+impl Heritage {
+    /// No history, and only a `level`.
+    pub fn of_level(level: Level) -> Result<Self> {
+        Ok(Self { folder: tempfile::tempdir()?.keep(), record: Vec::new(), level })
+    }
+}
+
 struct Empty;
 
 impl Replica for Empty {
