@@ -94,6 +94,7 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [floating-address](floating-address.md) | Peers that refuse a second connection; hosts that are cut off. Most connections are now resumed, not reset |
 | [session-resumption](session-resumption.md) | Carrying TCP and BOLT 8 sessions through a takeover |
 | [logged-streams](logged-streams.md) | Keeping busy connections: held ACKs, logged output, and notes |
+| [floating-streams](floating-streams.md) | Holding ACKs at a floating address, with no relay |
 | [stream-output](stream-output.md) | Logging output as plain text, updates by their tags, and gossip once |
 | [stream-model](stream-model.md) | The rules for carrying on a session from any point, and what counts as evidence |
 | [zones](zones.md) | Takeovers in a routed network, by relays and a tunnel |

@@ -53,7 +53,7 @@ key in the log. On an old store a peer could then fund a second channel with key
 Two things followed from the second, both found by reading the kernel's source and not by a failure:
 
 - An ACK of that queue may echo a predecessor's timestamp, 17 minutes back. Linux would take that for a round trip. The
-  tunnel blanks such echoes.
+  tunnel blanked such echoes, until a longer leap [did the same](floating-streams.md).
 - Raw segments and the kernel's have two clocks, and a peer drops a timestamp that has gone back by 2 ms. The tunnel
   keeps them in order.
 
@@ -84,5 +84,5 @@ of 1,154 payments.
 
 ## What is left
 
-- The floating address is not behind the tunnel, and keeps only sessions at rest. Neither does IPv6.
+- IPv6 peers are outside the tunnel and [the detour](floating-streams.md), and reconnect after a takeover.
 - New output waits a round trip and a commit for evidence. The model shows that no successor may skip that.

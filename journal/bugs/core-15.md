@@ -1,6 +1,6 @@
 # core 15: some channels wait 15 to 90 s after a takeover
 
-Rank 2. Narrowed: behind the tunnel and from level 4, [busy sessions are kept](../logged-streams.md). It stays for a floating address, and
+Rank 2. Narrowed: from level 4, [busy sessions are kept](../logged-streams.md). It stays below that level, and
 for a session that is withdrawn. The wait that nobody had explained is traced, and is the peer's own.
 
 **Found** by the benchmarks of 0.5.0, which a model ran.

@@ -18,7 +18,7 @@ use crate::socket::Offsets;
 
 const FORMAT_VERSION: u8 = 1;
 /// Each moves the sessions' timestamps on, and a peer takes a leap of 24 days for a step back.
-const MOST_SILENT_EPOCHS: u64 = 1_000;
+const MOST_SILENT_EPOCHS: u64 = 500;
 
 /// Tells apart two connections that used the same ports one after the other.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
