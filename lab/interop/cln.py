@@ -23,6 +23,8 @@ class Refusal(Failure):
 
 
 class CoreLightning(Peer):
+    more_options = ""
+
     def command(self) -> list[str | Path]:
         address = f"{self.machine.address}:{PORT}"
         options = f"""lightning-dir={self.folder} network=regtest bind-addr={address}
@@ -30,7 +32,7 @@ class CoreLightning(Peer):
             bitcoin-rpcconnect={bitcoind.ADDRESS} bitcoin-rpcuser={bitcoind.USER}
             bitcoin-rpcpassword={bitcoind.PASSWORD} bitcoin-datadir={self.folder}
             plugin={Path(__file__).with_name("cln_hold.py")}
-            developer dev-bitcoind-poll=1 dev-fast-gossip dev-allow-localhost"""
+            developer dev-bitcoind-poll=1 dev-fast-gossip dev-allow-localhost {self.more_options}"""
         return [self.program, *(f"--{option}" for option in options.split())]
 
     def call(self, method: str, **params: Json) -> Json:
@@ -81,6 +83,9 @@ class CoreLightning(Peer):
                 self.call("close", id=channel.short_id, unilateraltimeout=int(force))
 
         threading.Thread(target=wait, daemon=True).start()
+
+    def offer_simple_close(self) -> None:
+        self.more_options = "experimental-simple-close"
 
     def invoice(self, amount_msat: int, preimage: bytes = b"") -> Invoice:
         preimage = preimage or os.urandom(32)

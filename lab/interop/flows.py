@@ -33,9 +33,9 @@ class Held:
 class Flows:
     """Each flow returns a remark for the table, or raises."""
 
-    def __init__(self, network: Network[Cluster]) -> None:
+    def __init__(self, network: Network[Cluster], pair: list[Peer] | None = None) -> None:
         self.network, self.picket, self.chain = network, network.hub, network.chain
-        self.peers = network.peers
+        self.peers = pair or network.peers
         self.a, self.b = self.peers
         self.payers = ThreadPoolExecutor(16)
 

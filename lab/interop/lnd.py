@@ -29,6 +29,8 @@ def number(short_id: str) -> int:
 
 
 class Lnd(Peer):
+    more_options = ""
+
     def command(self) -> list[str | Path]:
         address = self.machine.address
         options = f"""lnddir={self.folder} listen={address}:{PORT} externalip={address}:{PORT}
@@ -38,7 +40,7 @@ class Lnd(Peer):
             bitcoind.zmqpubrawblock={bitcoind.ZMQ_BLOCKS}
             bitcoind.zmqpubrawtx={bitcoind.ZMQ_TRANSACTIONS} logging.file.disable
             trickledelay=500 gossip.sub-batch-delay=100ms maxpendingchannels=100
-            max-cltv-expiry=2100"""
+            max-cltv-expiry=2100 {self.more_options}"""
         return [self.program, *(f"--{option}" for option in options.split())]
 
     def macaroon(self) -> bytes:
@@ -96,6 +98,13 @@ class Lnd(Peer):
     def close(self, channel: Channel, force: bool) -> None:
         path = f"/v1/channels/{channel.point.replace(':', '/')}"
         self.call(f"{path}?{'force=true' if force else 'no_wait=true'}", method="DELETE")
+
+    def offer_simple_close(self) -> None:
+        self.more_options = "protocol.rbf-coop-close"
+
+    def raise_close(self, channel: Channel, sat_per_vbyte: int) -> None:
+        path = f"/v1/channels/{channel.point.replace(':', '/')}"
+        self.call(f"{path}?sat_per_vbyte={sat_per_vbyte}", method="DELETE")
 
     def invoice(self, amount_msat: int, more: Json = None) -> Invoice:
         made = self.call("/v1/invoices", {"value_msat": amount_msat} | (more or {}))

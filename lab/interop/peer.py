@@ -94,6 +94,13 @@ class Peer(ABC):
     def close(self, channel: Channel, force: bool) -> None:
         """Starts the close, and does not wait for it."""
 
+    def offer_simple_close(self) -> None:
+        """From its next start."""
+        raise NotImplementedError("it has no option for that")
+
+    def raise_close(self, channel: Channel, sat_per_vbyte: int) -> None:
+        raise NotImplementedError("it raises no close on request")
+
     @abstractmethod
     def invoice(self, amount_msat: int) -> Invoice:
         """One with no hints, so that the payer needs our gossip."""

@@ -25,6 +25,7 @@ from network import CAPACITY_SAT, CONFIRMATIONS, Network, mine, start_peers, wai
 from paths import Paths
 from peer import Peer
 from race import Race, add_channels, outage, rate
+from raising import Raising
 from rebalancing import Loop
 from rival import LndCluster
 from takeovers import take_over
@@ -117,6 +118,14 @@ def flows(setup: Setup, kind: str) -> Iterator[bool]:
             yield judge(what, flow)
 
 
+def simple_close(setup: Setup, _: str) -> Iterator[bool]:
+    network = setup.network(setup.chain(), setup.picket("routed"), ["lnd", "cln"])
+    for first, second in zip(network.peers[::2], network.peers[1::2], strict=True):
+        for what, flow in Raising(network, [first, second]).all().items():
+            if setup.only in (named := f"{first.version}: {what}"):
+                yield judge(named, flow)
+
+
 def rebalancing(setup: Setup, _: str) -> Iterator[bool]:
     network = setup.network(setup.chain(), setup.picket(), ["ldk"])
     middle = LdkNode(
@@ -194,6 +203,7 @@ TRIALS: dict[str, Callable[[Setup, str], Iterator[bool]]] = {
 # These run only when they are named.
 MEASUREMENTS = {
     "connections": connections,
+    "simple-close": simple_close,
     "race-picket": race,
     "race-lnd": race,
     "moving": moving,

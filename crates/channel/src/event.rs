@@ -86,7 +86,7 @@ pub enum Event {
     /// An incoming HTLC has come, or its outcome leaves for the first time. From format level 2.
     Held(HtlcId, Hold),
     /// The operator has chosen these. It precedes our `Shutdown`, in the same record, and takes
-    /// format level 2.
+    /// format level 2. From level 4 a later one raises the close.
     CloseTerms(CloseTerms),
 }
 

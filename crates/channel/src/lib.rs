@@ -51,7 +51,7 @@ pub use blinded_path::BlindedPath;
 pub use blinding::{Blinding, Next, Toll};
 pub use channel::{
     Answer, Awaited, Balances, Channel, CloseOrder, CloseTerms, Closure, Counters, Errand, Footing,
-    LocalCommitment, Owed, Parts, Question, Signing, Unsound, Work, stored,
+    LocalCommitment, Owed, Parts, Question, Signing, Unsound, Work, is_simple_close, stored,
 };
 pub use effects::{Effects, Notice, Refusal, Violation};
 pub use env::Env;

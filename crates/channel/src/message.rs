@@ -64,6 +64,10 @@ pub enum Message {
     Shutdown(msgs::Shutdown),
     /// `closing_signed`.
     ClosingSigned(msgs::ClosingSigned),
+    /// `closing_complete`.
+    ClosingComplete(Box<msgs::ClosingComplete>),
+    /// `closing_sig`.
+    ClosingSig(Box<msgs::ClosingSig>),
     /// `error`. Its channel may be [`ChannelId::ALL`].
     Error(msgs::ErrorMessage),
     /// `warning`. Its channel may be [`ChannelId::ALL`].
@@ -128,6 +132,8 @@ pub fn decode(bytes: &[u8]) -> Result<Message, DecodeError> {
         36 => Message::ChannelReady(read(body)?),
         38 => Message::Shutdown(read(body)?),
         39 => Message::ClosingSigned(read(body)?),
+        40 => Message::ClosingComplete(Box::new(read(body)?)),
+        41 => Message::ClosingSig(Box::new(read(body)?)),
         ADD => Message::AddHtlc(decode_add(body)?),
         kind @ (FULFILL | FAIL | FAIL_MALFORMED) => decode_removal(kind, body)?,
         132 => Message::CommitmentSigned(read(body)?),
@@ -241,6 +247,8 @@ impl Message {
             Message::Reestablish(reestablish) => reestablish.channel_id.into(),
             Message::Shutdown(shutdown) => shutdown.channel_id.into(),
             Message::ClosingSigned(signed) => signed.channel_id.into(),
+            Message::ClosingComplete(offer) => offer.channel_id.into(),
+            Message::ClosingSig(answer) => answer.channel_id.into(),
             Message::Error(error) => error.channel_id.into(),
             Message::Warning(warning) => warning.channel_id.into(),
         }

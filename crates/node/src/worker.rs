@@ -173,10 +173,12 @@ impl Worker {
 
     fn handle_event(&mut self, event: Event) {
         let shard = &mut self.shard;
+        let offered = |conn| self.endpoint.offered_on(conn);
         match event {
             Event::Connected { conn, peer, address, inbound, dialled, features } => {
                 let connection = Connection(conn.data().as_ffi());
                 shard.handle_connected(peer.into(), connection, address, inbound, features);
+                offered(conn).into_iter().for_each(|it| shard.handle_offered(peer.into(), it));
                 if let Some(dialled) = dialled.and_then(picket_channel::PeerAddress::new) {
                     shard.handle_reached(peer.into(), &dialled);
                 }
@@ -189,6 +191,7 @@ impl Worker {
                     features,
                     (&memo, &notes),
                 );
+                offered(conn).into_iter().for_each(|it| shard.handle_offered(peer.into(), it));
             }
             Event::Outdated { peer } => shard.handle_outdated(peer.into()),
             Event::Message { peer, bytes, .. } => shard.handle_message(peer.into(), &bytes),

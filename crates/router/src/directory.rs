@@ -440,7 +440,12 @@ impl Directory {
         self.entries.read().spent.get(&key).is_some_and(|close| !close.is_known)
     }
 
-    /// That close.
+    /// Whether the chain service has told this instance of a block that closes the channel.
+    pub(crate) fn has_confirmed_close(&self, key: ChannelKey) -> bool {
+        self.entries.read().spent.contains_key(&key)
+    }
+
+    /// The confirmed close, if it is unknown.
     pub(crate) fn unknown_close(&self, key: ChannelKey) -> Option<Evidence> {
         self.entries.read().spent.get(&key).filter(|close| !close.is_known).cloned()
     }

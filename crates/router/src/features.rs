@@ -12,6 +12,7 @@ const LATER: &[(Level, SetFeature)] = &[
     (Level::TWO, InitFeatures::set_route_blinding_optional),
     (Level::TWO, set_attribution_data_optional),
     (Level::TWO, InitFeatures::set_zero_conf_optional),
+    (Level::FOUR, InitFeatures::set_simple_close_optional),
 ];
 
 type SetFeature = fn(&mut InitFeatures);

@@ -72,6 +72,11 @@ impl Offer {
     }
 }
 
+/// The features in an `init` of ours.
+pub fn features_of(init: &[u8]) -> Option<InitFeatures> {
+    split(init).and_then(|(_, body)| parse(body)).ok().map(|init: PeerInit| init.features)
+}
+
 pub fn ping() -> Vec<u8> {
     (PING, Ping { ponglen: 0, byteslen: 0 }).encode()
 }

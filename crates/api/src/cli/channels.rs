@@ -74,7 +74,8 @@ pub struct Close {
     /// Pay our balance to this segwit address instead of the wallet
     #[arg(long, value_name = "ADDRESS", conflicts_with = "force")]
     to: Option<String>,
-    /// Pay this fee rate instead of the estimate. If the peer funded the channel, it chooses and pays
+    /// Pay this fee rate instead of the estimate. Repeat the command with a higher one to raise the
+    /// close. Without option_simple_close, only the channel's funder chooses, and only once
     #[arg(long, value_name = "SAT_PER_VB", conflicts_with = "force")]
     fee_rate: Option<f64>,
 }

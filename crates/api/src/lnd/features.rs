@@ -27,6 +27,7 @@ pub fn described(bits: impl IntoIterator<Item = u16>) -> HashMap<u32, Feature> {
             46 => "scid-alias",
             48 => "payment-metadata",
             50 => "zero-conf",
+            60 => "rbf-coop-close",
             262 => "bolt-11-blinded-paths",
             _ => "unknown",
         };

@@ -8,7 +8,7 @@ use bitcoin::Txid;
 use bitcoin::hashes::Hash;
 use futures_util::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
 use picket_channel::ChannelKey;
-use tonic::Status;
+use tonic::{Code, Status};
 
 use super::{Lnd, signed};
 use crate::Failure;
@@ -124,14 +124,22 @@ impl Lnd {
         }
         let funding = super::policy::parse_point(&request.channel_point.unwrap_or_default())?;
         let rates = [signed(request.sat_per_vbyte), request.sat_per_byte];
-        let mut rate = self.rate(request.target_conf.into(), rates).await?;
-        if request.target_conf != 0 && !request.force {
-            // The estimate may have moved since this close began.
-            let (_, stage) = locate(self.0.active()?, &funding.to_string()).await?;
-            rate = rate.filter(|_| !matches!(stage, Stage::ShuttingDown | Stage::Closed));
-        }
+        let (rate, name) =
+            (self.rate(request.target_conf.into(), rates).await?, funding.to_string());
+        let is_repeated_target = request.target_conf != 0
+            && !request.force
+            && matches!(
+                locate(self.0.active()?, &name).await?,
+                (_, Stage::ShuttingDown | Stage::Closed)
+            );
         let address = Some(&*request.delivery_address).filter(|it| !it.is_empty());
-        let key = close(&self.0, &funding.to_string(), request.force, address, rate).await?;
+        let key = match close(&self.0, &name, request.force, address, rate).await {
+            // The estimate may have moved since this close began, and be no raise.
+            Err(refusal) if is_repeated_target && refusal.code() == Code::FailedPrecondition => {
+                close(&self.0, &name, false, address, None).await?
+            }
+            begun => begun?,
+        };
 
         let instance = self.0.clone();
         let instant = async move {

@@ -65,6 +65,7 @@ pub struct World {
     pub interceptor: Option<picket_router::Interceptor>,
     pub rulings: Vec<(u64, u64, picket_router::Ruling)>,
     pub last_bounds: Option<picket_api::model::Bounds>,
+    pub refuses_raises: bool,
     pub last_closing: Option<Closing>,
     pub progress: Option<Progress>,
     /// Whether an opening succeeds, as channel 0.
@@ -691,6 +692,10 @@ impl Node for Scripted {
     }
 
     fn close(&self, _: ChannelKey, how: Closing, consent: Consent) -> Result<(), Failure> {
+        let has_rate = matches!(&how, Closing::ByAgreement(order) if order.feerate.is_some());
+        if has_rate && self.1.lock().refuses_raises {
+            return Err(Failure::Refused("that is no raise".into()));
+        }
         self.spend("close", &consent).map(|()| self.1.lock().last_closing = Some(how))
     }
 

@@ -154,12 +154,19 @@ fn a_peer_that_is_not_in_the_graph_has_the_features_that_it_offered() {
 }
 
 #[test]
-fn a_target_sets_no_rate_for_a_close_that_has_begun() {
-    let (cluster, request) =
-        (start(Stage::Closed), CloseChannelRequest { target_conf: 6, ..closing() });
-    cluster
-        .wait(cluster.lnd(0).close_channel(CloseChannelRequest { no_wait: true, ..request }))
-        .unwrap();
-    let ordered = Closing::ByAgreement(CloseOrder { script: None, feerate: None });
-    assert_eq!(cluster.world.lock().last_closing, Some(ordered));
+fn a_target_raises_a_close_that_has_begun_or_else_only_follows_it() {
+    for refuses_raises in [false, true] {
+        let cluster = start(Stage::Closed);
+        cluster.world.lock().refuses_raises = refuses_raises;
+        let request = CloseChannelRequest { target_conf: 6, no_wait: true, ..closing() };
+        cluster.wait(cluster.lnd(0).close_channel(request)).unwrap();
+        let last = cluster.world.lock().last_closing.take();
+        let Some(Closing::ByAgreement(CloseOrder { script: None, feerate })) = last else {
+            panic!("{last:?}")
+        };
+        assert_eq!(feerate.is_none(), refuses_raises);
+
+        let request = CloseChannelRequest { sat_per_vbyte: 9, no_wait: true, ..closing() };
+        assert_eq!(cluster.wait(cluster.lnd(0).close_channel(request)).is_err(), refuses_raises);
+    }
 }

@@ -28,8 +28,8 @@ pub(super) struct Case {
     /// As last reported. A successor's shard also waits to hear that there is none.
     evidence: Option<Option<Evidence>>,
     is_reported_resolved: bool,
-    /// The tip at which its closing transaction was last broadcast.
-    sent_at: Option<Height>,
+    /// The closing transaction that was last broadcast, and the tip then.
+    sent_at: Option<(Txid, Height)>,
     /// When this instance began to look for spends of the funding in the mempools.
     watched_since: Option<(Height, Instant)>,
     is_withheld: bool,
@@ -142,8 +142,8 @@ impl Case {
                 let funding = self.enforcer.channel().funding().outpoint;
                 review.watched.insert(funding);
                 review.unconfirmed.extend(tx.as_ref().map(|_| funding));
-                review.has_new_close |= self.sent_at.is_none() && tx.is_some();
-                let sent_at = tx.as_ref().map(|_| height);
+                let sent_at = tx.as_ref().map(|tx| (tx.compute_txid(), height));
+                review.has_new_close |= tx.is_some() && self.sent_at.unzip().0 != sent_at.unzip().0;
                 let is_new_tip = std::mem::replace(&mut self.sent_at, sent_at) != sent_at;
                 if is_new_tip || review.resends || review.vacated.contains(&funding) {
                     review.broadcasts.extend(tx.map(|tx| vec![tx]));
@@ -247,15 +247,15 @@ impl Case {
         // raised. From Core 31 one whose cluster is full can only be replaced.
         let txid = own.as_ref().map(|tx| tx.compute_txid());
         let rivals = self.shown(mempools).filter(|(rival, _)| Some(*rival) != txid);
-        let rivals = rivals.filter_map(|(txid, tx)| Some((txid, self.enforcer.raise(tx, rate)?)));
-        let rivals: Vec<_> = rivals.collect();
+        let raise = |tx: &Transaction| {
+            let child = || self.enforcer.raise_agreed(tx, wallet.coins_in(tx).next()?, rate);
+            let raised = self.enforcer.raise(tx, rate);
+            raised.or_else(|| child().filter(|child| is_slow || child.deadline.is_some()))
+        };
+        let rivals = Vec::from_iter(rivals.filter_map(|(txid, tx)| Some((txid, raise(tx)?))));
         // Any one source may be the only one that has the miners' mempool.
         let is_kept_out = rivals.len() >= mempools.count.max(1) && !self.is_pinned;
-        let child = own.as_ref().filter(|_| !is_kept_out).and_then(|tx| {
-            let raised = self.enforcer.raise(tx, rate);
-            let child = || self.enforcer.raise_agreed(tx, wallet.coins_in(tx).next()?, rate);
-            raised.or_else(|| child().filter(|child| is_slow || child.deadline.is_some()))
-        });
+        let child = own.as_ref().filter(|_| !is_kept_out).and_then(raise);
         (own, child.into_iter().chain(BTreeMap::from_iter(rivals).into_values()).collect())
     }
 

@@ -27,6 +27,7 @@ mod pending;
 mod pinning;
 mod quotes;
 mod random;
+mod simple_close;
 mod sources;
 mod tls;
 mod tricks;

@@ -6,7 +6,7 @@ use bitcoin::{Amount, Script, ScriptBuf};
 use picket_format::Level;
 use serde::{Deserialize, Serialize};
 
-use super::{Channel, is_close_script};
+use super::{Channel, Closure, is_close_script};
 use crate::{Effects, Env, Event, Feerate, Side};
 
 /// How far from the chosen fee we go, a satoshi a round, while a peer that names no range comes to
@@ -20,7 +20,7 @@ const MOST_WEIGHT: u64 = 772;
 pub struct CloseOrder {
     /// Where our balance goes.
     pub script: Option<ScriptBuf>,
-    /// What the close pays, if we funded the channel. Otherwise the peer chooses, and pays.
+    /// What the close pays. Without `option_simple_close` only a funder chooses that, and only once.
     pub feerate: Option<Feerate>,
 }
 
@@ -34,22 +34,33 @@ pub struct CloseTerms {
 }
 
 impl Channel {
-    /// Starts a cooperative close as ordered, or says why not. An order may be repeated.
+    /// Starts a cooperative close as ordered, or says why not. An order may be repeated, and
+    /// with a higher rate it raises a simple close.
     pub fn shutdown_as(
         &mut self,
         order: &CloseOrder,
         env: &Env,
         effects: &mut Effects,
     ) -> Result<(), &'static str> {
-        let feerate = order.feerate.filter(|_| self.terms.funder == Side::Local);
+        let can_raise = self.session.closing.is_negotiated;
+        let may_pay = self.terms.funder == Side::Local || can_raise || self.has_simple_close();
+        let feerate = order.feerate.filter(|_| may_pay);
+        let has_begun = self.shutdown.is_some() || self.is_closed();
         let bound = self.shutdown.as_ref().or(self.terms.local.upfront_script.as_ref());
         let script = order.script.as_ref().filter(|script| bound != Some(script));
-        let terms = CloseTerms { is_delivered: script.is_some(), feerate };
+        let is_delivered = script.is_some() || self.close_terms.is_delivered;
         if script.is_none() && (feerate.is_none() || feerate == self.close_terms.feerate) {
             self.shutdown(env, effects);
             return Ok(());
-        } else if self.shutdown.is_some() || self.is_closed() {
-            return Err("its close has begun, and the address and the fee rate cannot change");
+        } else if has_begun && script.is_some() {
+            return Err("its close has begun, and the address cannot change");
+        } else if self.closure().is_some_and(|it| !matches!(it, Closure::Cooperative(_))) {
+            return Err("its close is on the chain already, or was forced");
+        } else if has_begun && !can_raise {
+            return Err("its close has begun, and the fee rate can change only while the peer is \
+                        connected and both sides offer `option_simple_close`");
+        } else if has_begun && feerate.is_some_and(|rate| !self.is_raise(rate)) {
+            return Err("a raise must add at least 1 sat/vB to the close that is agreed");
         } else if self.stopped {
             return Err("its peer claims that our state is old");
         } else if script.is_some() && bound.is_some() {
@@ -65,7 +76,13 @@ impl Channel {
                 "an address or a fee rate needs format level 2; see `picket upgrade finish`",
             );
         }
-        self.emit(Event::CloseTerms(terms), effects);
+        self.emit(Event::CloseTerms(CloseTerms { is_delivered, feerate }), effects);
+        if has_begun {
+            (self.session.closing.is_done, self.session.closing.is_raising) = (false, true);
+            if self.is_closed() {
+                self.propose_close(env, effects);
+            }
+        }
         let close_script = script.map_or(env.close_script, ScriptBuf::as_script);
         self.shutdown(&Env { close_script, ..*env }, effects);
         Ok(())
@@ -77,13 +94,18 @@ impl Channel {
         chosen.or(self.terms.local.upfront_script.as_deref())
     }
 
+    /// The chosen rate, as far as `closing_signed` can follow it.
+    pub(super) fn funders_rate(&self) -> Option<Feerate> {
+        self.close_terms.feerate.filter(|_| self.terms.funder == Side::Local)
+    }
+
     /// `fees`, with room to haggle if they are the one that the operator chose.
     pub(super) fn with_room(
         &self,
         fees: RangeInclusive<Amount>,
         limits: RangeInclusive<Amount>,
     ) -> RangeInclusive<Amount> {
-        if self.close_terms.feerate.is_none() {
+        if self.funders_rate().is_none() {
             return fees;
         }
         let least = fees.start().checked_sub(HAGGLING).unwrap_or_default();

@@ -1,4 +1,5 @@
-//! Closing by agreement: `shutdown`, then `closing_signed` once no HTLC is left.
+//! Closing by agreement: `shutdown`, then `closing_signed` once no HTLC is left, unless the close is a
+//! [simple one](super::simple_close).
 
 use std::ops::RangeInclusive;
 
@@ -7,6 +8,7 @@ use bitcoin::{Amount, Script, Transaction, WitnessVersion};
 use lightning::ln::chan_utils::build_closing_transaction;
 use lightning::ln::msgs::{ClosingSigned, ClosingSignedFeeRange, Shutdown};
 
+use super::simple_close::{is_burn_script, is_simple_close};
 use super::{Channel, Closure, Link};
 use crate::commitment::{funder_cost, funding_digest, with_signatures};
 use crate::effects::require;
@@ -15,9 +17,9 @@ use crate::message::encode;
 use crate::{Effects, Env, Event, Feerate, Msat, Side, Violation, curve};
 
 /// The witness of a spend of the funding output, with signatures of the largest size.
-const WITNESS_WEIGHT: u64 = 224;
+pub(super) const WITNESS_WEIGHT: u64 = 224;
 
-/// What our first `closing_signed` waits for from the peer, which may never send it.
+/// What our next proposal of a close waits for from the peer, which may never send it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Awaited {
     /// The revocation that ends our last HTLCs. LND does not repeat it once it is closing.
@@ -27,6 +29,11 @@ pub enum Awaited {
     /// Updates that were lost with the last connection, if there are any. LDK repeats them after its
     /// `shutdown`, and force-closes on a proposal that crosses them.
     Repetition,
+    /// An answer since the operator raised the close. Core Lightning gives one on each connection.
+    Answer,
+    /// The peer's own offer on a new connection, before we repeat our `shutdown`. LND needs that, and
+    /// Core Lightning makes its offer without, and hangs up on it.
+    Offer,
 }
 
 /// Whether BOLT 2 lets a `shutdown` name this script.
@@ -61,7 +68,8 @@ impl Channel {
     }
 
     fn shutdown_message(&self) -> Option<Vec<u8>> {
-        let scriptpubkey = self.shutdown.clone()?;
+        let scriptpubkey =
+            self.shutdown.clone().filter(|_| !self.session.closing.holds_shutdown)?;
         Some(encode(&Shutdown { channel_id: self.id().into(), scriptpubkey }))
     }
 
@@ -75,29 +83,41 @@ impl Channel {
         if promised.is_some_and(|upfront| *upfront != script) {
             return Err(Violation::Warn("the script in `shutdown` is not the upfront one".into()));
         }
-        // An imported channel's promise may be older than that rule.
-        if promised.is_none() && !is_close_script(&script) {
+        let is_simple = self.session.closing.is_negotiated;
+        if !self.may_pay_peer_at(&script) || !is_simple && is_burn_script(&script) {
             return Err(Violation::Decline(
                 "the script in `shutdown` is not a segwit script".into(),
             ));
         }
-        if self.peer_shutdown.as_ref().is_some_and(|earlier| *earlier != script) {
+        if !is_simple && self.peer_shutdown.as_ref().is_some_and(|earlier| *earlier != script) {
             return Err(Violation::Decline("the script in `shutdown` differs from before".into()));
         }
+        self.session.closing.peer_script = is_simple.then(|| script.clone());
         if self.peer_shutdown.is_none() {
             self.emit(Event::PeerShutdown(script), effects);
         }
         self.session.peer_shutdown = true;
-        self.shutdown(env, effects);
+        match self.is_closed() {
+            true => self.propose_close(env, effects),
+            false => self.shutdown(env, effects),
+        }
         Ok(())
+    }
+
+    /// An imported channel's promise may be older than the rules for scripts.
+    pub(super) fn may_pay_peer_at(&self, script: &Script) -> bool {
+        match &self.terms.remote.upfront_script {
+            Some(promised) => promised.as_script() == script,
+            None => is_close_script(script) || is_burn_script(script),
+        }
     }
 
     /// Whether both sides have shut down on this connection and both balances are final.
     ///
     /// An HTLC of ours may be left that both sides have signed away, in a commitment that the peer
     /// has yet to revoke. If it failed, the chain decides it: the peer could still mine that one.
-    fn is_drained(&self) -> bool {
-        self.session.peer_shutdown
+    pub(super) fn is_drained(&self) -> bool {
+        (self.session.peer_shutdown || self.session.closing.holds_shutdown)
             && self.incoming.is_empty()
             && self.outgoing.iter().all(|htlc| htlc.stage == OutgoingStage::RemovalSigned)
             && self.session.adds.is_empty()
@@ -113,25 +133,30 @@ impl Channel {
 
     /// Whether `closing` could be hurried past the commitment that holds a failed HTLC, if one does.
     /// That takes an output of ours for a child to spend, which a delivery script is not.
-    fn can_hurry(&self, closing: &Transaction) -> bool {
+    pub(super) fn can_hurry(&self, closing: &Transaction) -> bool {
         self.outgoing.iter().all(|htlc| htlc.resolved)
             || self.delivery_script().is_none()
                 && closing.output.iter().any(|it| Some(&it.script_pubkey) == self.shutdown.as_ref())
     }
 
     fn owes_proposal(&self) -> bool {
-        self.terms.funder == Side::Local
-            && self.session.closing_fee.is_none()
-            && self.is_drained()
-            && !self.stopped
+        let closing = &self.session.closing;
+        let is_our_turn = match closing.is_negotiated {
+            true => !closing.is_done && closing.awaited.is_none() && !closing.holds_shutdown,
+            false => self.terms.funder == Side::Local && self.session.closing_fee.is_none(),
+        };
+        is_our_turn && self.is_drained() && !self.stopped
     }
 
     /// What alone keeps us from proposing a close, if anything does. A peer need not wait for the
     /// like: Core Lightning proposes before it has revoked for a fee update, and then never does.
     pub fn close_awaits(&self) -> Option<Awaited> {
         let is_agreed = self.local.feerate == self.remote.feerate;
+        let closing = &self.session.closing;
         match self.remote.signed_feerate {
-            _ if !self.owes_proposal() => None,
+            _ if closing.holds_shutdown => Some(Awaited::Offer),
+            _ if closing.is_raising && closing.awaited.is_some() => Some(Awaited::Answer),
+            _ if !self.owes_proposal() || self.is_closed() => None,
             None if is_agreed => self.session.may_repeat.then_some(Awaited::Repetition),
             None => Some(Awaited::Signature),
             // LDK force-closes on a proposal that overtakes a fee update.
@@ -148,18 +173,25 @@ impl Channel {
 
     /// Proposes the close without what it [awaits](Self::close_awaits), once that is overdue.
     pub fn propose_close_anyway(&mut self, env: &Env, effects: &mut Effects) {
-        if self.close_awaits().is_some() {
+        if std::mem::take(&mut self.session.closing.holds_shutdown) {
+            effects.messages.extend(self.shutdown_message());
+            self.propose_close(env, effects);
+        } else if self.owes_proposal() && self.close_awaits().is_some() {
             self.propose(env, effects);
         }
     }
 
     pub(super) fn propose_close(&mut self, env: &Env, effects: &mut Effects) {
-        if self.owes_proposal() && !self.awaits_revocation() && self.close_awaits().is_none() {
+        let is_settled = self.is_closed() || !self.awaits_revocation();
+        if self.owes_proposal() && is_settled && self.close_awaits().is_none() {
             self.propose(env, effects);
         }
     }
 
     fn propose(&mut self, env: &Env, effects: &mut Effects) {
+        if self.session.closing.is_negotiated {
+            return self.offer_close(env, effects);
+        }
         let fee =
             self.closing_cost(self.close_terms.feerate.unwrap_or(env.feerate).max(Feerate::FLOOR));
         let transaction = self.closing_transaction(fee);
@@ -168,12 +200,21 @@ impl Channel {
         }
     }
 
+    /// Call it as the channel is reestablished.
+    pub(super) fn await_offer_if_drained(&mut self) {
+        self.session.closing.holds_shutdown =
+            self.session.closing.is_negotiated && self.may_have_agreed_close();
+    }
+
     /// Repeats our `shutdown` for a channel that was closed by agreement, and as funder the
     /// signature on what was agreed.
     pub(super) fn recount_close(&mut self, env: &Env, effects: &mut Effects) {
+        self.await_offer_if_drained();
         effects.messages.extend(self.shutdown_message());
         if let Some(Closure::Cooperative(agreed)) = self.closure().cloned()
             && self.terms.funder == Side::Local
+            && !self.session.closing.is_negotiated
+            && !is_simple_close(&agreed)
         {
             let ours =
                 agreed.output.iter().find(|it| Some(&it.script_pubkey) == self.shutdown.as_ref());
@@ -212,6 +253,7 @@ impl Channel {
     ) {
         let (fee, acceptable) = (Amount::from_sat(signed.fee_satoshis), self.closing_fees(env));
         if self.terms.funder == Side::Remote
+            && !self.session.closing.is_negotiated
             && self.session.closing_fee.is_none()
             && acceptable.contains(&fee)
             && let Some(transaction) = self.signed_variant(fee, &signed.signature)
@@ -228,7 +270,9 @@ impl Channel {
         effects: &mut Effects,
     ) -> Result<(), Violation> {
         let early = || Violation::Warn("`closing_signed` came before the channel drained".into());
-        if !self.is_drained() {
+        if self.session.closing.is_negotiated {
+            return Err(Violation::Warn("`closing_signed` came in a simple close".into()));
+        } else if !self.is_drained() {
             return Err(early());
         }
         let fee = Amount::from_sat(signed.fee_satoshis);
@@ -258,7 +302,7 @@ impl Channel {
         // round. Going straight to our limit would leave nothing to say while it comes down.
         let counter = match last.filter(|_| signed.fee_range.is_none()) {
             Some(last) if last < fee => last + Amount::ONE_SAT,
-            Some(last) if self.close_terms.feerate.is_some() => last - Amount::ONE_SAT,
+            Some(last) if self.funders_rate().is_some() => last - Amount::ONE_SAT,
             _ => fee,
         };
         let counter = counter.clamp(*acceptable.start(), *acceptable.end());
@@ -277,7 +321,7 @@ impl Channel {
         Ok(())
     }
 
-    fn share(&self, side: Side) -> Amount {
+    pub(super) fn share(&self, side: Side) -> Amount {
         match side {
             Side::Local => self.worth().floor(),
             Side::Remote => (Msat::from(self.funding().capacity) - self.worth()).floor(),
@@ -355,7 +399,7 @@ impl Channel {
             .find(|variant| curve::verify(funding_digest(self.funding(), variant), signature, &key))
     }
 
-    fn sign_closing(&self, env: &Env, transaction: &Transaction) -> Signature {
+    pub(super) fn sign_closing(&self, env: &Env, transaction: &Transaction) -> Signature {
         curve::sign(
             funding_digest(self.funding(), transaction),
             &env.keys.channel(self.key).funding,

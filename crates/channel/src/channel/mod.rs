@@ -14,6 +14,7 @@ mod reestablish;
 mod rest;
 mod send;
 mod signatures;
+mod simple_close;
 pub mod stored;
 mod view;
 mod work;
@@ -44,6 +45,7 @@ pub use imported::{Parts, Unsound};
 pub use rest::Footing;
 pub use signatures::Signing;
 pub(crate) use signatures::{sign_commitment, verify_commitment};
+pub use simple_close::is_simple_close;
 pub use work::{Owed, Work};
 
 /// One funded channel. Its serialized form is its durable state.
@@ -138,6 +140,7 @@ struct Session {
     /// Whether the peer has warned about a closing fee of ours. This outlasts the connection, because
     /// Core Lightning hangs up as it warns.
     is_closing_fee_refused: bool,
+    closing: simple_close::Offers,
     /// Our per-commitment point that the peer was last sent, which its next signature uses.
     next_point: Option<(CommitmentNumber, PublicKey)>,
     /// The per-commitment point that the peer last sent, parsed.
@@ -159,7 +162,7 @@ enum Link {
     Failed,
     /// We have set it aside, and it waits likewise.
     Parked,
-    /// It was closed by agreement, and the peer has asked to go through that again.
+    /// It was closed by agreement, and the peer goes through that again, or may raise it.
     Recounting,
 }
 

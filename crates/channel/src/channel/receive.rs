@@ -50,6 +50,17 @@ impl Channel {
                 self.sign_closing_again(env, &signed, effects);
                 Ok(())
             }
+            Message::Shutdown(shutdown)
+                if self.session.link == Link::Recounting && self.session.closing.is_negotiated =>
+            {
+                self.on_shutdown(env, shutdown, effects)
+            }
+            Message::ClosingComplete(offer) if self.takes_versions(env) => {
+                self.on_closing_complete(env, *offer, effects)
+            }
+            Message::ClosingSig(answer) if self.takes_versions(env) => {
+                self.on_closing_sig(env, *answer, effects)
+            }
             _ if self.is_deaf() => Ok(()),
             // LND sends one for any passing trouble, and closes nothing. A peer that wants a close
             // broadcasts, or shows in `channel_reestablish` that it has lost its state.
@@ -68,6 +79,8 @@ impl Channel {
             }
             Message::Shutdown(shutdown) => self.on_shutdown(env, shutdown, effects),
             Message::ClosingSigned(signed) => self.on_closing_signed(env, &signed, effects),
+            Message::ClosingComplete(offer) => self.on_closing_complete(env, *offer, effects),
+            Message::ClosingSig(answer) => self.on_closing_sig(env, *answer, effects),
             Message::OpenChannel(_)
             | Message::AcceptChannel(_)
             | Message::FundingCreated(_)

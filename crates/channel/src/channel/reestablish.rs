@@ -24,6 +24,14 @@ impl Channel {
         }
     }
 
+    /// Names a closed channel on a new connection, if a raise is due. The peer may not do so.
+    pub fn connected_to_raise(&mut self, effects: &mut Effects) {
+        if self.is_close_underpaid() && self.session.link == Link::Down && !self.stopped {
+            self.session.link = Link::Reestablishing;
+            self.send_reestablish(effects);
+        }
+    }
+
     fn send_reestablish(&self, effects: &mut Effects) {
         effects.messages.push(encode(&self.reestablish()));
     }
@@ -87,11 +95,12 @@ impl Channel {
             Some(Closure::Cooperative(_)) => {
                 // The peer may have missed our last word, and LDK hangs up until it has that.
                 let missed = self.compare(&env.keys.channel(self.key), reestablish);
-                if self.session.link == Link::Down
+                if matches!(self.session.link, Link::Down | Link::Reestablishing)
                     && missed.is_ok_and(|missed| !missed.revocation && !missed.commitment)
                 {
-                    self.session.link = Link::Recounting;
-                    self.send_reestablish(effects);
+                    if std::mem::replace(&mut self.session.link, Link::Recounting) == Link::Down {
+                        self.send_reestablish(effects);
+                    }
                     self.recount_close(env, effects);
                 }
                 return Ok(());
@@ -131,6 +140,7 @@ impl Channel {
         if missed.revocation && self.revoked_last {
             self.send_revocation(env, effects);
         }
+        self.await_offer_if_drained();
         self.send_shutdown(effects);
         Ok(())
     }

@@ -3,11 +3,12 @@
 use bitcoin::Amount;
 use serde::{Deserialize, Serialize};
 
+use super::simple_close::Offers;
 use super::{Channel, Link, Session};
 use crate::HtlcId;
 
 /// How far a channel has come on its connection, where that is not simply open for payments. It is stored.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Footing {
     link: Link,
     owes_shutdown: bool,
@@ -15,13 +16,23 @@ pub struct Footing {
     may_repeat: bool,
     closing_fee: Option<Amount>,
     is_closing_fee_refused: bool,
+    closing: Offers,
 }
 
 impl Channel {
     /// Whether the channel's logged state is all that its connection depends on.
     pub fn is_at_rest(&self) -> bool {
         let is_between_updates = self.unsigned_by_peer() == 0 && self.session.revealed.is_empty();
-        self.is_closed() || self.footing().is_none() && !self.has_offers() && is_between_updates
+        match self.is_closed() {
+            true => {
+                let Offers { awaited, is_raising, holds_shutdown, .. } = &self.session.closing;
+                awaited.is_none()
+                    && !is_raising
+                    && !holds_shutdown
+                    && self.session.link != Link::Reestablishing
+            }
+            false => self.footing().is_none() && !self.has_offers() && is_between_updates,
+        }
     }
 
     /// Whether it has HTLCs of ours that [`sign`](Self::sign) has yet to log.
@@ -47,6 +58,7 @@ impl Channel {
             // These only bear on a close.
             may_repeat,
             is_closing_fee_refused,
+            ref closing,
             // These only delay a fee rate, and a successor counts afresh.
             held_ticks: _,
             held_at: _,
@@ -61,23 +73,24 @@ impl Channel {
         let is_closing =
             self.is_shutting_down() || peer_shutdown || owes_shutdown || closing_fee.is_some();
         let is_plain = match self.is_closed() {
-            true => link != Link::Recounting,
+            true => !matches!(link, Link::Recounting | Link::Reestablishing),
             false => link == Link::Up && !self.stopped && !is_closing,
         };
-        (!is_plain).then_some(Footing {
+        (!is_plain).then(|| Footing {
             link,
             owes_shutdown,
             peer_shutdown,
             may_repeat,
             closing_fee,
             is_closing_fee_refused,
+            closing: closing.clone(),
         })
     }
 
     /// Gives a channel that is [carried on](Self::carry_on) the footing that it had.
     pub fn restore_footing(&mut self, footing: Footing) {
         let Footing { link, owes_shutdown, peer_shutdown, may_repeat, .. } = footing;
-        let Footing { closing_fee, is_closing_fee_refused, .. } = footing;
+        let Footing { closing_fee, is_closing_fee_refused, closing, .. } = footing;
         self.session = Session {
             link,
             owes_shutdown,
@@ -85,6 +98,7 @@ impl Channel {
             may_repeat,
             closing_fee,
             is_closing_fee_refused,
+            closing,
             ..std::mem::take(&mut self.session)
         };
     }

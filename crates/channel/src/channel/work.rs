@@ -28,6 +28,8 @@ pub enum Owed {
     Signature(CommitmentNumber),
     /// The answer to our `shutdown`.
     Shutdown,
+    /// The answer to our `closing_complete`.
+    ClosingSig,
 }
 
 impl Channel {
@@ -42,6 +44,8 @@ impl Channel {
             Some(Owed::Signature(self.local.number))
         } else if self.awaits_revocation() {
             Some(Owed::Revocation(self.remote_number()))
+        } else if self.session.closing.awaited.is_some() {
+            Some(Owed::ClosingSig)
         } else {
             let is_unanswered = self.shutdown.is_some() && self.peer_shutdown.is_none();
             (is_idle && is_unanswered).then_some(Owed::Shutdown)

@@ -86,7 +86,8 @@ pub async fn progress(Active { workers, chain, .. }: &Active, key: ChannelKey) -
         let is_forced = channel.closure() == Some(&Closure::Forced) && !link.is_close_withheld();
         let forced = is_forced.then(|| (channel.clone(), shard.settings().keys.clone()));
         let htlcs = channel.incoming().count() + channel.outgoing().count();
-        Some((stage(shard, link), htlcs, agreed_close(channel), forced))
+        let agreed = agreed_close(channel).filter(|_| !channel.is_close_underpaid());
+        Some((stage(shard, link), htlcs, agreed, forced))
     };
     let owner = workers.directory.shard_of_channel(key)?;
     let (stage, htlcs, agreed, forced) = workers.ask(owner, read).await?;

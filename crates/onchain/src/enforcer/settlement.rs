@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use bitcoin::{Amount, OutPoint, TxOut};
 use picket_channel::commitment::{ANCHOR, Contents, Htlc};
-use picket_channel::{Channel, Direction, Msat, Side};
+use picket_channel::{Channel, Direction, Msat, Side, is_simple_close};
 use picket_history::Kind;
 
 use super::evidence::could_agree;
@@ -104,7 +104,8 @@ fn cooperative(
     trail: &Trail,
     is_own: impl Fn(&TxOut) -> bool,
 ) {
-    let (terms, worth, outputs) = (channel.terms(), channel.worth(), &trail.tx.output);
+    let (terms, worth) = (channel.terms(), channel.worth());
+    let outputs = Vec::from_iter(trail.tx.output.iter().filter(|it| it.value > Amount::ZERO));
     let (ours, theirs) =
         (worth.floor(), (Msat::from(channel.funding_of(&trail.tx).capacity) - worth).floor());
     settlement.add(Kind::Remainder, msat(ours) - msat(worth));
@@ -117,13 +118,21 @@ fn cooperative(
     if !could_agree(channel) {
         return settlement.add(Kind::UnknownClose, msat(received) - msat(ours));
     }
-    // The side that did not fund the channel gets its whole balance, or no output.
-    let due = if terms.funder == Side::Local {
+    // The side that does not pay the fee gets its whole balance, or no output.
+    let has_ours = outputs.iter().any(|it| is_own(it) && it.value == ours);
+    let have_we_paid = match is_simple_close(&trail.tx) {
+        true => {
+            !has_ours
+                && outputs.iter().any(|it| it.value == theirs || is_own(it) && it.value < ours)
+        }
+        false => terms.funder == Side::Local,
+    };
+    let due = if have_we_paid {
         let are_they_paid = outputs.len() == 2 || paid_out == theirs && received == Amount::ZERO;
         let due = msat(paid_out) - if are_they_paid { msat(theirs) } else { 0 };
         settlement.add(Kind::CloseFee, due - msat(ours));
         due
-    } else if outputs.iter().any(|output| is_own(output) && output.value == ours) {
+    } else if has_ours {
         msat(ours)
     } else {
         settlement.add(Kind::Dust, -msat(ours));

@@ -1,5 +1,6 @@
 //! Closing channels, by choice or for an HTLC's deadline, and hearing what the chain decided.
 
+use lightning::types::features::InitFeatures;
 use picket_channel::{Channel, ChannelKey, Msat, Outcome};
 use picket_onchain::{Finding, ToChain, View};
 
@@ -45,6 +46,13 @@ impl Shard {
     /// Starts a cooperative close.
     pub fn close(&mut self, key: ChannelKey) {
         self.decide(key, |channel, env, effects| channel.shutdown(env, effects));
+    }
+
+    /// Tells the channel how its present connection agrees on a close.
+    pub(super) fn choose_way_to_close(&mut self, key: ChannelKey) {
+        let Some(peer) = self.channel(key).map(Channel::peer) else { return };
+        let is_simple = self.negotiated(peer, InitFeatures::supports_simple_close);
+        self.state.links.get_mut(&key).expect("it is here").channel.set_simple_close(is_simple);
     }
 
     /// Closes a channel for good, has our commitment broadcast, and tells the peer why. Does

@@ -54,6 +54,8 @@ pub(super) struct Session {
     address: SocketAddr,
     inbound: bool,
     pub(super) features: InitFeatures,
+    /// What the node offered on this connection, which may be older than its latest features.
+    offered: InitFeatures,
     began_at: Duration,
     backed_up: bool,
     pub(super) is_resumed: bool,
@@ -86,6 +88,18 @@ impl Shard {
         self.ask_for_profile(peer);
     }
 
+    /// The node's own `init` had these features on the connection that has just begun or been resumed.
+    pub fn handle_offered(&mut self, peer: NodeId, offered: InitFeatures) {
+        if let Some(session) = self.session_mut(peer) {
+            session.offered = offered;
+        }
+    }
+
+    /// Whether both sides have offered a feature on `peer`'s present connection.
+    pub(super) fn negotiated(&self, peer: NodeId, supports: fn(&InitFeatures) -> bool) -> bool {
+        self.session(peer).is_some_and(|it| supports(&it.features) && supports(&it.offered))
+    }
+
     /// The connection that has just begun was dialled at `address`, which is tried first from now on.
     pub fn handle_reached(&mut self, peer: NodeId, address: &PeerAddress) {
         if self.session(peer).is_some() {
@@ -107,6 +121,7 @@ impl Shard {
             address,
             inbound,
             features,
+            offered: InitFeatures::empty(),
             began_at: self.now.online,
             backed_up: false,
             is_resumed: false,

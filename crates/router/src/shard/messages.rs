@@ -97,6 +97,9 @@ impl Shard {
         } else if self.channel(key).is_some_and(Channel::is_unnamed) {
             self.name_channel(key);
         }
+        if is_reestablish || matches!(message, Message::Shutdown(_)) {
+            self.choose_way_to_close(key);
+        }
         if sabotaged("broadcast_revoked") && matches!(message, Message::CommitmentSigned(_)) {
             let mut stale = self.state.links[&key].channel.clone();
             stale.force_close(&mut Default::default());

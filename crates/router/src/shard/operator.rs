@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bitcoin::Script;
-use picket_channel::{ChannelKey, CloseOrder, NodeId, PeerAddress};
+use picket_channel::{Channel, ChannelKey, CloseOrder, NodeId, PeerAddress};
 use picket_format::Level;
 
 use super::Shard;
@@ -69,7 +69,17 @@ impl Shard {
         {
             return Ok(Err("its peer does not offer to close to a taproot address"));
         }
+        let is_raise = |(channel, rate): (&Channel, _)| channel.is_close_below(rate);
+        if self.channel(key).zip(order.feerate).is_some_and(is_raise)
+            && self.directory.has_confirmed_close(key)
+        {
+            return Ok(Err("its close has confirmed"));
+        }
+        self.choose_way_to_close(key);
         let begun = self.decide(key, |channel, env, fx| channel.shutdown_as(order, env, fx));
+        if let Some(channel) = self.channel(key).filter(|it| it.needs_connection_to_raise()) {
+            self.reconnect(channel.peer());
+        }
         Ok(begun.unwrap_or(Err("it is gone")))
     }
 

@@ -118,6 +118,9 @@ impl Shard {
         // otherwise show the peer an old state, and the peer would close.
         self.turn.record.begin();
         self.decide(key, |channel, env, effects| channel.connected(env, effects));
+        if !self.directory.has_confirmed_close(key) {
+            self.decide(key, |channel, _, effects| channel.connected_to_raise(effects));
+        }
     }
 
     /// Answers a message without which the channel cannot go on. The next signature would cover it.

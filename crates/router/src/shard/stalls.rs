@@ -78,7 +78,7 @@ impl Shard {
         self.end_quarrels();
         self.propose_overdue_closes();
         let unanswered = self.count_unanswered().into_iter();
-        let unanswered = unanswered.map(|key| (key, "a signature or `shutdown` has had no answer"));
+        let unanswered = unanswered.map(|key| (key, "a signature or a close has had no answer"));
         let dead = self.count_dead().into_iter();
         let dead = dead.map(|key| (key, "the channel is not reestablished on this connection"));
         for (key, reason) in unanswered.chain(dead) {
@@ -144,7 +144,7 @@ impl Shard {
         due
     }
 
-    /// A new connection does not bring what these wait for.
+    /// A new connection brings only the answer to a raise.
     fn propose_overdue_closes(&mut self) {
         let (before, mut due) = (mem::take(&mut self.peers.stalls.closing), Vec::new());
         for channel in self.state.links().map(|link| &link.channel) {
@@ -153,13 +153,17 @@ impl Shard {
             let ticks = known.map_or(1, |(_, ticks)| ticks + 1);
             self.peers.stalls.closing.insert(key, (awaited, ticks));
             let patience = match awaited {
-                Awaited::Revocation | Awaited::Repetition => 3,
+                Awaited::Revocation | Awaited::Repetition | Awaited::Offer => 3,
                 // Many round trips, as LDK force-closes if its signature is still on its way.
-                Awaited::Signature => 10,
+                Awaited::Signature | Awaited::Answer => 10,
             };
-            due.extend((ticks >= patience).then_some(key));
+            due.extend((ticks >= patience).then_some((key, channel.peer(), awaited)));
         }
-        for key in due {
+        for (key, peer, awaited) in due {
+            if awaited == Awaited::Answer {
+                self.reconnect(peer);
+                continue;
+            }
             self.take_in_unread(key);
             self.finish_signings();
             self.decide(key, |channel, env, effects| channel.propose_close_anyway(env, effects));

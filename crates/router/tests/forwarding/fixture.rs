@@ -120,6 +120,8 @@ pub struct Fixture {
     pub confirmed: Option<usize>,
     /// Whether the connections are behind the tunnel at level 4.
     pub logs_streams: bool,
+    /// The features that need both sides' offer, as far as the node makes it on new connections.
+    pub offered: lightning::types::features::InitFeatures,
     settings: Arc<Settings>,
     directory: Arc<Directory>,
     mail: VecDeque<(ShardId, Mail)>,
@@ -188,6 +190,7 @@ impl Fixture {
             books: Default::default(),
             confirmed: None,
             logs_streams: false,
+            offered: lightning::types::features::InitFeatures::empty(),
             settings: Arc::new(settings),
             last_payment: None,
             directory,
@@ -258,8 +261,13 @@ impl Fixture {
         peer.connection = Some(connection);
         peer.reestablish();
         let (id, address) = (peer.keys.node_id(), ([127, 0, 0, 1], 9735).into());
-        let features = peer.features.clone();
-        self.turn(index, |shard| shard.handle_connected(id, connection, address, true, features));
+        let (features, offered) = (peer.features.clone(), self.offered.clone());
+        let is_simple = features.supports_simple_close() && offered.supports_simple_close();
+        peer.channel.iter_mut().for_each(|channel| channel.set_simple_close(is_simple));
+        self.turn(index, |shard| {
+            shard.handle_connected(id, connection, address, true, features);
+            shard.handle_offered(id, offered);
+        });
     }
 
     /// The peer connects, and neither sends `channel_reestablish` nor reads the node's.

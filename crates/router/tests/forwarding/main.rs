@@ -39,6 +39,7 @@ mod resuming;
 mod room;
 mod settlements;
 mod siblings;
+mod simple_close;
 mod standing_by;
 mod streams;
 mod unanswered;

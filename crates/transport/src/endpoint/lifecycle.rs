@@ -61,6 +61,11 @@ impl Endpoint {
         }
     }
 
+    /// What this node offered on a connection, unless that has ended.
+    pub fn offered_on(&self, conn: ConnId) -> Option<InitFeatures> {
+        crate::control::features_of(&self.connections.get(conn)?.our_init)
+    }
+
     pub(super) fn report_if_outdated(&mut self, conn: ConnId) {
         let connection = &self.connections[conn];
         if connection.our_init != self.shared.offer.read().init {
