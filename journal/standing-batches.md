@@ -26,11 +26,23 @@ The enforcer groups outputs by the attempt that spends them, so nothing reshuffl
 1. They join a batch of their kind that is about to be replaced anyway, as every claim with a deadline is at a new block.
 2. If it was bid at this tip, they wait for the next.
 3. Within 4 blocks of their deadline they get their own transaction at once.
-4. If that needs a coin and the wallet has none to spare, they join at once.
+4. If that needs a coin and the wallet has none to spare, they join once the replacement costs less than waiting risks. That is all of their value in the last block, and a sixteenth as much for each block to spare.
 
 Sweeps never join, since no block raises them. A coin of a batch that was bid at this tip goes only to a claim within 4 blocks of its deadline.
 
-Case 4 is still quadratic, up to three quarters of the stake. Waiting could lose the whole HTLC there. A payee cannot choose that moment: its own HTLC expires 40 blocks or more earlier, and is timed out on chain.
+Case 4 first joined at once, and so was still quadratic. For 120 HTLCs of 150,000 sat that come one by one, with one coin and an estimate of 2:
+
+| Blocks left | Joining at once, sat/vB | Now |
+|---|---|---|
+| 4 | 135 | 3 |
+| 3 | Not run | 13 |
+| 2 | Not run | 96 |
+| 1 | Not run | 135 |
+
+We expected 5 for three blocks. But a replacement must also have a higher rate, so each adds 1 sat/vB to all that joins later, and the cost goes with their number.
+
+In the last block, any rule that waits gives up a whole HTLC to save a replacement. Ending that needs a feature: claims that spend each other's unconfirmed change, or zero-fee commitments with a wallet of many coins.
+A payee cannot choose that moment: its own HTLC expires 40 blocks or more earlier, and is timed out on chain.
 
 ## The property test
 

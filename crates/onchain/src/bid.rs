@@ -36,6 +36,15 @@ impl Claim {
         self.deadline.is_some_and(|by| by <= height.plus(CONFIRM / 2))
     }
 
+    /// What it is worth paying to be out now, and not a block later. That is all of its stake in the
+    /// last block, and a sixteenth as much for each block to spare.
+    pub fn price_of_haste(&self, height: Height) -> Amount {
+        let Some(by) = self.deadline.filter(|_| self.is_pressing(height)) else {
+            return Amount::ZERO;
+        };
+        self.stake / 16u64.pow(by.0.saturating_sub(height.0 + 1))
+    }
+
     /// What the market asks of it, after a block has left out the rate that has `failed`.
     fn estimate(&self, height: Height, failed: Option<FeeRate>, market: &Market) -> FeeRate {
         let most = market.trial.filter(|_| failed.is_none()).unwrap_or(FeeRate::MAX);

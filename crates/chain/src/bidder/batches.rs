@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use bitcoin::FeeRate;
 use picket_onchain::Claim;
 
+use super::build::INCREMENT;
 use super::{Bidder, Wanted};
 
 impl Bidder<'_> {
@@ -27,7 +28,7 @@ impl Bidder<'_> {
             let joined = kin.filter_map(|&at| Some((at, self.join(&claims[at], &wanted.claim)?)));
             let best = joined.min_by_key(|(at, _)| self.is_fresh(&claims[*at].claim));
             match best.map(|(at, joined)| (self.is_fresh(&claims[at].claim), at, joined)) {
-                Some((true, ..)) if !wanted.claim.is_pressing(self.height) => {}
+                Some((true, at, _)) if self.waits(&wanted.claim, &claims[at].claim) => {}
                 Some((is_fresh, at, joined)) if !is_fresh || self.lacks_coin(&wanted.claim) => {
                     claims[at].claim = joined;
                 }
@@ -49,6 +50,14 @@ impl Bidder<'_> {
         let own = self.purse.attempts_for(batch);
         self.purse.covers(batch, &own)
             && self.purse.last_bid(batch, &own).is_some_and(|bid| bid.height == self.height)
+    }
+
+    /// Whether `new` leaves a fresh `batch` alone until the next block. What waits adds up, so a batch
+    /// grows by a share at each replacement, and there are few.
+    fn waits(&self, new: &Claim, batch: &Claim) -> bool {
+        let replacing = INCREMENT * self.package_weight(batch);
+        !new.is_pressing(self.height)
+            || self.lacks_coin(new) && new.price_of_haste(self.height) < replacing
     }
 
     fn lacks_coin(&self, claim: &Claim) -> bool {

@@ -9,7 +9,7 @@ use picket_onchain::{Claim, Feerates, Input, reserve};
 use super::{Bidder, parent_weight};
 
 /// What Bitcoin Core asks of a replacement, on top of the fees of all that it evicts.
-const INCREMENT: FeeRate = Feerates::LEAST;
+pub(super) const INCREMENT: FeeRate = Feerates::LEAST;
 /// Together these keep a child within the 10,000 vB that Core 28 admits past a parent's limits.
 const MAX_COINS: usize = 64;
 const MAX_PIECES: usize = 100;

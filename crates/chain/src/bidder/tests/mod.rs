@@ -143,6 +143,23 @@ fn two_batches_that_grow_in_turn_do_not_outbid_each_other_for_one_coin() {
 }
 
 #[test]
+fn with_one_coin_near_the_deadline_a_batch_is_replaced_only_when_waiting_risks_more() {
+    for (blocks, most_sat_vb) in [(4, 6), (3, 16), (2, 100), (1, 140)] {
+        let sats = Vec::from_iter(150_000..150_120);
+        let mut rig = Rig::new(US, &sats, blocks, 1);
+        rig.set_fees(rate(2), rate(2));
+        for htlc in 0..sats.len() {
+            rig.reveal(htlc);
+            rig.review();
+            rig.commit();
+        }
+        (0..blocks.min(2)).for_each(|_| rig.block());
+        let paid = rig.rate_paid(&sats);
+        assert!(paid <= rate(most_sat_vb), "{paid:#} with {blocks} blocks left");
+    }
+}
+
+#[test]
 fn claims_confirm_in_time_and_pay_no_more_than_the_market_asks() {
     let seeds = std::env::var("PICKET_SEEDS").map_or(40, |count| count.parse().unwrap());
     (0..seeds).for_each(run);
