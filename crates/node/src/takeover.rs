@@ -95,7 +95,8 @@ impl Standing {
         chain.level = log.level().clone();
         Arc::make_mut(&mut settings).ceiling = instance.shared.ceiling.clone();
         instance.shared.set_ceiling(&instance.shared.choices());
-        Arc::make_mut(&mut settings).tools_at_takeover = instance.shared.tools();
+        Arc::make_mut(&mut settings).tools_at_takeover =
+            instance.shared.tools().as_noted_at(log.level().get());
         shared::impose(&instance.shared.choices(), Arc::make_mut(&mut settings));
         if !log.memory_survived() {
             // It must be the epoch's first record: successors take any record as proof of this one.

@@ -59,6 +59,14 @@ pub struct Tools {
     pub acceptor: bool,
 }
 
+impl Tools {
+    /// Those to wait for, if these are what a log of that `level` says. Only level 4 can say that
+    /// there was no acceptor.
+    pub fn as_noted_at(self, level: picket_format::Level) -> Tools {
+        Tools { acceptor: self.acceptor || level < picket_format::Level::FOUR, ..self }
+    }
+}
+
 /// When channels begin to wait in line for their signatures, and how fast the line moves.
 #[derive(Clone, Copy, Debug)]
 pub struct Backlog {

@@ -1,6 +1,7 @@
 //! What `docs/internals/attacks.md` leaves open. Each test is expected to fail.
 
 use picket_channel::{Limits, Msat, Outcome, Path};
+use picket_router::Tools;
 
 use crate::fixture::*;
 use crate::own::to_node;
@@ -26,6 +27,18 @@ fn no_channel_passes_the_acceptor_after_a_takeover() {
     let (peer, open) = (node.channel(PAYER).peer(), node.open_channel(1_001));
     node.turn(PAYER, |shard| assert!(shard.applicants().is_empty()));
     crate::interceptor::take_over_with_tools(&mut node);
+    node.wait(10);
+    assert!(!node.accepts_opening(peer, &open));
+    node.turn(PAYER, |shard| assert_eq!(shard.applicants().len(), 1));
+}
+
+#[test]
+fn nor_below_the_level_that_notes_an_acceptor() {
+    let mut node = Fixture::configured(|it| it.level = picket_format::Level::THREE.into());
+    let (peer, open) = (node.channel(PAYER).peer(), node.open_channel(1_001));
+    node.turn(PAYER, |shard| assert!(shard.applicants().is_empty()));
+    node.reconfigure(|it| it.tools_at_takeover = Tools::default().as_noted_at(it.level.get()));
+    crate::take_over_and_reconnect(&mut node);
     node.wait(10);
     assert!(!node.accepts_opening(peer, &open));
     node.turn(PAYER, |shard| assert_eq!(shard.applicants().len(), 1));
