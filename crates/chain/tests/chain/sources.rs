@@ -2,11 +2,15 @@
 
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use bitcoin::{Amount, Network, ScriptBuf, TxOut, Witness};
 use picket_chain::{Landmark, Rpc, Scout};
+use picket_config::ChainEndpoint;
 use picket_log::Gate;
 use picket_simchain::Failure::{Forbidden, Silent, Unknown};
 use picket_simchain::{Args, Method, Server, Service};
@@ -273,11 +277,20 @@ fn a_standby_has_the_height_of_most_sources_although_the_first_lags() {
     let mut world = World::new(false);
     world.chain.set_service(0, Service::Crashed(world.height().0)).unwrap();
     world.chain.mine(5).unwrap();
-    let endpoints = [0, 1, 1].map(|at| world.hosts[US].options.endpoints[at].clone());
+    let probed = [(); 3].map(|()| Arc::new(AtomicU32::new(0)));
+    let counting = |(at, probed): (usize, &Arc<AtomicU32>)| {
+        let (real, probed) = (world.hosts[US].options.endpoints[at].clone(), probed.clone());
+        let count = move |_: &_, _: &mut _| _ = probed.fetch_add(1, Relaxed);
+        let address = crate::fuzz::relay(real.url.socket_addrs(|| None).unwrap()[0], count);
+        ChainEndpoint { url: format!("http://{address}").parse().unwrap(), ..real }
+    };
+    let endpoints = Vec::from_iter([0, 1, 1].into_iter().zip(&probed).map(counting));
     let scout = Scout::new(&endpoints, Network::Regtest, Landmark::default());
-    let height = world.height();
-    // It is lower until each has answered once.
-    world.until("the height of most", |_| (0..20).all(|_| scout.probe().ok() == Some(height)));
+    // It may be lower until each has answered once. Only two probes of a source are out at a time.
+    world.until("every source", |_| {
+        scout.probe().is_ok() && probed.iter().all(|it| it.load(Relaxed) > 10)
+    });
+    (0..20).for_each(|_| assert_eq!(scout.probe().unwrap(), world.height()));
 }
 
 #[test]

@@ -2,10 +2,11 @@
 
 use std::process::Command;
 
-use picket_config::HostId;
-use picket_kv::{LEVEL_KEY, Waiting};
+use picket_config::{HostId, Service};
+use picket_kv::{LEVEL_KEY, Waiting, link};
 
 use crate::fixture::{ALL, Cluster, picket, put};
+use crate::reverts::{Greeting, PROTOCOL};
 
 fn last_release() -> Command {
     let mut command = Command::new(picket().with_file_name("picket-0.8.0"));
@@ -62,4 +63,22 @@ async fn a_member_of_the_last_release_is_cut_off_by_a_raise_and_keeps_its_disk()
     cluster.start(host);
     cluster.all_hold("new").await;
     assert!(!cluster.config(host).store_dir().join("damaged").exists());
+}
+
+#[tokio::test]
+async fn a_member_that_offers_no_level_is_not_greeted_once_the_store_is_raised() {
+    let (mut cluster, [old, other, _]) = (Cluster::running().await, ALL);
+    cluster.kill_host(old).await;
+    let config = cluster.config(old);
+    let is_greeted = async |offers: &[&str]| {
+        let mut tls = config.tls().unwrap().mutual_client;
+        let offers = offers.iter().map(|it| it.as_bytes().to_vec());
+        std::sync::Arc::make_mut(&mut tls).alpn_protocols = offers.collect();
+        let address = config.address(other, Service::StorePeer);
+        let (mut reader, _writer) = link::connect(address, tls, PROTOCOL).await.unwrap();
+        reader.receive::<Greeting>().await.is_ok()
+    };
+    assert!(is_greeted(&[]).await);
+    cluster.commit(other, put(LEVEL_KEY, "2")).await;
+    assert!(!is_greeted(&[]).await && is_greeted(&["picket-level-2"]).await);
 }

@@ -8,8 +8,9 @@ use picket_store::Waiting;
 
 use crate::fixture::{ALL, Cluster, member};
 
-const PROTOCOL: Protocol = Protocol { name: *b"pkt-rft", version: 1, largest_frame_bytes: 1 << 20 };
-type Greeting = (String, MemberId, u64, Option<(Counts, Option<Roster>)>);
+pub const PROTOCOL: Protocol =
+    Protocol { name: *b"pkt-rft", version: 1, largest_frame_bytes: 1 << 20 };
+pub type Greeting = (String, MemberId, u64, Option<(Counts, Option<Roster>)>);
 
 #[tokio::test]
 async fn a_member_whose_memory_has_gone_back_loses_its_parents_word() {
