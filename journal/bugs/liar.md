@@ -17,13 +17,6 @@ Rank 1. Fixed for two sources or more.
 
 **Fix.** [Most sources to credit, and one to defend](../agreeing-sources.md).
 
-**Left.** A lone source is trusted once its blocks are verified. If it has shown anything of the node's in a false block, and 288 more, the node cannot return.
-Only the wallet's sum is bounded. By reading, such a source may still overflow others, with false spends of a close's outputs or repeated spends of one false coin.
-One of two sources can still split batches with invented rivals. So can one of three while another is away, or with the peer's signatures.
-By reading, a close without real work gets claims only at the height at which a source first showed any close of its channel. So on a test network one of two
-sources can show a signed close early, and then hide a later cheat until the two agree.
-One bitcoind under two addresses has two votes. A channel that is moving in is guarded only by agreed blocks.
-
 **Found since,** by another model that had not written the fix:
 
 | One source | Now |
@@ -33,7 +26,28 @@ One bitcoind under two addresses has two votes. A channel that is moving in is g
 | Names a low height while the third is late, and so sets where a new node begins | Most must be near that height |
 | Overflows the sums of `picket recover` with 9,000 payments of all coins | Reading stops at a thousand times all coins. |
 | Overflows the sums of the active in the same way, if it is alone, or on a test network with the others silent | A block that would give the wallet more than all coins is not followed |
-| Shows an unsigned rival in its mempool, which splits batches of claims | A rival that fewer than half of the mempools show needs the peer's signature. 40 timeouts had cost 255,204 sat in place of 149,940. A vote would have ignored a real pin in one mempool |
+| Shows an unsigned rival in its mempool, which splits batches of claims | A rival that most sources do not show needs the peer's signature. 40 timeouts had cost 255,204 sat in place of 149,940. A vote would have ignored a real pin in one mempool |
+
+**Shown later,** by a third model. Each row has a test that was seen to fail:
+
+| One source | Now |
+|---|---|
+| Of two, or of three with one away, invents rivals | Most of the *configured* sources must show one that is unsigned. Half of those that answered had been enough |
+| Of two, shows a signed close early, and hides a later cheat | Every close in a source's blocks is planned at every height, and only a claim that a block has left out is held back. The claims on a close are sent again when a source shows it, since the liar may have shown the very cheat |
+| Of three, shows a cheat that is in no block, and the node changes hands | The same rule. The height at which a close was first shown had been in memory, so each successor raised the penalty: four versions in three takeovers |
+| Alone, spends one false coin many times, or passes false billions through a close | One check, `plausible.rs`, for the wallet and all closes. A plain sum of all outputs was rejected: a stranger can pass one real coin through a thousand of them, and so have a true block refused |
+| Alone, names an input twice, which made BDK panic at any amount | Such a transaction is impossible |
+| Alone, shows a false deposit and 288 more blocks | The node undoes the old blocks that most sources deny. A pruning's stand-in may lie in one, so it is moved, or spent coins would come back |
+| Is listed under a name and an address, or with a wallet's path | It counts once. With TLS only the name counts, or a name server could lower the number that must agree |
+
+**Left,** each with no fix possible on what a source can show:
+
+- A lone source is trusted once its blocks are verified. What it has falsely spent is forgotten after 288 blocks, like anything that is final. Getting such coins back needs a feature, a rescan for the wallet.
+  On mainnet it takes 288 blocks of real work.
+- Where work is free, two sources that disagree look the same whichever lies. So a height, a spend or a block that leaves a claim out, if only one shows it, cannot be acted on without letting the liar burn fees or hide outputs.
+- A rival with the peer's signature is one that the peer could have sent.
+- One bitcoind at two IP addresses answers as two that are in step do. Core has no call that names a node, and one that lies would give two names.
+- A channel that is moving in is guarded only by agreed blocks.
 
 **Test.** `crates/chain/tests/chain/liars.rs`, where one of three sources lies at random, `mempools.rs` beside it, `false_blocks.rs` in `picket-recovery`, and `no_other_body_passes_for_a_blocks_own`.
 The huge transaction has no test, since only elapsed time shows it.

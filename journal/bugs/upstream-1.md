@@ -12,4 +12,7 @@ Rank 1. Fixed.
 
 **Test.** `a_coinbase_funds_a_channel_once_it_is_mature`, seen to fail.
 
-**Left.** Blocks that an older release has examined are not read again, so a channel that it missed stays unseen.
+**One that 0.8.0 had passed over** stayed unseen. Each new active now asks its sources whether a peer's missing funding is unspent, and adds it to its block, by an image of the state below level 4.
+Reading those blocks again was rejected: any stranger could have 288 of them undone at a takeover. `a_successor_finds_a_peers_funding_that_the_scan_has_passed_over` was seen to fail.
+
+**Left.** bitcoind knows nothing of a spent output, so one that was also closed before the upgrade stays unseen. Finding it needs a feature, a rescan of the chain.

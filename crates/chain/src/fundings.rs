@@ -142,6 +142,13 @@ impl Fundings {
         unseen.map(|it| (it.key, it.outpoint.txid)).collect()
     }
 
+    /// The fundings of peers that have never been seen in a block.
+    pub fn missing_of_peers(&self, state: &State) -> Vec<Watch> {
+        let awaited = self.unsettled.iter().map(|key| &self.all[key].watch);
+        let theirs = awaited.filter(|it| it.funder == Side::Remote && it.scid.is_none());
+        theirs.filter(|it| !state.is_funded(it.key)).cloned().collect()
+    }
+
     /// The blocks that held the confirmed outputs that are not in their places.
     pub fn moved(&self, state: &State) -> Vec<Height> {
         let known = self.unsettled.iter().filter_map(|key| Some((key, self.all[key].watch.scid?)));

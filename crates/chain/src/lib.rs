@@ -16,6 +16,7 @@ mod fundings;
 mod listing;
 mod node;
 mod outside;
+mod plausible;
 mod pulse;
 mod retired;
 mod scan;
@@ -37,7 +38,7 @@ pub use pulse::Pulse;
 pub use retired::retired_htlcs;
 pub use service::{Found, Funds, Lease, Options, Service, check_rate};
 pub use source::{
-    ChainInfo, Headers, Landmark, Quorum, Rpc, Scout, addresses, agreed, probe, reached,
+    ChainInfo, Headers, Landmark, Quorum, Rpc, Scout, addresses, agreed, drop_twins, probe, reached,
 };
 pub use state::{Balance, Close, State};
 pub use wallet::{Addresses, descriptors, first_keys};

@@ -10,7 +10,6 @@ use bdk_wallet::chain::local_chain::LocalChain;
 use bdk_wallet::descriptor::calc_checksum;
 use bdk_wallet::template::Bip84;
 use bdk_wallet::{ChangeSet, KeychainKind};
-use bitcoin::amount::CheckedSum;
 use bitcoin::bip32::{DerivationPath, Xpriv};
 use bitcoin::secp256k1::{PublicKey, SecretKey};
 use bitcoin::{Address, Amount, Block, Network, OutPoint, ScriptBuf, Transaction, TxOut};
@@ -194,14 +193,6 @@ impl Wallet {
     /// What `tx` pays the wallet.
     pub fn received(&self, tx: &Transaction) -> Amount {
         tx.output.iter().filter(|output| self.owns(output)).map(|output| output.value).sum()
-    }
-
-    /// Whether it would have no more coins than there are, were it paid by `block` and by the reward
-    /// that matures at that `height`. A false block could otherwise overflow its sums.
-    pub fn could_hold(&self, block: &Block, height: Height, state: &State) -> bool {
-        let paid = block.txdata.iter().chain(state.matured_by(height)).map(|tx| self.received(tx));
-        let all = self.coins.iter().map(|coin| coin.value).chain(paid).checked_sum();
-        all.is_some_and(|all| all <= Amount::MAX_MONEY)
     }
 
     pub fn owns(&self, output: &TxOut) -> bool {

@@ -49,7 +49,8 @@ fn fail(error: anyhow::Error) -> ! {
 
 fn live(args: Args) -> Result<()> {
     let signals = Signals::new([SIGINT, SIGTERM])?;
-    let config = args.config.load()?;
+    let mut config = args.config.load()?;
+    picket_chain::drop_twins(&mut config.chain);
     crate::side_by_side::start()?;
     crate::unsealing::receive(&config)?;
     // The parent stops the service if this machine is replaced.

@@ -108,8 +108,9 @@ fn close_all(config: &Config, network: Network, args: CloseAll) -> Result<()> {
     let (gate, _keeper) = Gate::detached();
     let purse = Purse::of(config.seed()?.expose(), network, old.deposit_addresses());
     let wallet = Address::from_script(&purse.script, network)?;
-    let mut scan =
-        Scan::new((&list, &old, &keys, &to), purse, &config.chain, network, gate.clone())?;
+    let mut sources = config.chain.clone();
+    picket_chain::drop_twins(&mut sources);
+    let mut scan = Scan::new((&list, &old, &keys, &to), purse, &sources, network, gate.clone())?;
     scan.try_calls().iter().for_each(|fault| eprintln!("Warning: a chain source fails: {fault}"));
     let (listen, proxy) = (asker::address(args.listen, config)?, config.node.tor_proxy);
     let asker = asker::start(&list, &keys, network, (listen, proxy), gate)?;

@@ -57,13 +57,23 @@ impl Pruning {
         }
         if !self.spent.is_empty() {
             // One stand-in spends them all, or the wallet would take them for coins again.
-            let input = |previous_output| TxIn { previous_output, ..TxIn::default() };
-            let (input, output) = (self.spent.into_iter().map(input).collect(), Vec::new());
-            let stand_in =
-                Transaction { version: Version::TWO, lock_time: LockTime::ZERO, input, output };
-            state.wallet[old - 1].1.txdata.push(stand_in);
+            state.wallet[old - 1].1.txdata.push(stand_in(self.spent));
         }
         state.wallet.retain(|(_, block)| !block.txdata.is_empty());
         state.books.used = self.used;
     }
+}
+
+fn stand_in(spent: Vec<OutPoint>) -> Transaction {
+    let input = |previous_output| TxIn { previous_output, ..TxIn::default() };
+    let (input, output) = (spent.into_iter().map(input).collect(), Vec::new());
+    Transaction { version: Version::TWO, lock_time: LockTime::ZERO, input, output }
+}
+
+/// Takes them out of their blocks, which may be undone. It returns one for each output, so that a real
+/// spend that is read again displaces no other's.
+pub(crate) fn take_stand_ins(state: &mut State) -> Vec<Transaction> {
+    let blocks = state.wallet.iter_mut().map(|(_, block)| &mut block.txdata);
+    let taken = blocks.flat_map(|txs| txs.extract_if(.., |tx| tx.output.is_empty()));
+    taken.flat_map(|tx| tx.input).map(|it| stand_in(vec![it.previous_output])).collect()
 }

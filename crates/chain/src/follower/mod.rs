@@ -242,7 +242,7 @@ impl Follower {
     /// Those spends, as the sources that answer last showed them. One that has fallen behind the others
     /// may keep what the network has dropped.
     pub fn mempools(&self) -> Mempools {
-        let mut mempools = Mempools::default();
+        let mut mempools = Mempools::of(self.sources.len());
         let answering = self.sources.iter().zip(self.readings());
         let heights = Vec::from_iter(answering.filter_map(|(it, at)| Some((it, at?.info.blocks))));
         let best = heights.iter().map(|it| it.1).max().unwrap_or(0).min(self.tip);

@@ -67,7 +67,15 @@ impl Running {
     pub(super) fn book_funded(&self, block: Height, places: Vec<(ChannelKey, ShortChannelId)>) {
         let lines = self.classified(|it| it.fund(block, &places));
         let bookings = lines.iter().cloned().map(Booking::Line).collect();
-        self.journal.book(Record::Amended { block, places, lines }, bookings);
+        let is_booked = self.journal.state().booked.contains_key(&block);
+        let mut record = Record::Amended { block, places, lines };
+        if !is_booked || !self.journal.allows(Level::FOUR) {
+            let mut state = self.journal.state().clone();
+            state.change(record);
+            state.booked.retain(|at, _| is_booked || *at != block);
+            record = Record::Image(Box::new(state));
+        }
+        self.journal.book(record, bookings);
     }
 
     fn prune(&mut self) {

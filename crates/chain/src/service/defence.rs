@@ -7,14 +7,16 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use bitcoin::{Block, BlockHash, OutPoint, Transaction, TxIn};
 use picket_channel::commitment::has_signed;
-use picket_channel::{ChannelKey, Closure, Height, Keys};
-use picket_onchain::{Finding, Trail, Watch, preimage_in};
+use picket_channel::{Closure, Height, Keys};
+use picket_onchain::{Finding, Input, Trail, Watch, preimage_in};
 
 use super::Running;
+use crate::books::outputs;
 use crate::closes::Review;
 use crate::follower::{Lead, Sifted, Traces};
 use crate::fundings::Fundings;
 use crate::node::Journal;
+use crate::plausible::is_plausible;
 use crate::scan::Scanner;
 use crate::source::Mempools;
 use crate::state::Record;
@@ -28,8 +30,6 @@ pub(super) struct Outlook {
 
 #[derive(Default)]
 pub(super) struct Defence {
-    /// The height at which a lead first showed each channel's close.
-    shown_at: HashMap<ChannelKey, Height>,
     /// What the leads came to at the latest turn.
     seen: (Option<BlockHash>, Vec<BlockHash>),
 }
@@ -53,6 +53,10 @@ impl Running {
             (self.front().map(|it| it.1), last_sifted.map(|it| it.block.block_hash()).collect());
         if self.defence.seen != seen {
             (self.defence.seen, self.reviewed) = (seen, None);
+            // What was claimed when a false block showed the same close has reached no mempool.
+            let sifted = self.follower.leads().flat_map(|lead| &lead.sifted);
+            let closes = sifted.flat_map(|it| &it.closes).flat_map(|(_, tx)| outputs(tx));
+            self.vacated.extend(closes.map(|(at, _)| at));
         }
     }
 
@@ -63,7 +67,7 @@ impl Running {
         (lead.fork().0..tip.0).for_each(|_| state.change(Record::Disconnected));
         let (mut scanner, mut wallet) = (Scanner::new(&state), self.wallet.at(&state));
         for Sifted { height, block, .. } in &lead.sifted {
-            if !wallet.could_hold(block, *height, &state) {
+            if !is_plausible(block, *height, &state, &self.fundings, &wallet) {
                 break;
             }
             let digest = scanner.scan(block, *height, &state, &self.fundings, &wallet);
@@ -88,7 +92,6 @@ impl Running {
         let closes = sifted().flat_map(|it| &it.closes).filter(|it| self.fundings.contains(it.0));
         let closes = BTreeMap::from_iter(closes.map(|(key, tx)| ((*key, tx.compute_txid()), tx)));
 
-        self.defence.shown_at.retain(|key, _| self.fundings.contains(*key));
         let state = self.journal.state();
         let trails = match outlook {
             Some(outlook) => outlook.journal.state().trails.clone(),
@@ -104,10 +107,7 @@ impl Running {
             if !self.closes.has(key) {
                 self.journal.node.report(key, Finding::Spent);
             }
-            // A claim that later blocks leave out would be raised, though its close may be in none.
-            if *self.defence.shown_at.entry(key).or_insert(height) == height
-                && !proven.contains(&key)
-            {
+            if !proven.contains(&key) {
                 trails.push((key, Trail::new(tx.clone(), height)));
             }
         }
@@ -117,8 +117,14 @@ impl Running {
                 continue;
             };
             let _blamed = picket_suspects::blame(picket_suspects::Suspect::Close(key.0));
-            let plan = enforcer.plan(trail, height, |it| review.spender(it, mempools));
-            review.want(*key, plan.claims, close.since);
+            let mut claims = enforcer.plan(trail, height, |it| review.spender(it, mempools)).claims;
+            // A claim that later blocks leave out would be raised, though its close may be in none.
+            let is_left_out = |input: &Input| {
+                let attempt = review.claimed_by.get(&input.outpoint).map(|it| &state.attempts[it]);
+                attempt.and_then(|it| it.bid).is_some_and(|bid| bid.height < height)
+            };
+            claims.retain(|it| proven.contains(key) || !it.inputs.iter().any(is_left_out));
+            review.want(*key, claims, close.since);
         }
         let mut planned = HashMap::<_, Vec<_>>::new();
         for (key, trail) in trails.iter().map(|(key, trail)| (key, trail)).chain(&state.trails) {

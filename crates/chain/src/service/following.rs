@@ -11,6 +11,7 @@ use tracing::{info, warn};
 use super::{Running, TICK};
 use crate::State;
 use crate::follower::{Branch, Next};
+use crate::plausible::is_plausible;
 use crate::scan::Scanner;
 use crate::source::NEAR;
 use crate::state::Record;
@@ -57,8 +58,14 @@ impl Running {
             for (block, after) in blocks.iter().zip(1..) {
                 let height = fork.plus(after);
                 ensure!(
-                    self.wallet.could_hold(block, height, &self.journal.state()),
-                    "a chain source is false: block {height} gives the wallet more coins than there are"
+                    is_plausible(
+                        block,
+                        height,
+                        &self.journal.state(),
+                        &self.fundings,
+                        &self.wallet
+                    ),
+                    "a chain source is false: block {height} gives the node more coins than there are"
                 );
                 self.connect(block, height);
             }
@@ -103,12 +110,22 @@ impl Running {
     pub(super) fn rewind(&mut self, tip: Height, fork: Height) {
         let blocks = tip.0 - fork.0;
         info!(%fork, blocks, "a reorganisation took blocks out of the chain");
+        self.begin_undoing(fork);
+        (0..blocks).for_each(|_| self.book_disconnected());
+        self.end_undoing();
+    }
+
+    /// Notes what is about to leave the chain.
+    pub(super) fn begin_undoing(&mut self, fork: Height) {
         self.may_be_rewound = true;
-        for (key, _) in self.journal.state().fundings.iter().filter(|(_, it)| it.block() > fork) {
+        let state = self.journal.state();
+        for (key, _) in state.fundings.iter().filter(|(_, it)| it.block() > fork) {
             self.fundings.unsettle(*key);
         }
-        self.stuck.orphans.rewind(&self.journal.state(), fork);
-        (0..blocks).for_each(|_| self.book_disconnected());
+        self.stuck.orphans.rewind(&state, fork);
+    }
+
+    pub(super) fn end_undoing(&mut self) {
         let state = self.journal.state();
         self.scanner = Scanner::new(&state);
         self.wallet.reload(&state);

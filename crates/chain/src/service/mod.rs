@@ -9,6 +9,7 @@ mod early;
 mod evidence;
 mod following;
 mod handed;
+mod overlooked;
 mod quotes;
 mod returning;
 mod stranded;
@@ -88,6 +89,7 @@ pub(crate) struct Running {
     /// The channels whose fundings this instance has looked for in a past block.
     sought: HashMap<ChannelKey, early::Search>,
     look: trusting::Look,
+    overlooked: overlooked::Overlooked,
     closes: Closes,
     wallet: Wallet,
     market: Market,
@@ -199,6 +201,7 @@ impl Service {
             drafts: Vec::new(),
             sought: HashMap::new(),
             look: None,
+            overlooked: Default::default(),
             closes: Closes::new(journal.clone(), keys),
             journal,
             wallet,
@@ -234,6 +237,7 @@ impl Running {
     fn serve(mut self) {
         self.take_commands();
         self.forget_strays();
+        self.overlooked.missing = self.fundings.missing_of_peers(&self.journal.state());
         self.funds = self.balance(0).1;
         // The first turn can wait for a source, and no caller that asks for the reserve should.
         self.size_reserve();
@@ -255,6 +259,7 @@ impl Running {
             if !is_behind {
                 self.review();
                 self.look_for_trusted();
+                self.look_for_overlooked();
                 file_closes(&self.journal, &self.fundings);
                 self.markers.clear();
                 if let Ok(command) = self.inbox.recv_timeout(TICK) {

@@ -1,7 +1,7 @@
 //! The way back from a false chain that is longer than the blocks that the node remembers.
 //!
-//! What it has logged of older blocks cannot be undone. So it returns only if most sources bear out
-//! the newest of that, which also shows that theirs is the chain that its channels are on.
+//! Of older blocks it has only what concerns it. It undoes those that most sources deny, and reads on
+//! from the newest that they bear out, which also shows that theirs is the chain that its channels are on.
 
 use std::time::{Duration, Instant};
 
@@ -9,12 +9,15 @@ use anyhow::{Context, Result, ensure};
 use bitcoin::{Block, BlockHash, OutPoint, Txid};
 use picket_channel::Height;
 use picket_format::Level;
+use picket_history::Booking;
+use picket_history::clock::unix_ms;
 use picket_onchain::deadlines::REORG;
 use tracing::warn;
 
 use super::Running;
-use crate::State;
+use crate::books::pruning::take_stand_ins;
 use crate::state::{Record, spent_by};
+use crate::{Quorum, State};
 
 const TRY_EVERY: Duration = Duration::from_secs(2);
 
@@ -54,22 +57,26 @@ impl Running {
         ensure!(sources.hashes(oldest.0..oldest.0 + 1)? != [hash], "they are on the node's chain");
         let mut facts = self.facts(&state);
         facts.retain(|(height, _)| *height <= oldest);
-        let last =
-            facts.iter().map(|it| it.0).max().context("it has nothing to tell its chain by")?;
-        // A transaction can be copied into a false block, but a block's hash vouches for all before it.
-        let hashed = facts.iter().filter(|it| matches!(it.1, Fact::Is(_))).map(|it| it.0).max();
-        for height in hashed.into_iter().chain([last]) {
-            let block = sources.block(height.0)?;
-            let mut there = facts.iter().filter(|it| it.0 == height);
-            ensure!(there.all(|it| it.1.is_true_of(&block)), "their block {height} is another");
-        }
+        let (last, first_false) = last_true(facts, &sources)?;
         let first = last.0.saturating_sub(REORG);
         let recent = (first..).map(Height).zip(sources.hashes(first..=last.0)?).collect();
 
         warn!(%tip, "most chain sources have none of the node's last blocks; reading again from {last}");
         self.rewind(tip, oldest);
-        let state = State { recent, booked: Default::default(), ..self.journal.state().clone() };
-        self.journal.record(Record::Image(Box::new(state)));
+        let mut state = self.journal.state().clone();
+        self.begin_undoing(last);
+        let undone = first_false.map_or(0..0, |it| it.0..oldest.0 + 1).rev();
+        let spent = take_stand_ins(&mut state);
+        for height in undone.clone() {
+            state.recent = [height - 1, height].map(|it| (Height(it), hash)).into();
+            state.change(Record::Disconnected);
+        }
+        state.wallet.last_mut().into_iter().for_each(|it| it.1.txdata.extend(spent.clone()));
+        let is_open = state.books.is_open;
+        let bookings = undone.filter(|_| is_open).map(|it| Booking::Disconnected(it, unix_ms()));
+        let state = State { recent, booked: Default::default(), ..state };
+        self.journal.book(Record::Image(Box::new(state)), bookings.collect());
+        self.end_undoing();
         self.landmark.set(&self.journal.state());
         Ok(())
     }
@@ -86,5 +93,27 @@ impl Running {
             facts.extend(trail.spends.iter().map(|(spent, it)| (it.height, Fact::Spends(*spent))));
         }
         facts
+    }
+}
+
+/// The newest block of `facts` that the sources bear out, and the next, which they deny.
+fn last_true(mut facts: Vec<(Height, Fact)>, sources: &Quorum) -> Result<(Height, Option<Height>)> {
+    let holds = |facts: &[(Height, Fact)], height: Height| -> Result<bool> {
+        let block = sources.block(height.0)?;
+        Ok(facts.iter().filter(|it| it.0 == height).all(|it| it.1.is_true_of(&block)))
+    };
+    facts.sort_by_key(|(height, _)| *height);
+    let (oldest, _) = facts.first().context("it has nothing to tell its chain by")?;
+    ensure!(holds(&facts, *oldest)?, "their block {oldest} is another");
+    let mut first_false = None;
+    loop {
+        let &(last, _) = facts.last().context("the sources have changed their answer")?;
+        // A transaction can be copied into a false block, but a block's hash vouches for all before it.
+        first_false = match facts.iter().rfind(|it| matches!(it.1, Fact::Is(_))) {
+            Some(&(hashed, _)) if !holds(&facts, hashed)? => Some(hashed),
+            _ if !holds(&facts, last)? => Some(last),
+            _ => return Ok((last, first_false)),
+        };
+        facts.retain(|(height, _)| Some(*height) < first_false);
     }
 }

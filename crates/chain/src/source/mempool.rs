@@ -15,8 +15,8 @@ use parking_lot::Mutex;
 use picket_channel::Preimage;
 use picket_onchain::{Input, is_rival, preimage_in};
 
-use super::Rpc;
 use super::rpc::Refused;
+use super::{Rpc, most_of};
 
 /// Bounds on one look, so that its news is not old. The next goes on from there.
 const MAX_OUTPUTS: usize = 5_000;
@@ -61,11 +61,18 @@ pub(crate) struct Mempools {
     known: HashMap<OutPoint, usize>,
     /// How many mempools there are.
     pub count: usize,
+    /// How many there would be if every source answered.
+    configured: usize,
     /// A source decides how large a rival is, so each is hashed only once.
     hashed: RefCell<HashMap<Txid, SighashCache<Arc<Transaction>>>>,
 }
 
 impl Mempools {
+    /// None yet, of so many that are `configured`.
+    pub fn of(configured: usize) -> Mempools {
+        Mempools { configured, ..Mempools::default() }
+    }
+
     /// One mempool that holds `txs`.
     #[cfg(test)]
     pub fn holding(txs: impl IntoIterator<Item = Transaction>) -> Mempools {
@@ -86,12 +93,13 @@ impl Mempools {
         self.spenders.get(outpoint).into_iter().flatten().map(|(txid, tx)| (*txid, &**tx))
     }
 
-    /// Whether somebody else's transaction spends `input`. One that fewer than half of the mempools
-    /// show must prove that with its witness.
+    /// Whether somebody else's transaction spends `input`. Its witness must prove that, unless most
+    /// of the configured sources show it.
     pub fn have_rival(&self, input: &Input) -> bool {
         let spenders = self.spenders.get(&input.outpoint).into_iter().flatten();
         let rivals = Vec::from_iter(spenders.filter(|(_, tx)| input.is_rivalled_by(tx)));
-        let (is_common, hashed) = (2 * rivals.len() >= self.count, &mut *self.hashed.borrow_mut());
+        let is_common = rivals.len() >= most_of(self.configured);
+        let hashed = &mut *self.hashed.borrow_mut();
         rivals.into_iter().any(|(txid, tx)| {
             let cache = hashed.entry(*txid).or_insert_with(|| SighashCache::new(tx.clone()));
             is_common || input.is_signed_away(tx, cache)

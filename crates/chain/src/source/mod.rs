@@ -38,7 +38,7 @@ pub use self::landmark::Landmark;
 pub(crate) use self::landmark::{Recent, hash_at};
 use self::mempool::Lookout;
 pub(crate) use self::mempool::{Mempools, News};
-pub use self::names::addresses;
+pub use self::names::{addresses, drop_twins};
 use self::poller::Poller;
 pub use self::proof::Headers;
 use self::queue::{Package, Queue};

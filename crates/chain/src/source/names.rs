@@ -4,14 +4,15 @@
 //! calls go by the last answer, while a thread asks again. The process has one such memory, so that
 //! an active starts from what it learned as a standby.
 
-use std::collections::HashMap;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::collections::{HashMap, HashSet};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use parking_lot::{Condvar, Mutex};
 use picket_config::ChainEndpoint;
+use tracing::warn;
 use ureq::Error;
 use ureq::config::Config;
 use ureq::http::Uri;
@@ -19,6 +20,8 @@ use ureq::unversioned::resolver::{DefaultResolver, ResolvedSocketAddrs, Resolver
 use ureq::unversioned::transport::NextTimeout;
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
+/// How long a start waits for the names.
+const TWINS_WITHIN: Duration = Duration::from_secs(2);
 
 static SYSTEM: LazyLock<Arc<Names>> =
     LazyLock::new(|| Names::new(|name| Ok(name.to_socket_addrs()?.collect())));
@@ -40,12 +43,13 @@ struct Known {
 
 /// Where the sources listen, as far as that is known `within` so long.
 pub fn addresses(endpoints: &[ChainEndpoint], within: Duration) -> Vec<SocketAddr> {
-    let name = |endpoint: &ChainEndpoint| {
-        let url = &endpoint.url;
-        Some(format!("{}:{}", url.host_str()?, url.port_or_known_default()?))
-    };
     let until = Instant::now() + within;
-    endpoints.iter().filter_map(name).flat_map(|name| SYSTEM.resolve(name, until)).collect()
+    endpoints.iter().flat_map(|endpoint| SYSTEM.of(endpoint, until)).collect()
+}
+
+/// Drops each source that is an earlier one under another name, and so would give that two votes.
+pub fn drop_twins(endpoints: &mut Vec<ChainEndpoint>) {
+    SYSTEM.drop_twins(endpoints);
 }
 
 impl Names {
@@ -57,6 +61,38 @@ impl Names {
             known: Mutex::default(),
             answered: Condvar::new(),
         })
+    }
+
+    fn of(
+        self: &Arc<Self>,
+        ChainEndpoint { url, .. }: &ChainEndpoint,
+        until: Instant,
+    ) -> Vec<SocketAddr> {
+        let place = url.host_str().zip(url.port_or_known_default());
+        place.map_or(Vec::new(), |(host, port)| self.resolve(format!("{host}:{port}"), until))
+    }
+
+    fn drop_twins(self: &Arc<Self>, endpoints: &mut Vec<ChainEndpoint>) {
+        let (until, mut taken) = (Instant::now() + TWINS_WITHIN, HashSet::new());
+        endpoints.retain(|endpoint @ ChainEndpoint { url, .. }| {
+            // bitcoind has a path for each wallet, and any other is a proxy's. A certificate vouches
+            // for its name, so that no name server can lower the number that must agree.
+            let path =
+                url.path().split("/wallet/").next().unwrap_or_default().trim_end_matches('/');
+            let name = url.host_str().filter(|_| endpoint.ca_file.is_some()).map(String::from);
+            let place = |at: SocketAddr| {
+                let is_own = at.ip() == Ipv6Addr::LOCALHOST || at.ip().is_unspecified();
+                let ip = if is_own { Ipv4Addr::LOCALHOST.into() } else { at.ip().to_canonical() };
+                (ip, at.port(), name.clone(), path.to_owned())
+            };
+            let places = HashSet::from_iter(self.of(endpoint, until).into_iter().map(place));
+            let is_new = taken.is_disjoint(&places);
+            if !is_new {
+                warn!("{url} is left out, since an earlier `[[chain]]` names the same bitcoind");
+            }
+            taken.extend(places);
+            is_new
+        });
     }
 
     /// The addresses of `HOST:PORT`. It waits only while it knows none.
@@ -117,6 +153,33 @@ mod tests {
     use std::sync::mpsc::sync_channel;
 
     use super::*;
+
+    #[test]
+    fn one_bitcoind_under_two_names_counts_once() {
+        let names =
+            Names::new(|name| Ok(vec![name.replace("bitcoind", "192.0.2.1").parse().unwrap()]));
+        let count = |urls: [&str; 2]| {
+            let endpoint = |url: &str| ChainEndpoint {
+                url: url.parse().unwrap(),
+                credentials_file: None,
+                ca_file: url.starts_with("https").then(Default::default),
+            };
+            let mut endpoints = urls.map(endpoint).into();
+            names.drop_twins(&mut endpoints);
+            endpoints.len()
+        };
+        let twins = [
+            ["http://192.0.2.1:8332", "http://bitcoind:8332"],
+            ["http://127.0.0.1:8332", "http://[::1]:8332"],
+            ["https://bitcoind:8332", "https://bitcoind:8332/wallet/cold"],
+        ];
+        let others = [
+            ["http://192.0.2.1:8333", "http://bitcoind:8332"],
+            ["http://bitcoind:8332/one", "http://bitcoind:8332/other"],
+            ["https://192.0.2.1:8332", "https://bitcoind:8332"],
+        ];
+        assert_eq!([twins.map(count), others.map(count)], [[1; 3], [2; 3]]);
+    }
 
     #[test]
     fn a_silent_or_failing_name_server_holds_up_nobody_once_it_has_answered() {

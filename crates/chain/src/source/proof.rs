@@ -32,10 +32,13 @@ pub(super) fn check_body(block: &Block, hash: BlockHash) -> Result<()> {
     Ok(())
 }
 
-/// Whether it has an input, and pays no more than there is.
+/// Whether it has an input, has none twice, and pays no more than there is.
 pub(super) fn is_possible(tx: &Transaction) -> bool {
     let paid = tx.output.iter().map(|output| output.value).checked_sum();
-    !tx.input.is_empty() && paid.is_some_and(|paid| paid <= Amount::MAX_MONEY)
+    let spent = HashSet::<_>::from_iter(tx.input.iter().map(|input| input.previous_output));
+    !spent.is_empty()
+        && spent.len() == tx.input.len()
+        && paid.is_some_and(|paid| paid <= Amount::MAX_MONEY)
 }
 
 /// The block's hash fixes each exception, so no source can bring one about for a real block.

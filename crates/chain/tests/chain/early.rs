@@ -1,6 +1,7 @@
 //! An outside wallet broadcasts a funding, which confirms before its channel has a commitment.
 
 use bitcoin::{Amount, OutPoint, Script, TxOut};
+use picket_format::Level;
 use picket_history::{Booking, Books};
 use picket_simchain::faucet;
 
@@ -132,4 +133,31 @@ fn a_close_that_came_before_an_early_funding_was_watched_is_swept() {
     world.until("the close", |world| world.hosts[US].closes().len() == 1);
     world.block();
     assert!(world.hosts[US].wallet().to_sat() > DEPOSIT + CAPACITY / 2 - 5_000);
+}
+
+#[test]
+fn a_successor_finds_a_peers_funding_that_the_scan_has_passed_over() {
+    for (depth, level) in [(3, Level::THREE), (3, Level::NEWEST), (400, Level::THREE)] {
+        let mut world = World::new(false);
+        world.hosts[PEER].options.level = level.into();
+        world.hosts[PEER].take_over();
+        world.funding = world.fund_with(Amount::from_sat(CAPACITY), |world, output| {
+            let txid = world.chain.fund(vec![output]).unwrap().compute_txid();
+            world.mine(depth);
+            OutPoint::new(txid, 0)
+        });
+        world.hosts[US].crash();
+        world.mine(6);
+        assert_eq!(world.channel(PEER).scid(), None);
+        world.hosts[PEER].take_over();
+        world.until("the funding", |world| world.channel(PEER).scid().is_some());
+        let mined = world.chain.transaction(world.funding.txid).unwrap().unwrap().height;
+        assert_eq!(Some(world.channel(PEER).scid().unwrap().block().0), mined);
+        let owned_sat = world.hosts[PEER].books().total_msat() as u64 / 1000;
+        assert_eq!(owned_sat, DEPOSIT + CAPACITY / 2);
+        world.hosts[PEER].take_over();
+        let close = world.commitment_of(US);
+        world.chain.mine_with(vec![close.clone()]).unwrap();
+        world.confirm(World::output(&close, CAPACITY / 2));
+    }
 }

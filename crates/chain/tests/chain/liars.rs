@@ -1,7 +1,9 @@
 //! One source is enough to make the node defend itself, and only most can make it credit or give up.
 
+use std::collections::HashSet;
+
 use bitcoin::secp256k1::{SecretKey, ecdsa::Signature};
-use bitcoin::{Amount, Block, Transaction, TxOut, Witness};
+use bitcoin::{Amount, Block, OutPoint, Transaction, TxIn, TxOut, Witness};
 use picket_channel::{Closure, Outcome};
 use picket_onchain::{CloseKind, Standing};
 use picket_simchain::{Service, faucet};
@@ -92,6 +94,95 @@ fn false_billions_from_a_lone_source_are_refused() {
     world.mine(2);
 }
 
+fn spending(from: impl IntoIterator<Item = OutPoint>, output: Vec<TxOut>) -> Transaction {
+    let input = from.into_iter().map(|previous_output| TxIn { previous_output, ..TxIn::default() });
+    Transaction { input: input.collect(), ..faucet::transaction(output) }
+}
+
+fn first_output(tx: &Transaction) -> OutPoint {
+    OutPoint::new(tx.compute_txid(), 0)
+}
+
+/// A lone source shows a block with what `invent` makes of a payment to our change address.
+fn is_refused(invent: fn(&World, TxOut) -> Vec<Transaction>) {
+    let mut world = World::open(false);
+    let [liar] = with_forgers(&mut world, 0);
+    let change = TxOut { value: Amount::MAX_MONEY / 4, ..false_deposit(&world).output.remove(0) };
+    let tip = logged_tip(&world);
+    let false_tip = liar.invent(&world, 0, 1, invent(&world, change));
+    world.until("the verdict", |world| {
+        let obstacle = world.hosts[US].service().pulse().obstacle;
+        obstacle.is_some_and(|it| it.contains("more coins than") || it.contains("impossible"))
+            || logged_tip(world) == false_tip
+    });
+    assert_eq!(logged_tip(&world), tip);
+    liar.mend();
+    world.mine(2);
+}
+
+#[test]
+fn so_are_repeated_spends_of_one_false_coin() {
+    is_refused(|_, change| {
+        let deposit = faucet::transaction(vec![change]);
+        let paying = |sat| vec![TxOut { value: Amount::from_sat(sat), ..TxOut::NULL }];
+        let spends = (0..20).map(|sat| spending([first_output(&deposit)], paying(sat)));
+        [deposit.clone()].into_iter().chain(spends).collect()
+    });
+}
+
+#[test]
+fn so_is_a_transaction_that_spends_a_coin_twice() {
+    is_refused(|_, change| {
+        let deposit = faucet::transaction(vec![TxOut { value: Amount::ONE_BTC, ..change }]);
+        vec![deposit.clone(), spending([first_output(&deposit); 2], Vec::new())]
+    });
+}
+
+/// Our commitment, with twenty more outputs that are each spent into one like `second`.
+fn false_second_stage(world: &World, second: TxOut) -> Vec<Transaction> {
+    let mut close = world.commitment_of(US);
+    close.output.extend(vec![close.output[0].clone(); 20]);
+    let outputs = (4..24).map(|vout| OutPoint::new(close.compute_txid(), vout));
+    let spends = Vec::from_iter(outputs.map(|at| spending([at], vec![second.clone()])));
+    [vec![close], spends].concat()
+}
+
+#[test]
+fn so_are_false_billions_behind_a_close() {
+    is_refused(|world, TxOut { value, .. }| {
+        false_second_stage(world, TxOut { value, ..world.commitment_of(US).output.remove(0) })
+    });
+}
+
+#[test]
+fn so_are_sweeps_of_those_in_turn() {
+    is_refused(|world, change| {
+        let second = TxOut { value: change.value, ..world.commitment_of(US).output.remove(0) };
+        let mut txs = false_second_stage(world, second);
+        let little = vec![TxOut { value: Amount::ONE_SAT, ..change }];
+        let sweep = |tx: Transaction| [tx.clone(), spending([first_output(&tx)], little.clone())];
+        let spends = txs.split_off(1);
+        txs.into_iter().chain(spends.into_iter().flat_map(sweep)).collect()
+    });
+}
+
+#[test]
+fn false_billions_that_a_stranger_takes_from_our_delayed_script_crash_nothing() {
+    for balance in [2, 3] {
+        let mut world = World::open(false);
+        let [liar] = with_forgers(&mut world, 0);
+        let ours = world.commitment_of(US).output.remove(balance);
+        let mut txs = false_second_stage(&world, TxOut { value: Amount::MAX_MONEY / 4, ..ours });
+        let little = vec![TxOut { value: Amount::ONE_SAT, ..TxOut::NULL }];
+        let take = |tx: &Transaction| spending([first_output(tx)], little.clone());
+        txs.extend(Vec::from_iter(txs[1..].iter().map(take)));
+        let tip = liar.invent(&world, 0, 1, txs);
+        world.until("the close", |it| logged_tip(it) == tip && it.channel(US).is_closed());
+        world.hosts[US].service().wait_for_review();
+        assert!(world.hosts[US].service().new_address().is_ok());
+    }
+}
+
 #[test]
 fn false_billions_from_one_of_two_with_the_other_silent_crash_nothing() {
     let mut world = World::open(false);
@@ -157,6 +248,54 @@ fn another_close_at_the_other_source_hides_no_cheat() {
     world.hosts[US].take_over();
     let theirs = World::output(&revoked, CAPACITY / 2);
     world.until("the penalty", |world| world.spender(theirs).is_some());
+}
+
+#[test]
+fn a_close_that_one_of_two_showed_early_hides_no_later_cheat() {
+    for is_the_cheat in [false, true] {
+        let mut world = World::open(false);
+        let [liar] = with_forgers(&mut world, 1);
+        let revoked = world.commitment_of(PEER);
+        world.pay(PEER, 10_000);
+        let early = if is_the_cheat { revoked.clone() } else { world.commitment_of(PEER) };
+        world.hosts[PEER].crash();
+        liar.invent(&world, 0, 1, vec![early]);
+        world.until_closing();
+        world.settle();
+        liar.mend();
+        world.mine(1);
+        world.settle();
+        liar.freeze(&world);
+        world.chain.mine_with(vec![revoked.clone()]).unwrap();
+        let theirs = World::output(&revoked, CAPACITY / 2);
+        world.until("the penalty", |world| world.spender(theirs).is_some());
+    }
+}
+
+#[test]
+fn the_penalty_for_a_cheat_that_is_in_no_true_block_is_never_raised() {
+    let mut world = World::open(false);
+    let [liar] = with_forgers(&mut world, 2);
+    let revoked = world.commitment_of(PEER);
+    world.pay(PEER, 10_000);
+    world.hosts[PEER].crash();
+    let theirs = World::output(&revoked, CAPACITY / 2);
+    let penalties = |liar: &Forger| {
+        let heard = liar.lies.lock().overheard.clone();
+        let spends = heard.iter().filter(|tx| tx.input[0].previous_output == theirs);
+        HashSet::<_>::from_iter(spends.map(Transaction::compute_txid)).len()
+    };
+    liar.invent(&world, 0, 10, vec![revoked.clone()]);
+    world.until("the penalty", |_| penalties(&liar) > 0);
+    // No block takes our own commitment, which would end the matter.
+    world.set_fees(1, 100_000, 1);
+    for _ in 0..3 {
+        world.block();
+        world.hosts[US].take_over();
+        until_named(&mut world, &liar, UNAGREED);
+    }
+    world.settle();
+    assert_eq!(penalties(&liar), 1);
 }
 
 /// Closes are planned in the order of their ids, so both orders are tried.
@@ -278,6 +417,32 @@ fn it_also_returns_from_a_false_chain_that_is_longer_than_its_memory() {
     world.hosts[US].options.endpoints.extend(honest);
     world.hosts[US].take_over();
     world.mine(200);
+    assert_eq!(world.hosts[US].wallet(), wallet + Amount::from_sat(70_000));
+    world.hosts[US].take_over();
+    world.mine(1);
+    assert!(!world.channel(US).is_closed() && world.hosts[US].standing == Standing::Sound);
+}
+
+#[test]
+fn and_from_one_that_began_with_a_false_deposit() {
+    let mut world = World::open(false);
+    // Its change leaves a spent coin beside an unspent one, which a pruning must not forget.
+    let to = world.hosts[US].service().new_address().unwrap().script_pubkey();
+    let coins = [60_000, 70_000].map(Amount::from_sat);
+    world.chain.fund(coins.map(|value| TxOut { value, script_pubkey: to.clone() }).into()).unwrap();
+    world.mine(1);
+    world.withdraw(10_000, Some(1)).unwrap();
+    world.block();
+    world.withdraw(10_000, Some(1)).unwrap();
+    world.block();
+    let (honest, wallet) = (world.hosts[US].options.endpoints.clone(), world.hosts[US].wallet());
+    let [liar] = with_forgers(&mut world, 0);
+    let tip = liar.invent(&world, 0, 600, vec![false_deposit(&world)]);
+    world.until("the false chain", |world| logged_tip(world) == tip);
+    world.hosts[US].options.endpoints.extend(honest);
+    world.deposit(US, 70_000);
+    world.hosts[US].take_over();
+    world.mine(400);
     assert_eq!(world.hosts[US].wallet(), wallet + Amount::from_sat(70_000));
     world.hosts[US].take_over();
     world.mine(1);

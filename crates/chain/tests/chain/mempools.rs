@@ -108,8 +108,18 @@ fn a_padded_witness_in_one_mempool_makes_no_child_dearer() {
 
 #[test]
 fn unsigned_rivals_in_one_mempool_split_no_batch() {
+    invent_rivals_beside(2);
+}
+
+#[test]
+fn nor_do_they_in_one_of_only_two() {
+    invent_rivals_beside(1);
+}
+
+fn invent_rivals_beside(honest: usize) {
     let mut world = World::open(false);
     let liar = Forger::new(&world);
+    world.hosts[US].options.endpoints.truncate(honest);
     add(&mut world, liar.endpoint.clone());
     let amounts = [100_000, 100_001, 100_002];
     let payments = amounts.map(|sat| world.lock_in(US, sat, 20));
@@ -119,7 +129,7 @@ fn unsigned_rivals_in_one_mempool_split_no_batch() {
     let htlcs = amounts.map(|sat| World::output(&close, sat));
     world.mine_to(payments[0].expiry);
     world.until("the timeouts", |world| htlcs.iter().all(|it| world.spender(*it).is_some()));
-    world.until("all three", |it| it.hosts[US].service().sources_at_tip().sources().len() == 3);
+    world.until("all", |it| it.hosts[US].service().sources_at_tip().sources().len() > honest);
     let batch = world.spender(htlcs[0]).unwrap().tx;
     // The peer's signatures in our own batch hold for any transaction with the same outputs.
     let forged = |at: &OutPoint, length| {

@@ -72,7 +72,8 @@ fn check(args: Check) -> Result<()> {
         println!("{} can restart on this release.", member.id);
         return Ok(());
     }
-    let config = args.config.load()?;
+    let mut config = args.config.load()?;
+    picket_chain::drop_twins(&mut config.chain);
     picket_migrate::refuse_old_folder(&config)?;
     config.check_floating_certificate()?;
     check_secrets(&config)?;

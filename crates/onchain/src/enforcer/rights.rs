@@ -124,7 +124,12 @@ pub(super) fn on_balance(channel: &Channel, keys: &Keys, trail: &Trail) -> Optio
 pub(super) fn on_delayed(channel: &Channel, layout: &Layout, trail: &Trail) -> Vec<Right> {
     let (Some(delayed), terms) = (&layout.delayed, channel.terms()) else { return Vec::new() };
     let outputs = trail.outputs().map(|(outpoint, output)| (outpoint, output, trail.height));
-    (outputs.chain(trail.second_stage()))
+    // Only a false block gives more than the channel held and takes it away, which could overflow sums.
+    let is_credible = |(at, output, _): &(OutPoint, &TxOut, _)| {
+        output.value <= channel.funding_of(&trail.tx).capacity
+            || trail.spends.get(at).is_none_or(|spend| spend.pays_us)
+    };
+    (outputs.chain(trail.second_stage().filter(is_credible)))
         .filter(|(_, output, _)| output.script_pubkey == delayed.script_pubkey)
         .map(|(outpoint, output, mined)| {
             let input = |sequence, branch: &[u8]| Input {
