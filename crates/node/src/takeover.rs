@@ -95,8 +95,10 @@ impl Standing {
         chain.level = log.level().clone();
         Arc::make_mut(&mut settings).ceiling = instance.shared.ceiling.clone();
         instance.shared.set_ceiling(&instance.shared.choices());
+        // A node that has never reached the chain has never been offered a channel.
+        let (tools, has_run) = (instance.shared.tools(), replica.chain.tip().is_some());
         Arc::make_mut(&mut settings).tools_at_takeover =
-            instance.shared.tools().as_noted_at(log.level().get());
+            if has_run { tools.as_noted_at(log.level().get()) } else { tools };
         shared::impose(&instance.shared.choices(), Arc::make_mut(&mut settings));
         if !log.memory_survived() {
             // It must be the epoch's first record: successors take any record as proof of this one.
