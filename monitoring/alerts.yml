@@ -49,7 +49,7 @@ groups:
         for: 15s
         labels: { severity: critical }
         annotations:
-          summary: Peers' packets enter at no host, so nothing is forwarded. Read `picket entry`.
+          summary: Peers' packets enter at no host, so only peers that can be dialled are served. Read `picket entry`.
       - alert: PicketEntryMoveSlow
         expr: picket_entry_moving_seconds > 10 or increase(picket_entry_slow_moves_total[15m]) > 0
         labels: { severity: warning }

@@ -112,6 +112,9 @@ impl Worker {
             replies.drain(..).for_each(|reply| reply());
             looks.drain(..).for_each(|look| look(&self.shard));
 
+            let busiest = || self.shard.busiest_peers().iter().map(|peer| peer.key()).collect();
+            self.endpoint.follow_address(busiest);
+
             sleep(self.shard.shortest_turn().saturating_sub(self.last_turn.elapsed()));
             let read = !must_wait(&self.active.journal.log)
                 && !self.active.workers.are_backed_up()

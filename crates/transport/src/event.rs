@@ -50,7 +50,8 @@ pub enum Event {
         /// The notes that were given with it.
         notes: Vec<crate::floating::Note>,
     },
-    /// The peer's connection began with fewer features than the node [offers](crate::Endpoint::offer) now.
+    /// The peer's connection began with fewer features than the node [offers](crate::Endpoint::offer) now,
+    /// or was made while the node's [address was stuck](crate::Endpoint::follow_address).
     Outdated {
         /// The peer.
         peer: PublicKey,

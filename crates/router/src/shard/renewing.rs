@@ -1,7 +1,9 @@
-//! Replacing the connections that began before the node offered its latest features.
+//! Replacing the connections that began before the node offered its latest features, or while its
+//! address was stuck.
 //!
 //! Only `init` tells a peer of them, and takeovers may keep a connection for ever.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -22,7 +24,17 @@ pub(super) struct Renewals {
 }
 
 impl Shard {
-    /// `peer`'s connection began with fewer features than the node offers now.
+    /// The peers that have HTLCs, those with most first.
+    pub fn busiest_peers(&self) -> Vec<NodeId> {
+        let counted = self.peers.contacts.iter().map(|(peer, contact)| {
+            let htlcs = contact.channels.values().map(|key| self.state.links[key].htlcs());
+            (Reverse(htlcs.sum::<usize>()), *peer)
+        });
+        let sorted = BTreeSet::from_iter(counted.filter(|(Reverse(htlcs), _)| *htlcs > 0));
+        sorted.into_iter().map(|(_, peer)| peer).collect()
+    }
+
+    /// `peer`'s connection should give way to a new one.
     pub fn handle_outdated(&mut self, peer: NodeId) {
         if self.session(peer).is_some() {
             self.peers.renewals.outdated.insert(peer);
@@ -40,7 +52,7 @@ impl Shard {
         let resting = || outdated.iter().copied().filter(|it| self.memo_if_at_rest(*it).is_some());
         let idle = resting().find(|peer| !self.has_htlcs_with(*peer));
         if let Some(peer) = idle.or_else(|| resting().next()) {
-            tracing::debug!(%peer, "reconnecting to a peer, to offer it new features");
+            tracing::debug!(%peer, "renewing a peer's connection");
             self.peers.renewals.last = Some((peer, now));
             self.reconnect(peer);
         }

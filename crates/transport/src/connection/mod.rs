@@ -47,6 +47,8 @@ pub struct Connection {
     pub features: InitFeatures,
     /// The `init` that the peer was sent.
     pub our_init: Vec<u8>,
+    /// That has yet to be queued, since the peer's last session must first end in the log.
+    pub withholds_init: bool,
     /// The session was inherited and may have lost input, so it is not to be passed on.
     pub is_suspect: bool,
     /// It was dialled with a limit on the size of packets.
@@ -191,6 +193,7 @@ impl Connection {
             route: None,
             features: InitFeatures::empty(),
             our_init: Vec::new(),
+            withholds_init: false,
             resumed_at: None,
             is_suspect: false,
             is_small: false,
@@ -296,7 +299,9 @@ impl Connection {
     fn begin_session(&mut self, session: Session, shared: &Shared) {
         self.cipher = Cipher::Session(Sender::new(session.encryptor), session.decryptor);
         self.our_init = shared.offer.read().init.clone();
-        self.push_message(self.our_init.clone());
+        if !self.withholds_init {
+            self.push_message(self.our_init.clone());
+        }
     }
 
     /// Queues a message that derives from no update, and so waits only for an open gate. On a

@@ -63,7 +63,7 @@ impl Endpoint {
     }
 
     fn finish_lookup(&mut self, Lookup { peer, name, found }: Lookup) {
-        if self.live.contains_key(&peer) || !self.plan.is_idle(&peer) {
+        if self.is_served(&peer) || !self.plan.is_idle(&peer) {
             return;
         }
         match self.plan.choose(&peer, found) {
@@ -85,7 +85,7 @@ impl Endpoint {
         let from = (!is_proxied).then_some(self.shared.options.listen.ip());
         let mut in_tunnel = None;
         if let (Some(floating), SocketAddr::V4(address), false) =
-            (&self.floating, address, is_proxied)
+            (&self.floating, address, is_proxied || self.stopgaps.is_some())
         {
             floating.free_peer_at(address, &self.gate);
             in_tunnel = floating.source_for(address);
@@ -100,6 +100,7 @@ impl Endpoint {
                 let mut connection = Connection::new(socket, address, Some(peer));
                 connection.dialled = Some(target);
                 connection.is_small = is_narrow;
+                connection.withholds_init = self.is_stopgap(&connection);
                 let dial = self.insert(connection);
                 self.plan.set_dial(&peer, dial);
             }

@@ -166,7 +166,7 @@ impl Endpoint {
                 Outcome::Lasted(lasted)
             }
         };
-        if !self.live.contains_key(&peer) {
+        if !self.is_served(&peer) {
             self.plan.retry(peer, outcome, now);
         }
     }

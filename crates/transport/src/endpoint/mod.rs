@@ -8,6 +8,7 @@ mod reading;
 mod resuming;
 mod spreading;
 mod stalls;
+mod stopgaps;
 mod streams;
 mod upkeep;
 mod uplink;
@@ -61,6 +62,7 @@ pub struct Endpoint {
     state: GateState,
     passages: Passages,
     passages_seen: u64,
+    stopgaps: Option<stopgaps::Stopgaps>,
 
     poll: Poll,
     readiness: Option<Events>,
@@ -117,6 +119,7 @@ impl Endpoint {
             state: GateState::Parked,
             passages: Passages::default(),
             passages_seen: 0,
+            stopgaps: None,
             poll,
             readiness: None,
             listeners: Vec::new(),

@@ -35,6 +35,10 @@ impl Endpoint {
             [] => vec![listen(None)?],
             inner => inner.iter().map(|ip| listen(Some(*ip))).collect::<Result<_, _>>()?,
         };
+        // Behind a translated address, the relay takes the calls to this host's own.
+        if self.stopgaps.is_some() && !self.floating.as_ref().is_some_and(Floating::is_translated) {
+            self.listeners.push(listen(None)?);
+        }
         Ok(())
     }
 
@@ -73,7 +77,9 @@ impl Endpoint {
         if let Some(displaced) = displaced {
             self.end(displaced.conn, Ended::Crowded);
         }
-        self.insert(Connection::new(socket, address, None));
+        let mut call = Connection::new(socket, address, None);
+        call.withholds_init = self.is_stopgap(&call);
+        self.insert(call);
         Ok(true)
     }
 
@@ -160,6 +166,7 @@ impl Endpoint {
         self.note_entered(conn);
         self.note_greeted(conn);
         self.withdraw_dial(&peer);
+        self.send_withheld_init(conn);
         self.plan_flush(conn);
         self.queue_turn(conn);
     }

@@ -53,7 +53,9 @@ impl Endpoint {
 
     fn shake_hands(&mut self, conn: ConnId) -> Result<(), Ended> {
         let connection = &mut self.connections[conn];
-        connection.advance_handshake(&self.shared, self.floating.as_ref())?;
+        // A stopgap is not logged, since no successor has its address.
+        let floating = self.floating.as_ref().filter(|_| !connection.withholds_init);
+        connection.advance_handshake(&self.shared, floating)?;
         if connection.is_authenticated() && connection.inbound {
             self.route_caller(conn);
             return Ok(());
@@ -122,6 +124,10 @@ impl Endpoint {
         match connection.phase {
             Phase::Opening => {
                 let features = control::accept_init(&bytes, &self.shared.offer.read())?;
+                if connection.withholds_init {
+                    self.await_refusal(conn, features);
+                    return Ok(());
+                }
                 return self.go_live(conn, features);
             }
             Phase::Closing => return Ok(()),

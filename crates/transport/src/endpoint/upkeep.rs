@@ -79,7 +79,7 @@ impl Endpoint {
         self.adopt_arrivals();
     }
 
-    fn listen_again(&mut self) {
+    pub(super) fn listen_again(&mut self) {
         if let Err(error) = self.listen() {
             tracing::error!(%error, "peers cannot dial this node; trying again");
         }

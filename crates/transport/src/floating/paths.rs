@@ -59,6 +59,12 @@ impl Passages {
         self.0.iter().filter(|it| it.passage.is_open()).map(|it| it.inner)
     }
 
+    /// For how long the only path has passed nothing. Several have each other to fall back on.
+    pub fn all_dark_for(&self, now: Time) -> Option<Duration> {
+        let [only] = self.0[..] else { return None };
+        (!only.passage.is_open()).then(|| now.since(only.found_dark))
+    }
+
     /// The open ones from which peers can be dialled.
     pub fn for_dials(&self) -> impl Iterator<Item = Ipv4Addr> {
         self.0.iter().filter(|it| it.passage.is_open() && it.takes_dials).map(|it| it.inner)

@@ -7,10 +7,10 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use picket_log::Time;
+use picket_log::{Position, Time};
 use rand::seq::{IndexedRandom, IteratorRandom};
 
-use super::routes::Route;
+use super::routes::{Record, Route};
 use super::{Floating, Passages};
 use crate::tunnel::{Tunnel, Voucher};
 
@@ -60,6 +60,18 @@ impl Floating {
     /// Whether its connections are behind the tunnel.
     pub fn is_tunnelled(&self) -> bool {
         self.0.shared.tunnelled.is_some()
+    }
+
+    /// As [`Tunnel::is_translated`].
+    pub(crate) fn is_translated(&self) -> bool {
+        self.0.shared.tunnelled.as_ref().is_some_and(|it| it.carrier.tunnel.is_translated())
+    }
+
+    /// A position that follows all that has been logged, and that commits soon.
+    pub(crate) fn mark_log(&self) -> Position {
+        let position = self.record(Record::Forgotten(Vec::new()));
+        self.hurry_log();
+        position
     }
 
     /// The addresses of our sockets behind the tunnel. There are none on a segment.

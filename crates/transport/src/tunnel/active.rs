@@ -58,6 +58,7 @@ pub struct Path {
 /// Greets the relays until it is dropped. It needs `CAP_NET_ADMIN`.
 pub struct Tunnel {
     shared: Arc<Shared>,
+    layout: Layout,
     _pump: Pump,
 }
 
@@ -125,7 +126,16 @@ impl Tunnel {
             (open_udp((own, 0).into())?, Default::default());
         let shared = Arc::new(Shared { udp, device, holding, port, channel_peers, state });
         let pumped = shared.clone();
-        Ok(Self { shared, _pump: Pump::start("tunnel", move || pumped.turn())? })
+        Ok(Self {
+            shared,
+            layout: options.layout,
+            _pump: Pump::start("tunnel", move || pumped.turn())?,
+        })
+    }
+
+    /// Whether the network rewrites the node's address to a host's own.
+    pub(crate) fn is_translated(&self) -> bool {
+        self.layout == Layout::Routed { is_translated: true }
     }
 
     /// Says how to use the relay of `host`, or that it may no longer be.

@@ -13,6 +13,7 @@ mod protocol;
 mod reconnect;
 mod resuming;
 mod stalls;
+mod stopgaps;
 mod streams;
 mod tunnel;
 mod uplink;

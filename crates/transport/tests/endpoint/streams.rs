@@ -51,17 +51,17 @@ fn on_new_host<T: Send>(number: u8, start: impl FnOnce() -> T + Send) -> T {
 }
 
 /// The instances in turn, and unless the address floats one relay, on a host of its own.
-struct Cluster {
+pub struct Cluster {
     relay: Option<Relay>,
     log: MemoryLog,
-    node: Node,
+    pub node: Node,
     number: u8,
     logs_streams: bool,
 }
 
 impl Cluster {
     /// With one peer, whose session is offered.
-    fn start(logs_streams: bool) -> (Self, Peer, ConnId) {
+    pub fn start(logs_streams: bool) -> (Self, Peer, ConnId) {
         make_network();
         let options = RelayOptions {
             secret: SECRET,
@@ -89,7 +89,7 @@ impl Cluster {
     }
 
     /// Once the worker has dealt with all that it has read or been given.
-    fn commit(&mut self, peer: &Peer) -> MemoryLog {
+    pub fn commit(&mut self, peer: &Peer) -> MemoryLog {
         self.node.on(&peer.id, |_| ());
         self.node.on(&peer.id, |_| ());
         let committed = self.log.so_far();
@@ -118,7 +118,7 @@ impl Cluster {
         wait_until("the sessions are counted", || counted() == Inherited { resumed, reset });
     }
 
-    fn talk(&self, peer: &mut Peer, conn: ConnId) {
+    pub fn talk(&self, peer: &mut Peer, conn: ConnId) {
         peer.send(&NOTE).unwrap();
         self.node.expect_note(peer, conn);
         self.node.send(peer, conn, 0, &NOTE);

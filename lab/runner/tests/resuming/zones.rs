@@ -1,6 +1,6 @@
 //! The same in routed zones, where connections are behind the tunnel.
 
-use picket_testbed::peer_address;
+use picket_testbed::{ROUTED_ADDRESS, peer_address};
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::*;
@@ -187,4 +187,39 @@ fn busy_connections_outlast_every_kind_of_takeover() {
 #[test]
 fn so_they_do_at_a_floating_address() {
     outlast_takeovers_while_busy("floating_address = true");
+}
+
+/// The move comes long after the node has begun to dial from its own address.
+#[test]
+fn payments_go_on_while_the_address_is_stuck_and_peers_return_to_it_afterwards() {
+    isolated(|| {
+        const FEW: usize = 4;
+        let loss = Fault::new(Target::EntryHost, Action::PowerLoss, 600.0);
+        let mut setup = peers(FEW, true);
+        (setup.layout, setup.faults) =
+            (toml::from_str("entry = 'routed'\nmove_s = 17").unwrap(), vec![loss]);
+        let scenario = Scenario::start(setup);
+        let all_are_at = |is_routed: bool| {
+            let mut hosts = [None; FEW];
+            for seen in scenario.history() {
+                if let Event::Connected { host, .. } = seen.event {
+                    hosts[seen.peer.0] = Some(host == ROUTED_ADDRESS);
+                }
+            }
+            (hosts == [Some(is_routed); FEW]).then_some(())
+        };
+        let held = scenario.hold(0, 1, 10_000);
+        scenario.take_over_by(loss);
+        scenario.swarm.release(held);
+        assert_eq!(scenario.outcome(held), Outcome::Settled);
+        scenario.eventually("all peers to be dialled from a host", || all_are_at(false));
+        scenario.pay(2, 3, 10_000);
+
+        let held = scenario.hold(0, 1, 10_000);
+        scenario.eventually("all peers to be at the routed address", || all_are_at(true));
+        scenario.swarm.release(held);
+        assert_eq!(scenario.outcome(held), Outcome::Settled);
+        scenario.pay(2, 3, 10_000);
+        scenario.assert_safe();
+    });
 }
