@@ -181,13 +181,11 @@ pub(crate) fn restore(
     socket.set_ip_transparent_v4(false)?;
 
     let scales = u32::from(tcp.window_scales & 15) | u32::from(tcp.window_scales >> 4) << 16;
-    let optional = [
-        (HAS_WINDOW_SCALE, [WINDOW_SCALE, scales]),
-        (HAS_SACK, [SACK_PERMITTED, 0]),
-        (HAS_TIMESTAMPS, [TIMESTAMPS, 0]),
-    ];
+    // Connecting has chosen a scale of its own, so a peer that scales nothing needs the zeros set.
+    let always = [[WINDOW_SCALE, scales], [MSS, tcp.mss.into()]];
+    let optional = [(HAS_SACK, [SACK_PERMITTED, 0]), (HAS_TIMESTAMPS, [TIMESTAMPS, 0])];
     let agreed = optional.into_iter().filter(|(flag, _)| tcp.options & flag != 0);
-    let options: Vec<_> = agreed.map(|(_, option)| option).chain([[MSS, tcp.mss.into()]]).collect();
+    let options: Vec<_> = agreed.map(|(_, option)| option).chain(always).collect();
     set(fd, libc::TCP_REPAIR_OPTIONS, &options[..])?;
     // The low bit would select a clock in microseconds.
     set(fd, libc::TCP_TIMESTAMP, &(timestamps.now() & !1))?;

@@ -103,6 +103,24 @@ fn pass_round_the_hosts(connect: fn(&Node) -> (Peer, ConnId)) {
     });
 }
 
+/// A window that the successor scaled all the same would let 64 bytes through at a time.
+#[test]
+fn a_peer_whose_tcp_has_no_options_can_still_send_much() {
+    isolated(|| {
+        for option in ["window_scaling", "sack", "timestamps"] {
+            std::fs::write(format!("/proc/sys/net/ipv4/tcp_{option}"), "0").unwrap();
+        }
+        let (log, _first, mut peer, _) = resting();
+        unplug(1);
+        let second = lead(Start::of(2), &log.so_far());
+        let conn = expect_resumed(&second, &peer);
+        talk(&second, &mut peer, conn);
+        let bytes = [&NOTE[..], &[0; 30_000]].concat();
+        peer.send(&bytes).unwrap();
+        assert!(second.next() == Event::Message { conn, peer: peer.id, bytes });
+    });
+}
+
 #[test]
 fn what_the_peer_sent_during_the_outage_arrives() {
     isolated(|| {
