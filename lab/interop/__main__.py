@@ -12,7 +12,7 @@ from leaving import DATABASES
 from race import Race
 from trials import KINDS, MEASUREMENTS, TAKEOVERS, TRIALS, Setup
 
-PROGRAMS = ("picket", "bitcoind", "etcd", "bos", "exporter", *KINDS)
+PROGRAMS = ("picket", "release", "bitcoind", "etcd", "bos", "exporter", *KINDS)
 NAMESPACES = ("--map-root-user", "--net", "--pid", "--kill-child", "--mount-proc")
 
 
@@ -38,6 +38,12 @@ def arguments() -> argparse.Namespace:
     parser.add_argument(
         "--database", choices=DATABASES, default="bolt", help="of an LND that moves"
     )
+    parser.add_argument(
+        "--entry",
+        choices=("routed", "anycast", "floating"),
+        default="routed",
+        help="for streams, chores and upgrade",
+    )
     parser.add_argument("--inside", help=argparse.SUPPRESS)
     return parser.parse_args()
 
@@ -55,6 +61,8 @@ def lacking(trial: str, programs: dict[str, Path]) -> list[str]:
     hub = ["lnd", "etcd"] if trial == "race-lnd" else ["picket"]
     if trial in ("moving", "fixture"):
         hub += ["lnd", "exporter"]
+    if trial == "upgrade":
+        hub += ["release"]
     return [name for name in (*hub, "bitcoind", *peers) if name not in programs]
 
 
@@ -81,7 +89,9 @@ def main() -> int:
         machines.make_bridge()
         out = args.out.absolute() / trial
         race = Race(args.lease_s, args.pairs, args.channels)
-        setup = Setup(programs, out, args.takeovers, args.seed, args.only, race, args.database)
+        setup = Setup(
+            programs, out, args.takeovers, args.seed, args.only, race, args.database, args.entry
+        )
         # A failure leaves the network in an unknown state, so it ends the trial.
         is_good = all((TRIALS | MEASUREMENTS)[trial](setup, trial))
         # Payers may still wait for an answer. The kernel ends every program with this process.

@@ -11,7 +11,7 @@ from hub import Hub
 from machines import FLOATING, ROUTED, SUBNET, ZONES, Machine, run, until
 from peer import PORT, Peer
 from web import Json
-from zones import Router, Zone
+from zones import Router, Spreader, Zone
 
 SERVICES = ("store", "node")
 
@@ -25,16 +25,20 @@ class Cluster(Hub):
         resumes: bool,
         routed: bool = False,
         moving_in: bool = False,
+        anycast: bool = False,
     ) -> None:
         self.program, self.resumes = program, resumes
+        # In a rolling upgrade, what the hosts that have had their turn run.
+        self.installed: dict[Machine, Path] = {}
         self.version = run(program, "--version").strip()
         addresses = ZONES if routed else [f"{SUBNET}.{n}" for n in (1, 2, 3)]
         segment = f"--floating-address={FLOATING}/24" if floats else "--no-floating-address"
+        entry = "anycast" if anycast else "routed"
         run(
             *(program, "init", "--out", folder, "--network", "regtest", "--data-dir", "data"),
             *("--hosts", ",".join(addresses), "--chain"),
             f"http://{bitcoind.USER}:{bitcoind.PASSWORD}@{bitcoind.ADDRESS}:{bitcoind.PORT}",
-            *(["--entry=routed", f"--entry-address={ROUTED}"] if routed else [segment]),
+            *([f"--entry={entry}", f"--entry-address={ROUTED}"] if routed else [segment]),
             *["--moving-in", "--seal"] * moving_in,
         )
         if moving_in:
@@ -44,7 +48,9 @@ class Cluster(Hub):
         kind = Zone if routed else Machine
         self.hosts = [kind(f"host-{n}", n, folder / f"host-{n}") for n in (1, 2, 3)]
         zones = [host for host in self.hosts if isinstance(host, Zone)]
-        self.router = Router(zones) if zones else None
+        self.router = Router(zones) if zones and not anycast else None
+        if anycast:
+            Spreader(zones)
         for host in self.hosts:
             config = host.folder / "picket.toml"
             setting = f"resume_sessions = {json.dumps(resumes)}"
@@ -59,7 +65,19 @@ class Cluster(Hub):
 
     def boot(self, host: Machine) -> None:
         for service in SERVICES:
-            host.start(service, self.program, service, "--config", host.folder / "picket.toml")
+            self.start(host, service)
+
+    def start(self, host: Machine, service: str) -> None:
+        program = self.installed.get(host, self.program)
+        host.start(service, program, service, "--config", host.folder / "picket.toml")
+
+    def mend(self) -> None:
+        """Brings back each host that has lost power."""
+        for host in self.hosts:
+            if not host.programs:
+                host.plug_in()
+                self.boot(host)
+        self.wait_until_whole()
 
     def ask(self, *words: str | int) -> list[Json]:
         config = self.hosts[0].folder / "picket.toml"
@@ -94,6 +112,9 @@ class Cluster(Hub):
 
     def channel(self, short_id: str) -> Json | None:
         return next((row for row in self.ask("channels") if row["channel"] == short_id), None)
+
+    def refusals(self) -> list[Json]:
+        return self.ask("failures", "--reason", "ours")
 
     def has_channel(self, short_id: str) -> bool:
         return self.channel(short_id) is not None

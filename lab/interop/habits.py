@@ -40,9 +40,7 @@ def second_connection(network: Network[Cluster]) -> str:
     host.lose_power()
     until("a successor", lambda: picket.active() is not host)
     said = times(network.peers, lambda peer: is_served(picket, peer))
-    host.plug_in()
-    picket.boot(host)
-    picket.wait_until_whole()
+    picket.mend()
     return said
 
 

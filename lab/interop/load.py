@@ -3,7 +3,9 @@
 import random
 import threading
 import time
+from collections import Counter
 from dataclasses import dataclass
+from pathlib import Path
 from statistics import median
 
 import web
@@ -66,6 +68,18 @@ class Load:
             if not self.payments or not self.payments[-1].is_paid:
                 self.is_over.wait(0.05)
 
+    def record(self, file: Path) -> None:
+        """What each payer asked, and what it was told."""
+        with file.open("w") as lines:
+            for p in self.payments:
+                what = (p.payer.name, p.payee.name, p.amount_sat, p.invoice.hash, p.is_paid)
+                print(f"{p.start:.3f}", f"{p.end:.3f}", *what, file=lines)
+
+    def summary(self) -> str:
+        failed = Counter(p.payer.name for p in self.payments if not p.is_paid)
+        longest_s = max(p.end - p.start for p in self.payments)
+        return f"{len(self.payments)} payments, at most {longest_s:.1f} s, failed: {dict(failed)}"
+
     def served(self, since: float) -> dict[str, float]:
         """For each peer, when it first paid or was paid by a payment that began after `since`."""
         first: dict[str, float] = {}
@@ -103,13 +117,13 @@ class Load:
         slack_sat = [count if count > 1 else 0 for count in counts]
         return all(abs(a - b) <= most for a, b, most in zip(gains, due, slack_sat, strict=True))
 
-    def audit(self, fee_sat: int = FEE_SAT) -> list[int]:
-        """Returns what each peer was due, once payers, payees and balances all agree."""
+    def outcomes(self, fee_sat: int = FEE_SAT) -> list[int]:
+        """Returns what each peer is due, once payers and payees agree."""
         stuck = sum(thread.is_alive() for thread in self.threads)
         expect(not stuck, f"{stuck} payments are stuck")
         # A payer knows its outcome before the last commitments are signed.
         time.sleep(3)
-        after = together(balance, self.peers)
+        together(balance, self.peers)
         expect(not self.errors, f"{len(self.errors)} calls had no outcome: {self.errors[:3]}")
         received = together(lambda p: p.payee.was_paid(p.invoice), self.payments)
         due = dict.fromkeys(self.peers, 0)
@@ -119,9 +133,11 @@ class Load:
             if was_paid:
                 due[payment.payer] -= payment.amount_sat + fee_sat
                 due[payment.payee] += payment.amount_sat
-        gains = [now - then for now, then in zip(after, self.before, strict=True)]
-        expect(
-            self.agree(gains, list(due.values())),
-            f"the peers gained {gains}, not {list(due.values())}",
-        )
         return list(due.values())
+
+    def audit(self, fee_sat: int = FEE_SAT) -> list[int]:
+        """The same, once the balances agree too."""
+        due, after = self.outcomes(fee_sat), together(balance, self.peers)
+        gains = [now - then for now, then in zip(after, self.before, strict=True)]
+        expect(self.agree(gains, due), f"the peers gained {gains}, not {due}")
+        return due

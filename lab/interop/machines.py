@@ -134,15 +134,15 @@ class Machine:
         run("ip", "link", "delete", self.name)
         run("ip", "netns", "delete", self.name)
 
-    def connections(self, program: str) -> set[tuple[str, str]]:
-        """Both ends of each TCP connection with one of the cluster's addresses."""
+    def connections(self, program: str) -> set[str]:
+        """The inode of each socket that is connected to one of the cluster's addresses."""
         cluster = tuple(socket.inet_aton(address)[::-1].hex().upper() for address in CLUSTER)
         net = Path(f"/proc/{self.programs[program].pid}/net")
         rows = [
             row.split() for t in ("tcp", "tcp6") for row in (net / t).read_text().splitlines()[1:]
         ]
         return {
-            (row[1], row[2])
+            row[9]
             for row in rows
             if row[3] == ESTABLISHED and row[2].split(":")[0].endswith(cluster)
         }

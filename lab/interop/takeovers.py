@@ -13,7 +13,6 @@ from load import FEE_SAT, Load
 from machines import Machine, expect, run, send, until
 from network import Network, together
 from peer import Peer
-from web import Json
 from zones import Router
 
 FAULTS = ("handover", "crash", "host loss", "freeze")
@@ -80,7 +79,7 @@ def describe_waits(load: Load, spans: list[tuple[str, float, float]]) -> list[st
     ]
 
 
-def connection(peer: Peer) -> set[tuple[str, str]]:
+def connection(peer: Peer) -> set[str]:
     return peer.machine.connections("peer")
 
 
@@ -91,10 +90,7 @@ def take_over(
     picket, peers = network.hub, network.peers
     channels = [channel for peer in peers for channel in peer.channels()]
 
-    def refusals() -> list[Json]:
-        return picket.ask("failures", "--reason", "ours")
-
-    before, refused_before = Accounts(picket, peers), refusals()
+    before, refused_before = Accounts(picket, peers), picket.refusals()
     load = Load(peers, lanes=2, pause_s=0.4)
     waits: dict[tuple[str, str], list[float]] = defaultdict(list)
     kept: Counter[tuple[str, str]] = Counter()
@@ -121,11 +117,8 @@ def take_over(
             kept[fault, peer.name] += is_kept
             waits[fault, peer.name].append(served[peer.name] - start)
             said.append(f"{peer.name} {served[peer.name] - start:.1f} s{' kept' * is_kept}")
-        # Back any sooner, it would reset the connections that it left behind.
-        if fault.endswith("loss"):
-            host.plug_in()
-            picket.boot(host)
-        picket.wait_until_whole()
+        # Back any sooner, a lost host would reset the connections that it left behind.
+        picket.mend()
         return f"{fault}: {', '.join(said)}"
 
     try:
@@ -141,10 +134,9 @@ def take_over(
     slips = picket.logged("disconnecting a peer")
     expect(not slips, f"we hung up {len(slips)} times: {slips[:3]}")
     # Without an address that moves, a peer may stay away for longer than a forward waits.
-    refused = [row for row in refusals() if row not in refused_before]
+    refused = [row for row in picket.refusals() if row not in refused_before]
     expect(not (refused and picket.resumes), f"we failed {len(refused)} forwards: {refused[:3]}")
-    failed = Counter(p.payer.name for p in load.payments if not p.is_paid)
-    total = f"{count} takeovers, {len(load.payments)} payments, failed: {dict(failed)}"
+    total = f"{count} takeovers, {load.summary()}"
     return [total, *describe_waits(load, spans)] + [
         f"{fault}, {name}: {kept[fault, name]} of {len(times)} connections kept, paid again after "
         f"{statistics.median(times):.1f} s, at worst {max(times):.1f} s"

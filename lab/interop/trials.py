@@ -10,6 +10,7 @@ from typing import TypeVar
 
 import habits
 from bitcoind import Bitcoind
+from chores import Chores
 from cln import CoreLightning
 from cluster import Cluster
 from eclair import Eclair
@@ -28,7 +29,9 @@ from race import Race, add_channels, outage, rate
 from raising import Raising
 from rebalancing import Loop
 from rival import LndCluster
+from streams import Streams, give_quirks
 from takeovers import take_over
+from wire import Wire
 
 KINDS: dict[str, type[Peer]] = {"lnd": Lnd, "cln": CoreLightning, "eclair": Eclair, "ldk": LdkNode}
 # The cluster's layout, and whether it resumes sessions.
@@ -54,6 +57,7 @@ class Setup:
     only: str
     race: Race
     database: str
+    entry: str
 
     def chain(self) -> Bitcoind:
         return Bitcoind(self.programs["bitcoind"], self.out / "bitcoind")
@@ -153,6 +157,24 @@ def takeovers(setup: Setup, way: str) -> Iterator[bool]:
     yield judge("takeovers", lambda: "\n  ".join(take_over(network, setup.takeovers, setup.seed)))
 
 
+def streams(setup: Setup, name: str) -> Iterator[bool]:
+    chain, new = setup.chain(), setup.programs["picket"]
+    first = setup.programs["release"] if name == "upgrade" else new
+    floats, anycast = setup.entry == "floating", setup.entry == "anycast"
+    picket = Cluster(first, setup.out / "picket", floats, True, not floats, anycast=anycast)
+    wire, network = Wire(picket.hosts), setup.network(chain, picket, KINDS)
+    give_quirks(network.peers, setup.seed)
+    yield judge("payments between every pair", partial(pairs, network))
+    trial = Streams(network, wire, setup.takeovers, setup.seed, setup.out)
+    if name == "upgrade":
+        yield judge("a rolling upgrade", partial(trial.upgrade, new))
+        yield judge("raising the level", trial.raise_level)
+    steps = Chores(trial).all() if name == "chores" else {"takeovers": trial.busy}
+    for what, flow in steps.items():
+        if setup.only in what:
+            yield judge(what, flow)
+
+
 def connections(setup: Setup, _: str) -> Iterator[bool]:
     network = setup.network(setup.chain(), setup.picket("fixed", resumes=False), KINDS)
     yield judge("payments between every pair", partial(pairs, network))
@@ -204,6 +226,7 @@ TRIALS: dict[str, Callable[[Setup, str], Iterator[bool]]] = {
 MEASUREMENTS = {
     "connections": connections,
     "simple-close": simple_close,
+    **dict.fromkeys(("streams", "chores", "upgrade"), streams),
     "race-picket": race,
     "race-lnd": race,
     "moving": moving,

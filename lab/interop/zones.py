@@ -2,9 +2,10 @@
 
 import threading
 import time
+from contextlib import suppress
 from http.client import HTTPConnection, HTTPException
 
-from machines import ROUTED, ZONES, Machine, mac, run, until
+from machines import ROUTED, ZONES, Failure, Machine, mac, run, until
 
 ENTRY_PORT = 9741
 # From a host's request until packets go there.
@@ -59,7 +60,7 @@ class Router:
 
     def move(self, zone: Zone) -> None:
         with self.lock:
-            commands = f"rule add to {ROUTED} table {zone.number} priority 1\n"
+            commands = f"rule add to {ROUTED} table {zone.number} priority 2\n"
             if self.target:
                 commands += f"rule delete to {ROUTED} table {self.target.number}\n"
             run("ip", "-batch", "-", stdin=commands)
@@ -67,3 +68,31 @@ class Router:
 
     def entry(self) -> Zone:
         return until("a host to ask for the address", lambda: self.target)
+
+
+class Spreader:
+    """Spreads connections over the hosts that ask for the address, as an anycast router would."""
+
+    def __init__(self, zones: list[Zone]) -> None:
+        self.asking: set[Zone] = set()
+        self.lock = threading.Lock()
+        run("sysctl", "net.ipv4.ip_forward=1", "net.ipv4.fib_multipath_hash_policy=1")
+        run("sysctl", "net.ipv4.conf.all.rp_filter=0", "net.ipv4.conf.default.rp_filter=0")
+        run("ip", "route", "add", "blackhole", "default")
+        for zone in zones:
+            threading.Thread(target=self.follow, args=(zone,), daemon=True).start()
+
+    def follow(self, zone: Zone) -> None:
+        while True:
+            time.sleep(CHECK_S)
+            asks = zone.asks()
+            with self.lock:
+                if asks != (zone in self.asking):
+                    self.asking ^= {zone}
+                    self.spread()
+
+    def spread(self) -> None:
+        hops = [word for zone in self.asking for word in ("nexthop", "via", zone.address)]
+        # It fails while a lost host is among them, and is repeated once that is found out.
+        with suppress(Failure):
+            run("ip", "route", "replace" if hops else "delete", ROUTED, *hops)
