@@ -62,7 +62,8 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [channel-engine](channel-engine.md) | Our own channel state machine, on LDK's parts |
 | [ldk-hub](ldk-hub.md) † | The design that we turned down, built for comparison |
 | [simple-close](simple-close.md) | Closes that either side can raise, with no record of their versions |
-| [fundings](fundings.md) | A channel's fixed terms and its list of fundings, and what splicing must add |
+| [fundings](fundings.md) | A channel's fixed terms and its fundings, as separate types |
+| [splicing](splicing.md) | The protocol of splicing, with every step logged, and what the node still lacks for it |
 | [forwarding](forwarding.md) | Exactly once across shards; checkpoints inside the log |
 | [channel-limits](channel-limits.md) | What a channel may lose to fees and dust, the state's size, and replayed onions |
 | [on-chain](on-chain.md) | Claims, penalties and fee bidding. The next entry replaces its fixed reserve |

@@ -33,12 +33,4 @@ The secrets are reached from the same places as before.
 
 The cost is one allocation for each channel. Speed was not measured.
 
-## What splicing must add
-
-- **Storage.** The base holds one funding, and writing it panics on more. The id and the first capacity are derived from that funding at a load. A tagged field must hold the others, and
-  those two once the first has gone. The same goes for `channels.json` and for errands.
-- **Signatures.** `Event::Accepted`, `Signing`, the session's keyring and `local_commitment` serve the first funding only. So does `remote_commitments`.
-- **Balances.** A candidate changes each side's share, and the reserves follow its capacity.
-- **Our key.** Every funding is signed with `ChannelSecrets::funding`. Only the peer's key can differ so far.
-- **The chain.** A channel has one `Watch`, one short id and one announcement, and any spend of its funding closes it.
-- **Names.** The API, the logs and an import's keys name a channel by its outpoint.
+[Splicing](splicing.md) has since replaced the list with the funding in force and the candidates, and says what is left.

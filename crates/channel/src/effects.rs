@@ -60,6 +60,13 @@ pub enum Notice {
     CooperativeClose(Transaction),
     /// The channel is closed, and our commitment is to be broadcast.
     ForceClosed,
+    /// The wallet or the chain has something new to do for the
+    /// [candidates](crate::Channel::candidates): one was built, signed or dropped.
+    Candidates,
+    /// A splice has taken force. The channel has a new funding and short id, and no announcement.
+    Spliced,
+    /// The splice that was [ordered](crate::Channel::splice) will not happen, and its coins are free.
+    SpliceFailed(String),
 }
 
 /// Why a message was refused. The channel is as it was before.
@@ -94,8 +101,8 @@ pub enum Violation {
 /// Why an HTLC cannot be offered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
-    /// Try again when [`Channel::can_sign`](crate::Channel::can_sign).
-    #[error("the channel is disconnected or waiting for the peer's revocation")]
+    /// Try again when [`Channel::can_offer`](crate::Channel::can_offer).
+    #[error("the channel is disconnected, paused or waiting for the peer's revocation")]
     Busy,
     /// The channel takes no more HTLCs, ever.
     #[error("the channel is closing")]

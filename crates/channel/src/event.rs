@@ -10,7 +10,7 @@ use crate::curve::Signature;
 use crate::onion::SharedSecret;
 use crate::{
     Blinding, Carrier, CloseTerms, Closure, CommitmentNumber, Extras, Feerate, Height, Hold,
-    HtlcId, Msat, Outcome, PaymentHash, Point, Route, ShortChannelId, Source,
+    HtlcId, Msat, Outcome, PaymentHash, Point, Route, ShortChannelId, Source, SpliceEvent,
 };
 
 /// One change to a channel. It was checked before it was logged, so applying it cannot fail.
@@ -88,6 +88,8 @@ pub enum Event {
     /// The operator has chosen these. It precedes our `Shutdown`, in the same record, and takes
     /// format level 2. From level 4 a later one raises the close.
     CloseTerms(CloseTerms),
+    /// A step of a splice. From format level 4.
+    Splice(SpliceEvent),
 }
 
 /// An HTLC that we offered.

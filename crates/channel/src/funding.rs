@@ -1,13 +1,14 @@
 //! An output that backs a channel.
 
 use bitcoin::{Amount, OutPoint, ScriptBuf, TxOut};
+use serde::{Deserialize, Serialize};
 
 use crate::Point;
 use crate::commitment::funding_script;
 
 /// A 2-of-2 output that a channel's commitments spend. All that a splice would replace is here, and
-/// all that it would keep is in the [`Terms`](crate::Terms).
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// all that it would keep is in the [`Terms`](crate::Terms). A splice stores it as it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Funding {
     /// The output.
     pub outpoint: OutPoint,

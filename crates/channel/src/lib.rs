@@ -38,6 +38,7 @@ mod payer;
 mod reply;
 mod revocations;
 mod room;
+mod splice;
 mod terms;
 pub mod text;
 mod tlv;
@@ -77,5 +78,8 @@ pub use opening::{Acceptance, Opening, Progress, Proposal};
 pub use payer::{Fault, Hop, Path, Sealed};
 pub use revocations::Revocations;
 pub use room::Room;
+pub use splice::{
+    Coin, Contribution, Replaced, Splice, SpliceEvent, SpliceMessage, SpliceOrder, Unfit,
+};
 pub use terms::{Basepoints, Party, Side, Terms};
 pub use units::{CommitmentNumber, Feerate, Height, Msat};

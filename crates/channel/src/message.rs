@@ -12,6 +12,7 @@ use crate::failure::MAX_RELAYED_LENGTH;
 use crate::tlv::take_field;
 use crate::{
     ChannelId, Extras, Failure, Height, HtlcId, Msat, Onion, Outcome, PaymentHash, Preimage,
+    SpliceMessage,
 };
 
 const ADD: u16 = 128;
@@ -68,6 +69,8 @@ pub enum Message {
     ClosingComplete(Box<msgs::ClosingComplete>),
     /// `closing_sig`.
     ClosingSig(Box<msgs::ClosingSig>),
+    /// One of quiescence or splicing. Only a peer with which both were negotiated may send it.
+    Splice(ChannelId, Box<SpliceMessage>),
     /// `error`. Its channel may be [`ChannelId::ALL`].
     Error(msgs::ErrorMessage),
     /// `warning`. Its channel may be [`ChannelId::ALL`].
@@ -140,7 +143,10 @@ pub fn decode(bytes: &[u8]) -> Result<Message, DecodeError> {
         133 => Message::RevokeAndAck(read(body)?),
         134 => Message::UpdateFee(read(body)?),
         136 => Message::Reestablish(Box::new(read(body)?)),
-        other => return Err(DecodeError::OtherType(other)),
+        other => {
+            let (id, message) = SpliceMessage::decode(other, body)?;
+            Message::Splice(id, message.into())
+        }
     })
 }
 
@@ -249,6 +255,7 @@ impl Message {
             Message::ClosingSigned(signed) => signed.channel_id.into(),
             Message::ClosingComplete(offer) => offer.channel_id.into(),
             Message::ClosingSig(answer) => answer.channel_id.into(),
+            Message::Splice(id, _) => *id,
             Message::Error(error) => error.channel_id.into(),
             Message::Warning(warning) => warning.channel_id.into(),
         }

@@ -4,7 +4,7 @@ use std::fmt;
 use std::iter::Sum;
 use std::ops::{Add, AddAssign, Sub, SubAssign};
 
-use bitcoin::Amount;
+use bitcoin::{Amount, SignedAmount};
 use serde::{Deserialize, Serialize};
 
 macro_rules! unit {
@@ -51,6 +51,11 @@ impl Msat {
     /// Adds to a running total, which a peer could otherwise overflow by paying back and forth.
     pub const fn accumulate(&mut self, amount: Msat) {
         self.0 = self.0.saturating_add(amount.0);
+    }
+
+    /// This amount after a splice has added `change`, or zero if that takes more than there is.
+    pub(crate) fn changed(self, change: SignedAmount) -> Msat {
+        Msat(self.0.saturating_add_signed(change.to_sat().saturating_mul(1000)))
     }
 
     /// The difference, or zero if `other` is larger.

@@ -483,7 +483,7 @@ impl Directory {
         {
             entries.unname(before, channel.key());
         }
-        entries.unname(channel.alias(), channel.key());
+        names(channel).for_each(|scid| entries.unname(scid, channel.key()));
         names(channel).for_each(|scid| entries.names.entry(scid).or_default().push(channel.key()));
         entries
             .alias_only
@@ -567,6 +567,8 @@ impl Directory {
     }
 }
 
+/// Payers learn late of a splice, and a pending forward keeps the name by which it came.
 fn names(channel: &Channel) -> impl Iterator<Item = ShortChannelId> {
-    channel.scid().into_iter().chain([channel.alias()])
+    let replaced = channel.replaced().iter().map(|it| it.scid);
+    channel.scid().into_iter().chain([channel.alias()]).chain(replaced)
 }

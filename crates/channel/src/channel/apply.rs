@@ -7,7 +7,8 @@ use crate::{
     Outcome, OutgoingHtlc, ReceivedHtlc,
 };
 
-const OUT_OF_ORDER: &str = "an event was applied out of order: the log is not this channel's";
+pub(super) const OUT_OF_ORDER: &str =
+    "an event was applied out of order: the log is not this channel's";
 
 impl Channel {
     /// Applies one event from the log. It does no curve operation.
@@ -27,7 +28,7 @@ impl Channel {
             Event::Accepted { number, feerate, added, removed, signature, htlc_signatures } => {
                 assert!(*number == self.local.number.next() && !self.is_closed(), "{OUT_OF_ORDER}");
                 self.local = Local { number: *number, feerate: *feerate };
-                let signed = &mut self.fundings[0];
+                let signed = &mut self.in_force;
                 (signed.signature, signed.htlc_signatures) = (*signature, htlc_signatures.clone());
                 self.revoked_last = true;
                 self.apply_accepted_incoming(added, notices);
@@ -40,6 +41,7 @@ impl Channel {
                 remote.feerate = remote.signed_feerate.take().expect(OUT_OF_ORDER);
                 remote.point = remote.next_point.replace(*next_point).expect(OUT_OF_ORDER);
                 self.apply_revoked(*number, notices);
+                self.forget_built();
             }
             Event::Settled { id, outcome } => {
                 let index = self.incoming_index(*id).expect(OUT_OF_ORDER);
@@ -71,6 +73,7 @@ impl Channel {
                 let index = self.outgoing_index(*id).expect(OUT_OF_ORDER);
                 self.outgoing[index].resolve(outcome, None, notices);
             }
+            Event::Splice(event) => self.apply_splice(&event.0, notices),
             Event::Stopped(stopped) => self.stopped = *stopped,
             Event::Extras(carrier, id, extras) => {
                 self.extras.insert((*carrier, *id), extras.clone());
@@ -106,10 +109,11 @@ impl Channel {
     }
 
     fn apply_signed(&mut self, number: CommitmentNumber, added: &[AddedHtlc]) {
+        let is_held = self.holds_outcomes();
         for htlc in &mut self.incoming {
             match htlc.stage {
                 In::Received => (htlc.stage, htlc.first) = (In::Signed, number),
-                In::LockedIn if htlc.is_settled() => htlc.stage = In::RemovalSigned,
+                In::LockedIn if htlc.is_settled() && !is_held => htlc.stage = In::RemovalSigned,
                 _ => {}
             }
         }

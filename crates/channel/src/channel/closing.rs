@@ -55,12 +55,12 @@ impl Channel {
         }
     }
 
-    /// BOLT 2 allows no `shutdown` while an update of ours is unsigned. It also waits until the peer
-    /// has taken our HTLCs: in LND it can overtake one, which is then refused for good.
+    /// BOLT 2 allows no `shutdown` while an update of ours is unsigned, or a splice is not locked. It also
+    /// waits until the peer has taken our HTLCs: in LND it can overtake one, which is then refused for good.
     pub(super) fn send_shutdown(&mut self, effects: &mut Effects) {
         let is_adding = self.outgoing.iter().any(|htlc| htlc.stage == OutgoingStage::Signed);
-        self.session.owes_shutdown =
-            !self.session.revealed.is_empty() || is_adding && self.shutdown.is_some();
+        self.session.owes_shutdown = !self.session.revealed.is_empty()
+            || (is_adding || self.is_splicing()) && self.shutdown.is_some();
         if self.session.owes_shutdown {
             return;
         }
@@ -121,6 +121,7 @@ impl Channel {
             && self.incoming.is_empty()
             && self.outgoing.iter().all(|htlc| htlc.stage == OutgoingStage::RemovalSigned)
             && self.session.adds.is_empty()
+            && !self.is_splicing()
     }
 
     /// Whether the peer may hold our signature on a close, and no HTLC waits for the chain.

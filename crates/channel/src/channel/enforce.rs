@@ -60,7 +60,7 @@ impl Channel {
         if !self.is_closed() || self.stopped {
             return None;
         }
-        let SignedFunding { funding, signature, htlc_signatures } = &self.fundings[0];
+        let SignedFunding { funding, signature, htlc_signatures } = &*self.in_force;
         let keyring = Keyring::new(&self.terms, funding, &keys.channel(self.key));
         let commitment = self.commitment(&keyring, &self.contents(View::Local));
         let unsigned = commitment.transaction.clone();

@@ -114,7 +114,8 @@ impl Channel {
     /// Asks for what [`Channel::handle`] would have to verify for `message`, if anything.
     pub fn delegate_check(&mut self, message: &Message) -> Option<Weak<Errand>> {
         let Message::CommitmentSigned(signed) = message else { return None };
-        let contents = self.is_live().then(|| self.proposed_contents())?.ok()?;
+        let is_whole = self.is_live() && !self.expects_splice_signature();
+        let contents = is_whole.then(|| self.proposed_contents())?.ok()?;
         self.check_relays(&contents).ok()?;
         let onions = self.session.adds.iter().map(AddHtlc::plain_onion_key).collect();
         let asked = Asked::Check(self.claim(contents, signed).into(), onions);

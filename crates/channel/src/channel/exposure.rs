@@ -4,7 +4,7 @@ use bitcoin::Amount;
 
 use super::Channel;
 use super::view::View;
-use crate::commitment::funder_cost;
+use crate::commitment::{Contents, funder_cost};
 use crate::limits::MAX_HTLCS;
 use crate::opening::DUST_LIMIT_SAT;
 use crate::{Env, Feerate, Msat, Outcome, Side};
@@ -60,17 +60,26 @@ impl Channel {
     /// broadcast it for the rest of the channel's life, and no penalty gets that part back.
     pub fn remote_burn(&self) -> Msat {
         let contents = self.contents(View::RemoteNewest);
-        let balances = [Side::Local, Side::Remote].map(|side| contents.payout(&self.terms, side));
-        let htlcs = contents.untrimmed(&self.terms).map(|htlc| htlc.amount.floor());
-        (self.funding().capacity - self.terms.remote_payout(balances, htlcs)).into()
+        let burn = |capacity: Amount, contents: &Contents| {
+            let balances = [Side::Local, Side::Remote].map(|it| contents.payout(&self.terms, it));
+            let htlcs = contents.untrimmed(&self.terms).map(|htlc| htlc.amount.floor());
+            capacity - self.terms.remote_payout(balances, htlcs)
+        };
+        let candidates =
+            self.backings().skip(1).map(|it| burn(it.capacity, &it.contents(&contents)));
+        candidates.fold(burn(self.funding().capacity, &contents), Amount::max).into()
     }
 
-    /// What the peer would lose to a penalty, if each undecided HTLC went against it.
+    /// What the peer would lose to a penalty, if each undecided HTLC went against it, on the
+    /// funding where that is least.
     pub fn remote_stake(&self) -> Msat {
         let owed = self.incoming.iter().filter(|h| !h.is_settled() || h.preimage().is_some());
         let paid =
             self.outgoing.iter().filter(|h| matches!(h.removal, Some(Outcome::Fulfilled(_))));
-        (Msat::from(self.funding().capacity) - self.balance + paid.map(|htlc| htlc.amount).sum())
-            .saturating_sub(owed.map(|htlc| htlc.amount).sum())
+        let theirs =
+            Msat::from(self.funding().capacity) - self.balance + paid.map(|it| it.amount).sum();
+        let least =
+            self.backings().map(|it| it.shift(theirs, Side::Remote)).fold(theirs, Msat::min);
+        least.saturating_sub(owed.map(|htlc| htlc.amount).sum())
     }
 }

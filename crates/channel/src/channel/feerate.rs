@@ -172,7 +172,8 @@ impl Channel {
         let is_changing = self.local.feerate != current
             || self.remote.signed_feerate.is_some_and(|signed| signed != current);
         let is_fresh = self.session.fresh_ticks > 0 && self.local.number.0 == 0;
-        if self.terms.funder == Side::Remote || is_changing || is_fresh || self.is_shutting_down() {
+        let is_held = self.is_shutting_down() || self.is_pausing();
+        if self.terms.funder == Side::Remote || is_changing || is_fresh || is_held {
             return None;
         }
         let is_worthwhile = |rate: &Feerate| {
@@ -187,8 +188,14 @@ impl Channel {
         let contents = self.planned_contents();
         let outputs = self.most_outputs(contents.htlcs.iter().map(|htlc| htlc.amount));
         let (incoming, _) = contents.offered_by(Side::Remote);
-        let pays = |cost| contents.local >= Msat::from(self.terms.local.reserve + cost);
-        let is_payable = |rate| pays(funder_cost(rate, outputs + 1));
+        // The cost may depend on a funding's capacity.
+        let pays = |cost: &dyn Fn(Amount) -> Amount| {
+            self.backings().all(|it| {
+                it.balance(&contents, Side::Local)
+                    >= Msat::from(it.reserve(Side::Local) + cost(it.capacity))
+            })
+        };
+        let is_payable = |rate| pays(&|_| funder_cost(rate, outputs + 1));
         if target < current {
             return is_payable(target).then_some(target);
         }
@@ -197,7 +204,7 @@ impl Channel {
         let from = if is_payable(least) { least.max(current) } else { current };
         let rate = highest(from, target, |rate| {
             is_payable(rate)
-                && pays(self.terms.crossed_cost(self.funding().capacity, rate, outputs, incoming))
+                && pays(&|capacity| self.terms.crossed_cost(capacity, rate, outputs, incoming))
         });
         Some(rate).filter(|rate| is_worthwhile(rate) && self.bears(env, *rate, None))
     }

@@ -27,7 +27,8 @@ impl Channel {
             key,
             peer,
             terms,
-            fundings: vec![SignedFunding { funding, signature, htlc_signatures: Vec::new() }],
+            in_force: SignedFunding { funding, signature, htlc_signatures: Vec::new() }.into(),
+            splices: None,
             alias: keys.alias(key),
             peer_alias: None,
             scid: None,
@@ -59,7 +60,8 @@ impl Channel {
     /// Repeating it does nothing, unless a reorganisation has moved the output.
     pub fn funding_confirmed(&mut self, env: &Env, scid: ShortChannelId, effects: &mut Effects) {
         // A closed channel needs its place too, to end its trust and for recovery to find it.
-        if self.scid == Some(scid) || self.is_closed() && self.scid.is_some() {
+        let is_old = self.replaced().iter().any(|it| it.scid == scid);
+        if self.scid == Some(scid) || is_old || self.is_closed() && self.scid.is_some() {
             return;
         }
         let first_time = self.usable_id().is_none() && !self.is_closed();

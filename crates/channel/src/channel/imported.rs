@@ -147,9 +147,10 @@ impl Channel {
         Ok(channel)
     }
 
-    /// What [`Channel::imported`] takes, if the channel is ready, open and quiet.
+    /// What [`Channel::imported`] takes, if the channel is ready, open, quiet and never spliced.
     pub fn parts(&self) -> Option<Parts> {
-        let is_quiet = self.incoming.is_empty()
+        let is_quiet = self.splices.is_none()
+            && self.incoming.is_empty()
             && self.outgoing.is_empty()
             && !self.awaits_revocation()
             && self.local.feerate == self.remote.feerate;
@@ -163,7 +164,7 @@ impl Channel {
             balance: self.balance,
             feerate: self.local.feerate,
             local_number: self.local.number,
-            signature: self.fundings[0].signature.into(),
+            signature: self.in_force.signature.into(),
             revocations: self.remote.revocations.clone(),
             point: self.remote.point,
             next_point: self.remote.next_point?,

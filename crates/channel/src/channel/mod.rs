@@ -1,6 +1,8 @@
 //! A funded channel: its state, and what can be read from it.
 
 mod apply;
+mod backing;
+mod batch;
 mod close_terms;
 mod closing;
 mod enforce;
@@ -15,6 +17,7 @@ mod rest;
 mod send;
 mod signatures;
 mod simple_close;
+mod splicing;
 pub mod stored;
 mod view;
 mod work;
@@ -55,8 +58,9 @@ pub struct Channel {
     key: ChannelKey,
     peer: NodeId,
     terms: Terms,
-    /// Never empty. The first is in force.
-    fundings: Vec<SignedFunding>,
+    in_force: Box<SignedFunding>,
+    /// `None` unless a splice is under way or has taken force.
+    splices: Option<Box<splicing::Splices>>,
     alias: ShortChannelId,
     peer_alias: Option<ShortChannelId>,
     scid: Option<ShortChannelId>,
@@ -119,6 +123,9 @@ struct Session {
     arrivals: Vec<u64>,
     removals: Vec<(HtlcId, Outcome, Extras)>,
     feerate: Option<Feerate>,
+    batch: Option<Box<batch::Batch>>,
+    /// For how many seconds a splice has paused the channel.
+    paused_ticks: u16,
     /// Ours, between `offer` and `sign`.
     offers: Vec<NewHtlc>,
     /// The HTLCs whose preimages have gone ahead of our next signature.
@@ -239,15 +246,14 @@ impl Channel {
 
     /// The funding that is in force.
     pub fn funding(&self) -> &Funding {
-        &self.fundings[0].funding
+        &self.in_force.funding
     }
 
     /// The funding that `close` spends, or else the one in force.
     pub fn funding_of(&self, close: &Transaction) -> &Funding {
-        let mut fundings = self.fundings.iter().map(|it| &it.funding);
         let is_spent =
             |it: &&Funding| close.input.iter().any(|by| by.previous_output == it.outpoint);
-        fundings.find(is_spent).unwrap_or(self.funding())
+        self.known_fundings().find(is_spent).unwrap_or(self.funding())
     }
 
     /// Where its funding output is, once that is deep enough.
@@ -347,9 +353,14 @@ impl Channel {
         self.remote.signed_feerate.is_some()
     }
 
-    /// Whether [`Channel::offer`] and [`Channel::sign`] can act now.
+    /// Whether [`Channel::sign`] can sign now.
     pub fn can_sign(&self) -> bool {
-        self.is_live() && !self.awaits_revocation()
+        self.is_live() && !self.awaits_revocation() && !self.is_signing_splice()
+    }
+
+    /// Whether [`Channel::offer`] can act now.
+    pub fn can_offer(&self) -> bool {
+        self.can_sign() && !self.is_pausing()
     }
 
     /// The peer's HTLCs that are in any unrevoked commitment, in order of id.
@@ -378,7 +389,8 @@ impl Channel {
         });
         let outgoing = self.outgoing.iter().map(|htlc| htlc.removal.as_ref().map_or(0, failure));
         let extras = self.extras.values().map(|extras| extras.bytes().len());
-        incoming.chain(outgoing).map(|bytes| FIELDS_AND_SIGNATURE + bytes).chain(extras).sum()
+        let each = FIELDS_AND_SIGNATURE + self.candidates().len() * size_of::<Signature>();
+        incoming.chain(outgoing).map(|bytes| each + bytes).chain(extras).sum()
     }
 
     /// The extras of an update of a listed HTLC.

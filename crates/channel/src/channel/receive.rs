@@ -2,6 +2,7 @@
 
 use std::mem;
 
+use bitcoin::Amount;
 use bitcoin::secp256k1::SecretKey;
 use lightning::ln::msgs;
 use picket_format::Level;
@@ -35,6 +36,7 @@ impl Channel {
         {
             *extras = Extras::default();
         }
+        self.check_turn(&message)?;
         match message {
             Message::Warning(_) => {
                 self.raise_close(env, effects);
@@ -95,7 +97,11 @@ impl Channel {
                 self.on_remove(id, outcome, extras, effects)
             }
             Message::UpdateFee(update) => self.on_fee(Feerate(update.feerate_per_kw)),
-            Message::CommitmentSigned(signed) => self.on_signed(env, &signed, effects),
+            Message::CommitmentSigned(signed) => self.on_commitment_signed(env, signed, effects),
+            Message::Splice(..) if env.level < Level::FOUR => {
+                Err(Violation::Warn("splicing was not negotiated".into()))
+            }
+            Message::Splice(_, message) => self.on_splice_message(env, *message, effects),
             Message::RevokeAndAck(revoke) => self.on_revoke(&revoke, effects),
         }
     }
@@ -203,7 +209,7 @@ impl Channel {
             ours.max_accepted_htlcs
         );
         require!(in_flight <= ours.max_in_flight, "more than {} is in flight", ours.max_in_flight);
-        let mut floor = self.terms.remote.reserve;
+        let mut cost = Amount::ZERO;
         if self.terms.funder == Side::Remote {
             // Our newest HTLCs may have crossed the peer's updates, so it could not count them.
             let crossed = |htlc: &Htlc| {
@@ -211,10 +217,11 @@ impl Channel {
                 htlc.direction == Direction::Outgoing && stage == Some(OutgoingStage::Acked)
             };
             let outputs = contents.untrimmed(&self.terms).filter(|htlc| !crossed(htlc)).count();
-            floor += funder_cost(contents.feerate, outputs);
+            cost = funder_cost(contents.feerate, outputs);
         }
         require!(
-            contents.remote >= added + floor.into(),
+            self.backings().all(|it| it.balance(&contents, Side::Remote)
+                >= added + (it.enforced_reserve + cost).into()),
             "the sender cannot afford its updates, the commitment fee and its reserve"
         );
         contents.remote -= added;
@@ -227,16 +234,18 @@ impl Channel {
     pub(super) fn check_relays(&self, contents: &Contents) -> Result<(), Violation> {
         let least = funder_cost(Feerate::FLOOR, contents.untrimmed(&self.terms).count());
         require!(
-            contents.balance(self.terms.funder) >= least.into(),
+            self.backings().all(|it| it.balance(contents, self.terms.funder) >= least.into()),
             "the funder cannot pay enough for the commitment to relay"
         );
         Ok(())
     }
 
-    fn on_signed(
+    /// `signed` is for the funding in force, and the `batch` has one for each candidate.
+    pub(super) fn on_signed(
         &mut self,
         env: &Env,
         signed: &msgs::CommitmentSigned,
+        batch: &[msgs::CommitmentSigned],
         effects: &mut Effects,
     ) -> Result<(), Violation> {
         // An anchor can add to any fee that relays. The commitment before this one still does.
@@ -251,6 +260,7 @@ impl Channel {
         {
             return Err(Violation::Warn(objection));
         }
+        let candidates = self.verify_candidates(env, &contents, batch)?;
         let mut ahead = Vec::new().into_iter();
         if let Some(checked) = self.take_checked(&contents, signed) {
             self.session.next_point = Some((contents.number.next(), checked.next_point.0));
@@ -280,6 +290,7 @@ impl Channel {
             htlc_signatures: signed.htlc_signatures.iter().map(|&each| each.into()).collect(),
         };
         self.emit(event, effects);
+        self.note_resigned(candidates, effects);
         notes.into_iter().for_each(|event| self.emit(event, effects));
         self.send_revocation(env, effects);
         Ok(())

@@ -17,10 +17,20 @@ impl Channel {
     /// Starts a new connection with `channel_reestablish`, which must wait, like any message, for
     /// the channel's last event to commit.
     pub fn connected(&mut self, _env: &Env, effects: &mut Effects) {
+        self.connected_to(false, effects);
+    }
+
+    /// The same, if the peer `may_splice` on this connection or not.
+    pub fn connected_to(&mut self, may_splice: bool, effects: &mut Effects) {
         self.disconnected();
         if !self.is_closed() {
             self.session.link = Link::Reestablishing;
-            self.send_reestablish(effects);
+            self.interrupt_splices(effects);
+            let my_current_funding_locked = self.funding_locked(may_splice);
+            effects.messages.push(encode(&ChannelReestablish {
+                my_current_funding_locked,
+                ..self.reestablish()
+            }));
         }
     }
 
@@ -48,8 +58,8 @@ impl Channel {
             your_last_per_commitment_secret: last_secret.map_or([0; 32], |key| key.secret_bytes()),
             // Any valid point will do: with anchors, the peer's output does not depend on it.
             my_current_per_commitment_point: self.terms.local.keys.payment.key(),
-            next_funding: None,
-            my_current_funding_locked: None,
+            next_funding: self.next_funding(),
+            my_current_funding_locked: self.funding_locked(false),
         }
     }
 
@@ -125,17 +135,20 @@ impl Channel {
             (self.terms.local.delay, self.terms.remote.delay) = (1, 1);
         }
 
-        if self.local.number.0 == 0 && reestablish.next_local_commitment_number == 1 {
+        let is_unspliced = !self.has_spliced() && reestablish.next_funding.is_none();
+        if self.local.number.0 == 0 && reestablish.next_local_commitment_number == 1 && is_unspliced
+        {
             self.send_channel_ready(&secrets, effects);
             self.session.fresh_ticks = super::feerate::FRESH_TICKS;
         }
+        self.resume_splices(env, reestablish, effects);
         // A signature covers what was acknowledged before it, so the two must keep their order.
         if missed.revocation && !self.revoked_last {
             self.send_revocation(env, effects);
         }
         if missed.commitment {
             let signing = self.send_updates(env, effects);
-            effects.messages.push(signing.finish());
+            effects.messages.extend(signing.finish());
         }
         if missed.revocation && self.revoked_last {
             self.send_revocation(env, effects);
@@ -174,6 +187,7 @@ impl Channel {
                 signed.next()
             )));
         }
+        self.compare_splices(theirs)?;
         require!(proven || revocations == 0, "the last secret in `channel_reestablish` is wrong");
         let missed =
             Missed { revocation: revocations < ours.0, commitment: next_signature <= signed.0 };

@@ -50,6 +50,7 @@ impl Channel {
             arrivals: _,
             removals: _,
             feerate: _,
+            batch: _,
             revealed: _,
             offers: _,
             owes_shutdown,
@@ -63,6 +64,8 @@ impl Channel {
             held_ticks: _,
             held_at: _,
             fresh_ticks: _,
+            // And this, the end of a connection that a splice has stalled.
+            paused_ticks: _,
             // These only save work.
             next_point: _,
             peer_point: _,
@@ -103,10 +106,11 @@ impl Channel {
         };
     }
 
-    /// How many updates the peer has sent since its last signature.
+    /// How many updates the peer has sent since its last signature, and messages of an unfinished batch.
     pub fn unsigned_by_peer(&self) -> usize {
-        let Session { adds, removals, feerate, .. } = &self.session;
-        adds.len() + removals.len() + usize::from(feerate.is_some())
+        let Session { adds, removals, feerate, batch, .. } = &self.session;
+        let batched = batch.as_ref().map_or(0, |it| it.messages());
+        adds.len() + removals.len() + usize::from(feerate.is_some()) + batched
     }
 
     /// The HTLCs whose preimages have gone ahead of our next signature.

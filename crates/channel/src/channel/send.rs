@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use lightning::ln::msgs;
 
+use super::backing::Backing;
 use super::view::View;
 use super::{Channel, Signing};
 use crate::commitment::{Contents, Htlc, funder_cost};
@@ -45,7 +46,7 @@ impl Channel {
         if self.is_closed() || self.is_shutting_down() {
             return Err(Refusal::Closing);
         }
-        if !self.can_sign() {
+        if !self.can_offer() {
             return Err(Refusal::Busy);
         }
         let contents = self.planned_contents();
@@ -108,21 +109,20 @@ impl Channel {
 
     /// The balance that we may offer, if the commitment gains the outputs of the `new` HTLCs.
     fn spendable(&self, contents: &Contents, new: &[Msat]) -> Msat {
-        let terms = &self.terms;
         let outputs =
             self.most_outputs(contents.htlcs.iter().map(|h| h.amount).chain(new.iter().copied()));
-        if terms.funder == Side::Local {
-            let (incoming, _) = contents.offered_by(Side::Remote);
-            let buffer =
-                terms.fee_buffer(self.funding().capacity, contents.feerate, outputs, incoming);
-            return contents.local.saturating_sub((terms.local.reserve + buffer).into());
-        }
-        // Also for dust, which costs it no fee: LDK force-closes over any HTLC that finds it short.
-        if contents.remote < (terms.remote.reserve + funder_cost(contents.feerate, outputs)).into()
-        {
-            return Msat::ZERO;
-        }
-        contents.local.saturating_sub(terms.local.reserve.into())
+        let spendable = |backing: Backing| {
+            // Also for dust, which costs it no fee: LDK force-closes over any HTLC that finds it short.
+            let needed = backing.reserve(Side::Remote) + funder_cost(contents.feerate, outputs);
+            if self.terms.funder == Side::Remote
+                && backing.balance(contents, Side::Remote) < needed.into()
+            {
+                return Msat::ZERO;
+            }
+            let kept = self.kept_back(&backing, contents, outputs);
+            backing.balance(contents, Side::Local).saturating_sub(kept.into())
+        };
+        self.backings().map(spendable).min().unwrap_or_default()
     }
 
     /// Gives a locked-in incoming HTLC its outcome. That is durable at once, whether or not the
@@ -169,8 +169,8 @@ impl Channel {
     pub fn reveal(&mut self, env: &Env, id: HtlcId, effects: &mut Effects) {
         let htlc = self.incoming_htlc(id).filter(|htlc| htlc.stage == In::LockedIn);
         let is_paid = htlc.is_some_and(|htlc| htlc.preimage().is_some());
-        if is_paid && self.is_live() && !self.is_shutting_down() && self.session.revealed.insert(id)
-        {
+        let is_held = self.is_shutting_down() || self.holds_outcomes();
+        if is_paid && self.is_live() && !is_held && self.session.revealed.insert(id) {
             self.end_hold(env, id, effects);
             effects.messages.extend(self.incoming_htlc(id).map(|htlc| self.removal(htlc)));
         }
@@ -195,12 +195,13 @@ impl Channel {
     /// rate if we are the funder, or the first `closing_signed`. Does nothing if nothing is.
     pub fn sign(&mut self, env: &Env, effects: &mut Effects) {
         let signing = self.begin_signing(env, effects);
-        effects.messages.extend(signing.map(Signing::finish));
+        effects.messages.extend(signing.into_iter().flat_map(Signing::finish));
     }
 
     /// As [`Channel::sign`], but leaves the curve work of a `commitment_signed` to the caller, who
     /// can do it while the events commit. It must be the next message that this channel sends.
     pub fn begin_signing(&mut self, env: &Env, effects: &mut Effects) -> Option<Signing> {
+        self.advance_splices(env, effects);
         if self.session.owes_shutdown {
             self.send_shutdown(effects);
         }
@@ -216,19 +217,22 @@ impl Channel {
 
     /// How many updates of either side wait for our next signature.
     pub fn unsigned_updates(&self) -> usize {
-        let unsigned = |htlc: &&IncomingHtlc| {
-            htlc.stage == In::Received || htlc.stage == In::LockedIn && htlc.is_settled()
-        };
+        let unsigned = |htlc: &&IncomingHtlc| htlc.stage == In::Received || self.is_leaving(htlc);
         self.session.offers.len()
             + self.incoming.iter().filter(unsigned).count()
             + self.outgoing.iter().filter(|htlc| htlc.stage == Out::Removed).count()
+    }
+
+    /// Whether our next signature carries the HTLC's outcome.
+    pub(super) fn is_leaving(&self, htlc: &IncomingHtlc) -> bool {
+        htlc.stage == In::LockedIn && htlc.is_settled() && !self.holds_outcomes()
     }
 
     fn sign_next(&mut self, env: &Env, feerate: Feerate, effects: &mut Effects) -> Signing {
         if feerate != self.remote.feerate {
             self.session.held_ticks = 0;
         }
-        let leaving = self.incoming.iter().filter(|it| it.stage == In::LockedIn && it.is_settled());
+        let leaving = self.incoming.iter().filter(|htlc| self.is_leaving(htlc));
         for id in Vec::from_iter(leaving.map(|htlc| htlc.id)) {
             self.end_hold(env, id, effects);
         }
@@ -249,6 +253,7 @@ impl Channel {
         for (htlc, offer) in self.outgoing.iter_mut().rev().zip(offers.into_iter().rev()) {
             htlc.onion = Some(offer.onion);
         }
+        self.hold_outcomes(effects);
         self.send_updates(env, effects)
     }
 
@@ -270,6 +275,9 @@ impl Channel {
         Signing {
             terms: self.terms.clone(),
             keyring,
+            candidates: (self.candidates().iter())
+                .map(|it| (it.funding, self.backing_of(it).contents(&contents)))
+                .collect(),
             contents,
             point,
             keys: self.take_derived(point),

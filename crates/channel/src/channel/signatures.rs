@@ -5,14 +5,15 @@ use std::thread;
 
 use bitcoin::secp256k1::PublicKey;
 use bitcoin::secp256k1::ecdsa::Signature;
-use lightning::ln::msgs::CommitmentSigned;
+use lightning::ln::msgs::{CommitmentSigned, StartBatch};
 
 use super::Channel;
+use super::batch::COMMITMENT_SIGNED;
 use crate::commitment::{
     Commitment, CommitmentKeys, Contents, Keyring, funding_digest, htlc_secret,
 };
 use crate::effects::require;
-use crate::{CommitmentNumber, Env, Point, Terms, Violation, curve, encode};
+use crate::{CommitmentNumber, Env, Funding, Point, Terms, Violation, curve, encode};
 
 /// Starting a thread costs about as much as two signatures.
 const SIGNATURES_PER_THREAD: usize = 48;
@@ -25,24 +26,44 @@ pub struct Signing {
     pub(super) terms: Terms,
     pub(super) keyring: Arc<Keyring>,
     pub(super) contents: Contents,
+    /// The same commitment on each candidate of a splice.
+    pub(super) candidates: Vec<(Funding, Contents)>,
     pub(super) point: PublicKey,
     /// The keys for that point, if they were derived ahead.
     pub(super) keys: Option<CommitmentKeys>,
 }
 
 impl Signing {
-    /// The `commitment_signed`.
-    pub fn finish(self) -> Vec<u8> {
-        let Signing { terms, keyring, contents, point, keys } = self;
+    /// The `commitment_signed`, or a batch of them. No other message may go between those.
+    pub fn finish(self) -> Vec<Vec<u8>> {
+        let Signing { terms, keyring, contents, candidates, point, keys } = self;
         let commitment = match keys {
             Some(keys) => Commitment::build(&terms, &keyring, &contents, keys),
             None => Commitment::derive(&terms, &keyring, &contents, point),
         };
-        let (signature, htlc_signatures) = sign_commitment(&terms, &keyring, &commitment);
-        let channel_id = terms.id.into();
-        let funding_txid = Some(keyring.funding.outpoint.txid);
-        encode(&CommitmentSigned { channel_id, signature, htlc_signatures, funding_txid })
+        let start = (!candidates.is_empty()).then(|| StartBatch {
+            channel_id: terms.id.into(),
+            batch_size: candidates.len() as u16 + 1,
+            message_type: Some(COMMITMENT_SIGNED),
+        });
+        let others = candidates.iter().map(|(funding, contents)| {
+            let keyring = keyring.for_funding(&terms, funding);
+            let other = Commitment::build(&terms, &keyring, contents, commitment.keys.clone());
+            commitment_signed(&terms, &keyring, &other)
+        });
+        let first = commitment_signed(&terms, &keyring, &commitment);
+        start.iter().map(encode).chain([first]).chain(others).collect()
     }
+}
+
+pub(super) fn commitment_signed(
+    terms: &Terms,
+    keyring: &Keyring,
+    commitment: &Commitment,
+) -> Vec<u8> {
+    let (signature, htlc_signatures) = sign_commitment(terms, keyring, commitment);
+    let (channel_id, funding_txid) = (terms.id.into(), Some(keyring.funding.outpoint.txid));
+    encode(&CommitmentSigned { channel_id, signature, htlc_signatures, funding_txid })
 }
 
 /// Our signature on the peer's `commitment`, and those on its HTLC transactions.
@@ -110,11 +131,11 @@ fn spread<T: Send>(count: usize, work: impl Fn(usize) -> T + Sync) -> Vec<T> {
 }
 
 impl Channel {
-    /// The channel's keyring, which is kept for the rest of the connection.
+    /// The keyring of the funding in force, which is kept for the rest of the connection.
     pub(super) fn keyring(&mut self, env: &Env) -> Arc<Keyring> {
-        let (funding, number) = (&self.fundings[0].funding, self.local.number);
+        let (funding, number) = (&self.in_force.funding, self.local.number);
         let kept = &mut self.session.keyring;
-        kept.take_if(|keyring| !keyring.is_near(number));
+        kept.take_if(|keyring| !keyring.is_near(number) || keyring.funding != *funding);
         let make =
             || Arc::new(Keyring::near(&self.terms, funding, &env.keys.channel(self.key), number));
         kept.get_or_insert_with(make).clone()

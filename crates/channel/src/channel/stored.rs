@@ -10,21 +10,22 @@ use serde::{Deserialize, Serialize};
 
 pub use self::terms::Terms;
 use super::SignedFunding;
+use super::splicing::Splices;
 use crate::curve::Signature;
 use crate::htlc::{Fate, IncomingStage, OutgoingStage};
 use crate::onion::SharedSecret;
 use crate::revocations::Revocations;
 use crate::{
-    AnnouncementProof, Blinding, Carrier, ChannelKey, CloseTerms, Closure, CommitmentNumber,
-    Counters, Extras, Feerate, Height, Hold, HtlcId, Msat, NodeId, Outcome, PaymentHash, Point,
-    ShortChannelId, Source,
+    AnnouncementProof, Blinding, Carrier, ChannelId, ChannelKey, CloseTerms, Closure,
+    CommitmentNumber, Counters, Extras, Feerate, Height, Hold, HtlcId, Msat, NodeId, Outcome,
+    PaymentHash, Point, ShortChannelId, Source,
 };
 
 /// All of a channel's durable state.
 #[derive(Serialize, Deserialize)]
 pub struct Image(pub Channel, pub Vec<ChannelField>);
 
-/// What level 2 adds to the base.
+/// What later levels add to the base.
 #[derive(Serialize, Deserialize)]
 pub enum ChannelField {
     /// The extras of one update of a pending HTLC.
@@ -35,9 +36,11 @@ pub enum ChannelField {
     Hold(HtlcId, Hold),
     /// What the operator has chosen of its close.
     CloseTerms(CloseTerms),
+    /// Its splices, past and pending. From level 4.
+    Splices(Box<Splices>),
 }
 
-/// The base, which is all that level 1 has. It holds one funding, whose output and keys are among
+/// The base, which is all that level 1 has. It holds the funding in force, whose output and keys are among
 /// its terms and whose signatures are with our commitment.
 #[derive(Serialize, Deserialize)]
 pub struct Channel {
@@ -71,9 +74,7 @@ struct Local {
 
 impl Frozen<super::Channel> for Channel {
     fn of(live: &super::Channel) -> Self {
-        let [SignedFunding { funding, signature, htlc_signatures }] = &live.fundings[..] else {
-            panic!("the base holds one funding")
-        };
+        let SignedFunding { funding, signature, htlc_signatures } = &*live.in_force;
         let super::Local { number, feerate } = live.local;
         let (signature, htlc_signatures) = (*signature, htlc_signatures.clone());
         Channel {
@@ -108,7 +109,8 @@ impl From<Channel> for super::Channel {
             key: base.key,
             peer: base.peer,
             terms,
-            fundings: vec![SignedFunding { funding, signature, htlc_signatures }],
+            in_force: SignedFunding { funding, signature, htlc_signatures }.into(),
+            splices: None,
             alias: base.alias,
             peer_alias: base.peer_alias,
             scid: base.scid,
@@ -176,7 +178,11 @@ impl ChannelField {
         let extras =
             extras.map(|(&(carrier, id), extras)| Self::Extras(carrier, id, extras.clone()));
         let terms = Some(channel.close_terms).filter(|it| *it != CloseTerms::default());
-        extras.chain(terms.map(Self::CloseTerms)).chain(channel.incoming.iter().flat_map(|htlc| {
+        let single = terms
+            .map(Self::CloseTerms)
+            .into_iter()
+            .chain(channel.splices.clone().map(Self::Splices));
+        extras.chain(single).chain(channel.incoming.iter().flat_map(|htlc| {
             let blinding = htlc.blinding.clone().map(|it| Self::Blinding(htlc.id, it));
             blinding.into_iter().chain(htlc.hold.map(|it| Self::Hold(htlc.id, it)))
         }))
@@ -188,6 +194,12 @@ impl ChannelField {
             Self::Extras(carrier, id, extras) => drop(channel.extras.insert((carrier, id), extras)),
             Self::Blinding(id, it) => channel.incoming_mut(id).blinding = Some(it),
             Self::CloseTerms(terms) => channel.close_terms = terms,
+            Self::Splices(splices) => {
+                channel.splices = Some(splices);
+                let first = *channel.first_funding();
+                channel.terms.id = ChannelId::of_funding(first.outpoint);
+                channel.terms.first_capacity = first.capacity;
+            }
             Self::Hold(id, it) => channel.incoming_mut(id).hold = Some(it),
         }
     }

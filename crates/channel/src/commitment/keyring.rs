@@ -78,6 +78,11 @@ impl Keyring {
         }
     }
 
+    /// The same channel's keyring for another funding.
+    pub(crate) fn for_funding(&self, terms: &Terms, funding: &Funding) -> Keyring {
+        Keyring::new(terms, funding, &self.secrets)
+    }
+
     pub(super) fn bases(&self, side: Side) -> &Bases {
         match side {
             Side::Local => &self.local,

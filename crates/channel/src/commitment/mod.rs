@@ -223,7 +223,7 @@ impl Commitment {
     /// What the other side signs so that the owner can spend `output`.
     pub fn htlc_digest(&self, output: &HtlcOutput) -> [u8; 32] {
         let (transaction, value) = (self.htlc_transaction(output), output.htlc.amount.floor());
-        digest(&transaction, &output.script, value, EcdsaSighashType::SinglePlusAnyoneCanPay)
+        digest((&transaction, 0), &output.script, value, EcdsaSighashType::SinglePlusAnyoneCanPay)
     }
 }
 
@@ -266,14 +266,28 @@ fn spend(input: OutPoint, sequence: Sequence, lock_time: u32, output: Vec<TxOut>
     }
 }
 
-fn digest(spend: &Transaction, script: &Script, value: Amount, kind: EcdsaSighashType) -> [u8; 32] {
-    let hash = SighashCache::new(spend).p2wsh_signature_hash(0, script, value, kind);
-    hash.expect("the transaction has an input").to_byte_array()
+fn digest(
+    (spend, input): (&Transaction, usize),
+    script: &Script,
+    value: Amount,
+    kind: EcdsaSighashType,
+) -> [u8; 32] {
+    let hash = SighashCache::new(spend).p2wsh_signature_hash(input, script, value, kind);
+    hash.expect("the transaction has that input").to_byte_array()
 }
 
 /// What each side signs to spend the funding output with `spend`.
 pub fn funding_digest(funding: &Funding, spend: &Transaction) -> [u8; 32] {
-    digest(spend, &funding.script(), funding.capacity, EcdsaSighashType::All)
+    funding_input_digest(funding, spend, 0)
+}
+
+/// The same for a spend that has the funding output as this `input` among others.
+pub(crate) fn funding_input_digest(
+    funding: &Funding,
+    spend: &Transaction,
+    input: usize,
+) -> [u8; 32] {
+    digest((spend, input), &funding.script(), funding.capacity, EcdsaSighashType::All)
 }
 
 /// Whether `tx` spends the `funding` output, which holds `capacity`, with a signature by `key`. A
@@ -300,12 +314,16 @@ pub fn with_signatures(
     local: Signature,
     remote: Signature,
 ) -> Transaction {
+    spend.input[0].witness = funding_witness(funding, local, remote);
+    spend
+}
+
+pub(crate) fn funding_witness(funding: &Funding, local: Signature, remote: Signature) -> Witness {
     let local_first = funding.local_key < funding.remote_key;
     let mut witness = Witness::from_slice(&[[]]);
     for signature in if local_first { [local, remote] } else { [remote, local] } {
         witness.push_ecdsa_signature(&bitcoin::ecdsa::Signature::sighash_all(signature));
     }
     witness.push(funding.script());
-    spend.input[0].witness = witness;
-    spend
+    witness
 }

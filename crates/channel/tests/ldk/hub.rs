@@ -10,6 +10,7 @@ use picket_channel::*;
 use picket_format::Level;
 
 use crate::peer::START;
+use crate::splices::wallet;
 
 pub struct Settings {
     pub keys: Keys,
@@ -18,6 +19,7 @@ pub struct Settings {
     pub least_feerate: Feerate,
     pub close_script: ScriptBuf,
     pub level: Level,
+    pub height: Height,
     pub unix_ms: u64,
 }
 
@@ -30,6 +32,7 @@ impl Settings {
             least_feerate: Feerate::FLOOR,
             close_script: ScriptBuf::new_p2wpkh(&WPubkeyHash::hash(b"hub")),
             level: Level::NEWEST,
+            height: START,
             unix_ms: 1_800_000_000_000,
         }
     }
@@ -39,7 +42,7 @@ impl Settings {
             keys: &self.keys,
             limits: &self.limits,
             chain_hash: ChainHash::REGTEST,
-            height: START,
+            height: self.height,
             feerate: self.feerate,
             least_feerate: self.least_feerate,
             peak_feerate: Feerate::FLOOR,
@@ -65,6 +68,8 @@ pub struct End {
     expected: Vec<Notice>,
     /// Every commitment of the peer's that we signed.
     signed: Vec<Commitment>,
+    /// The peer's messages that have had no logged effect.
+    unsigned: Vec<Message>,
 }
 
 pub struct Hub {
@@ -92,6 +97,7 @@ impl End {
             log: Vec::new(),
             expected: Vec::new(),
             signed: Vec::new(),
+            unsigned: Vec::new(),
         }
     }
 
@@ -151,7 +157,8 @@ impl Hub {
 
     /// Hands a message to a channel, and holds it to its promise to change nothing on an error.
     pub fn receive(&mut self, link: usize, message: Message) -> Result<(), Violation> {
-        self.with(link, |channel, env, effects| {
+        let (heard, before) = (message.clone(), self.ends[link].channel.unsigned_by_peer());
+        let handled = self.with(link, |channel, env, effects| {
             let before = image(channel);
             channel.handle(env, message, effects).inspect_err(|_| {
                 assert_eq!(image(channel), before);
@@ -160,7 +167,23 @@ impl Hub {
                     0
                 );
             })
-        })
+        });
+        let End { channel, unsigned, .. } = &mut self.ends[link];
+        if before == 0 {
+            unsigned.clear();
+        }
+        if channel.unsigned_by_peer() > before || matches!(heard, Message::UpdateFee(_)) {
+            unsigned.push(heard);
+        }
+        handled
+    }
+
+    /// Signs for the wallet's coins in a splice, if one waits for that.
+    pub fn sign_coins(&mut self, link: usize) {
+        let Some(splice) = self.ends[link].channel.awaits_witnesses() else { return };
+        let sign = |index| wallet::witness(&splice.transaction, index);
+        let (txid, witnesses) = (splice.txid(), splice.inputs_of(Side::Local).map(sign).collect());
+        self.with(link, |it, env, fx| it.witness_splice(env, txid, witnesses, fx)).unwrap();
     }
 
     fn unsettled(&self, link: usize) -> Vec<(Source, IncomingHtlc)> {
@@ -171,6 +194,7 @@ impl Hub {
 
     /// Settles what came in on `link`, forwards to it, and signs.
     pub fn work(&mut self, link: usize) {
+        self.sign_coins(link);
         for (source, htlc) in self.unsettled(link) {
             let known = self.preimages.get(&source).copied().map(Outcome::Fulfilled);
             let outcome = match htlc.route() {
@@ -236,7 +260,30 @@ impl Hub {
             end.channel = end.replay();
             end.outbox.clear();
         }
-        for link in (0..2).filter(|_| restore_onions) {
+        if restore_onions {
+            self.restore_onions();
+        }
+    }
+
+    /// Replaces every channel with a standby's copy that goes on with the same connection.
+    pub fn carry_on(&mut self) {
+        for link in 0..self.ends.len() {
+            let end = &mut self.ends[link];
+            let standby = end.replay();
+            let lost = std::mem::replace(&mut end.channel, standby);
+            end.channel.carry_on();
+            lost.footing().into_iter().for_each(|it| end.channel.restore_footing(it));
+            lost.revealed().for_each(|id| end.channel.note_revealed(id));
+            for message in std::mem::take(&mut end.unsigned) {
+                if lost.unsigned_by_peer() > 0 {
+                    self.receive(link, message).unwrap();
+                }
+            }
+        }
+    }
+
+    fn restore_onions(&mut self) {
+        for link in 0..2 {
             for (source, htlc) in self.unsettled(1 - link) {
                 let channel = &mut self.ends[link].channel;
                 let needy = channel.outgoing().find(|h| h.source == source && h.needs_onion());

@@ -15,4 +15,5 @@ mod network;
 mod payments;
 mod peer;
 mod random;
+mod splices;
 mod takeovers;

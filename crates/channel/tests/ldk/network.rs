@@ -15,6 +15,7 @@ use picket_channel::*;
 
 use crate::hub::{End, Hub, Settings};
 use crate::peer::{Peer, START, kind};
+use crate::splices::wallet;
 
 /// The link whose channel the peer funded.
 pub const ACCEPTED: usize = 0;
@@ -75,7 +76,7 @@ pub struct Network {
     /// What the last payer could verify of each node's hold time.
     pub hold_times: Vec<u32>,
     pub connected: [bool; 2],
-    opening_balances: [Msat; 2],
+    pub opening_balances: [Msat; 2],
 }
 
 fn funding_transaction(output: TxOut) -> Transaction {
@@ -249,6 +250,19 @@ impl Network {
                     self.held.push_back((link, payment_hash, purpose.preimage().unwrap()));
                     continue;
                 }
+                PeerEvent::FundingTransactionReadyForSigning {
+                    channel_id,
+                    unsigned_transaction: mut it,
+                    ..
+                } => {
+                    let coin = wallet::coin(2).outpoint();
+                    if let Some(index) = it.input.iter().position(|it| it.previous_output == coin) {
+                        it.input[index].witness = wallet::witness(&it, index);
+                    }
+                    let peer = &self.peers[link];
+                    peer.manager.funding_transaction_signed(&channel_id, &peer.hub, it).unwrap();
+                    continue;
+                }
                 PeerEvent::ChannelClosed { reason, .. } => {
                     self.closes.push(reason.to_string());
                     continue;
@@ -382,7 +396,7 @@ impl Network {
             // LDK reports balances net of the reserve and the funder's anchors.
             let spendable = |side, balance: Msat| {
                 let anchors = commitment::ANCHOR * if side == terms.funder { 2 } else { 0 };
-                balance.saturating_sub((terms.party(side).reserve + anchors).into()).0
+                balance.saturating_sub((ours.reserve(side) + anchors).into()).0
             };
             assert_eq!(spendable(Side::Local, balances.local), theirs.inbound_capacity_msat);
             assert_eq!(spendable(Side::Remote, balances.remote), theirs.outbound_capacity_msat);

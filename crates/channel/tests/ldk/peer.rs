@@ -5,16 +5,18 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
 
 use bitcoin::secp256k1::{self, PublicKey, Secp256k1};
-use bitcoin::{Network, Transaction, block, constants};
+use bitcoin::{Network, Transaction, Txid, block, constants};
 use lightning::blinded_path::payment::{BlindedPaymentPath, ReceiveTlvs};
 use lightning::chain::chaininterface::{BroadcasterInterface, ConfirmationTarget, FeeEstimator};
 use lightning::chain::channelmonitor::{ChannelMonitor, ChannelMonitorUpdate};
 use lightning::chain::{self, BestBlock, ChannelMonitorUpdateStatus, Confirm, chainmonitor};
+use lightning::events::bump_transaction::BumpTransactionEvent;
 use lightning::events::{Event, EventsProvider};
 use lightning::ln::channel_state::ChannelDetails;
 use lightning::ln::channelmanager::{ChainParameters, ChannelManager};
 use lightning::ln::msgs::{
-    BaseMessageHandler, ChannelMessageHandler, ErrorAction, Init, MessageSendEvent,
+    BaseMessageHandler, ChannelMessageHandler, CommitmentSigned, ErrorAction, Init,
+    MessageSendEvent, StartBatch,
 };
 use lightning::onion_message::messenger::NullMessageRouter;
 use lightning::routing::router::{InFlightHtlcs, Route, RouteParameters, Router};
@@ -64,6 +66,8 @@ pub struct Peer {
     pub monitor: Arc<Monitor>,
     pub host: Shared,
     pub hub: PublicKey,
+    /// The size of the batch that is being received, and what has come of it.
+    batch: RefCell<(usize, Vec<CommitmentSigned>)>,
 }
 
 impl Peer {
@@ -79,6 +83,7 @@ impl Peer {
             Arc::new(Monitor::new(None, h(), h(), h(), h(), k(), keys.get_peer_storage_key()));
         let mut config =
             UserConfig { manually_accept_inbound_channels: true, ..Default::default() };
+        config.reject_inbound_splices = false;
         config.channel_handshake_limits.max_funding_satoshis = 100_000_000;
         let handshake = &mut config.channel_handshake_config;
         handshake.negotiate_anchors_zero_fee_htlc_tx = true;
@@ -102,7 +107,7 @@ impl Peer {
             chain,
             1,
         );
-        Peer { manager, monitor, host, hub }
+        Peer { manager, monitor, host, hub, batch: RefCell::default() }
     }
 
     pub fn id(&self) -> PublicKey {
@@ -114,6 +119,7 @@ impl Peer {
     }
 
     pub fn connect(&self) {
+        self.batch.take();
         let features = self.manager.init_features();
         let init = Init { features, networks: None, remote_network_address: None };
         self.manager.peer_connected(self.hub, &init, true).unwrap();
@@ -123,6 +129,43 @@ impl Peer {
         for listener in [&*self.monitor as &dyn Confirm, &self.manager] {
             listener.transactions_confirmed(&header(), &[(index, funding)], START.0 - 9);
             listener.best_block_updated(&header(), START.0);
+        }
+    }
+
+    pub fn mine(&self, transactions: &[(usize, &Transaction)], height: Height) {
+        for listener in [&*self.monitor as &dyn Confirm, &self.manager] {
+            listener.transactions_confirmed(&header(), transactions, height.0);
+            listener.best_block_updated(&header(), height.0);
+        }
+    }
+
+    /// The commitment that LDK has last broadcast, or wants its wallet to pay for.
+    pub fn commitment_to_bump(&self) -> Option<Txid> {
+        let last = self.host.broadcasts.lock().unwrap().last().map(Transaction::compute_txid);
+        let last = RefCell::new(last);
+        self.monitor.process_pending_events(&|event| {
+            if let Event::BumpTransaction(BumpTransactionEvent::ChannelClose {
+                commitment_tx,
+                ..
+            }) = event
+            {
+                last.replace(Some(commitment_tx.compute_txid()));
+            }
+            Ok(())
+        });
+        last.into_inner()
+    }
+
+    fn receive_signature(&self, signed: CommitmentSigned) {
+        let (size, mut parts) = self.batch.take();
+        if size == 0 {
+            return self.manager.handle_commitment_signed(self.hub, &signed);
+        }
+        parts.push(signed);
+        if parts.len() < size {
+            self.batch.replace((size, parts));
+        } else {
+            self.manager.handle_commitment_signed_batch(self.hub, parts[0].channel_id, parts);
         }
     }
 
@@ -143,6 +186,7 @@ impl Peer {
     pub fn receive(&self, message: &[u8]) {
         let (manager, hub, body) = (&self.manager, self.hub, &message[2..]);
         match kind(message) {
+            2 => manager.handle_stfu(hub, &read(body).unwrap()),
             17 => manager.handle_error(hub, &read(body).unwrap()),
             32 => manager.handle_open_channel(hub, &read(body).unwrap()),
             33 => manager.handle_accept_channel(hub, &read(body).unwrap()),
@@ -151,10 +195,19 @@ impl Peer {
             36 => manager.handle_channel_ready(hub, &read(body).unwrap()),
             38 => manager.handle_shutdown(hub, &read(body).unwrap()),
             39 => manager.handle_closing_signed(hub, &read(body).unwrap()),
+            66 => manager.handle_tx_add_input(hub, &read(body).unwrap()),
+            67 => manager.handle_tx_add_output(hub, &read(body).unwrap()),
+            70 => manager.handle_tx_complete(hub, &read(body).unwrap()),
+            71 => manager.handle_tx_signatures(hub, &read(body).unwrap()),
+            74 => manager.handle_tx_abort(hub, &read(body).unwrap()),
+            77 => manager.handle_splice_locked(hub, &read(body).unwrap()),
+            80 => manager.handle_splice_init(hub, &read(body).unwrap()),
+            81 => manager.handle_splice_ack(hub, &read(body).unwrap()),
+            127 => self.batch.borrow_mut().0 = read::<StartBatch>(body).unwrap().batch_size.into(),
             ADD => manager.handle_update_add_htlc(hub, &read(body).unwrap()),
             FULFILL => manager.handle_update_fulfill_htlc(hub, read(body).unwrap()),
             FAIL => manager.handle_update_fail_htlc(hub, &read(body).unwrap()),
-            SIGNED => manager.handle_commitment_signed(hub, &read(body).unwrap()),
+            SIGNED => self.receive_signature(read(body).unwrap()),
             REVOKE => manager.handle_revoke_and_ack(hub, &read(body).unwrap()),
             FEE => manager.handle_update_fee(hub, &read(body).unwrap()),
             MALFORMED => manager.handle_update_fail_malformed_htlc(hub, &read(body).unwrap()),
@@ -178,12 +231,27 @@ impl Peer {
                 SendChannelReestablish { msg, .. } => out.push(encode(&msg)),
                 SendShutdown { msg, .. } => out.push(encode(&msg)),
                 SendClosingSigned { msg, .. } => out.push(encode(&msg)),
-                UpdateHTLCs { updates, .. } => {
+                SendStfu { msg, .. } => out.push(encode(&msg)),
+                SendSpliceInit { msg, .. } => out.push(encode(&msg)),
+                SendSpliceAck { msg, .. } => out.push(encode(&msg)),
+                SendSpliceLocked { msg, .. } => out.push(encode(&msg)),
+                SendTxAddInput { msg, .. } => out.push(encode(&msg)),
+                SendTxAddOutput { msg, .. } => out.push(encode(&msg)),
+                SendTxComplete { msg, .. } => out.push(encode(&msg)),
+                SendTxSignatures { msg, .. } => out.push(encode(&msg)),
+                SendTxAbort { msg, .. } => out.push(encode(&msg)),
+                UpdateHTLCs { updates, channel_id, .. } => {
                     out.extend(updates.update_fulfill_htlcs.iter().map(encode));
                     out.extend(updates.update_fail_htlcs.iter().map(encode));
                     out.extend(updates.update_fail_malformed_htlcs.iter().map(encode));
                     out.extend(updates.update_add_htlcs.iter().map(encode));
                     out.extend(updates.update_fee.iter().map(encode));
+                    let (batch_size, message_type) =
+                        (updates.commitment_signed.len() as u16, Some(SIGNED));
+                    out.extend(
+                        (batch_size > 1)
+                            .then(|| encode(&StartBatch { channel_id, batch_size, message_type })),
+                    );
                     out.extend(updates.commitment_signed.iter().map(encode));
                 }
                 HandleError { action, .. } => match action {

@@ -78,6 +78,19 @@ impl Shard {
         self.announce(key);
     }
 
+    /// A splice has given the channel a new short id, for which both sides sign again.
+    pub(super) fn announce_anew(&mut self, key: ChannelKey) {
+        self.announcing.signed.remove(&key);
+        self.announce(key);
+    }
+
+    /// The peer says that it lacks our `announcement_signatures`.
+    pub(super) fn repeat_signatures(&mut self, key: ChannelKey) {
+        if self.channel(key).is_some_and(|it| is_announceable(it, self.chain.height)) {
+            self.send_signatures(key);
+        }
+    }
+
     /// A timestamp from the future would hold up every later one.
     fn gossip_time(&self) -> u32 {
         u32::try_from(self.now.passed_unix_ms / 1000).unwrap_or(u32::MAX)
@@ -298,6 +311,9 @@ impl Shard {
             return;
         }
         let scid = ShortChannelId(theirs.short_channel_id);
+        if channel.replaced().iter().any(|it| it.scid == scid) {
+            return;
+        }
         let Some(ours) = self.announcement(channel).filter(|ours| ours.scid() == scid) else {
             let text = format!("{scid} is not this channel, or it is not to be announced");
             return self.send_all(peer, [picket_channel::warning(id, &text)]);

@@ -17,7 +17,7 @@ impl Shard {
         } else if self.trial.is_some() {
             return self.overhear(peer, bytes).unwrap_or_default();
         }
-        let handled = match picket_channel::decode(bytes) {
+        let handled = match self.decode_from(peer, bytes) {
             Ok(message) => return self.dispatch(peer, self.hear(message, bytes)),
             Err(DecodeError::OtherType(picket_channel::onion_message::KIND)) => {
                 return self.take_onion_message(peer, &bytes[2..]);
@@ -111,6 +111,8 @@ impl Shard {
         if is_reestablish {
             self.show_refuted_state(peer, key);
         }
+        let lacks_signatures =
+            matches!(&message, Message::Reestablish(it) if self.asks_for_signatures(key, it));
         let is_withheld = self.state.link(key).is_some_and(Link::is_close_withheld);
         let handled = self.decide(key, |channel, env, effects| {
             if let (Message::Reestablish(theirs), true) = (&message, is_withheld) {
@@ -126,6 +128,9 @@ impl Shard {
                 self.decide(key, |channel, _, _| channel.expect_repetition());
                 self.peer_agreed(key);
                 self.channel_reestablished(key);
+                if lacks_signatures {
+                    self.repeat_signatures(key);
+                }
             }
             None | Some(Ok(())) => {}
             Some(Err(violation)) => self.answer_violation(peer, key, violation),

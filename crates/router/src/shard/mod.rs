@@ -36,6 +36,7 @@ mod renewing;
 mod resting;
 mod screening;
 mod sources;
+mod splicing;
 mod stalls;
 mod strays;
 mod trial;
@@ -302,6 +303,7 @@ impl Shard {
             self.scheduler.tick();
             self.note_feerate();
             self.hang_up_on_stalls();
+            self.hang_up_on_pauses();
             self.give_up_on_peers();
             self.give_up_on_forwards();
             self.retry_unrouted();
@@ -435,6 +437,9 @@ impl Shard {
             }
             Notice::CooperativeClose(_) | Notice::ForceClosed => self.enforce(key),
             Notice::Settled(_) | Notice::Removed(_) => {}
+            Notice::Candidates => {}
+            Notice::Spliced => self.spliced(key),
+            Notice::SpliceFailed(reason) => tracing::warn!(?key, reason, "a splice has failed"),
         }
     }
 

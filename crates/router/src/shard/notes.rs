@@ -9,7 +9,9 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use lightning::ln::msgs::QueryShortChannelIds;
-use picket_channel::{Channel, ChannelId, ChannelKey, Footing, HtlcId, Message, NodeId, encode};
+use picket_channel::{
+    Channel, ChannelId, ChannelKey, Footing, HtlcId, Message, NodeId, SpliceMessage, encode,
+};
 use picket_sabotage::sabotaged;
 use serde::{Deserialize, Serialize};
 
@@ -59,12 +61,21 @@ pub(super) struct Unsigned(HashMap<ChannelKey, Updates>);
 struct Updates {
     of_htlcs: Vec<Written>,
     feerate: Option<Written>,
+    /// The signatures so far, while a splice makes them come in batches.
+    batch: Vec<Written>,
+}
+
+impl Updates {
+    fn notes(&self) -> impl Iterator<Item = &Written> {
+        self.of_htlcs.iter().chain(&self.feerate).chain(&self.batch)
+    }
 }
 
 /// What a message would add to [`Unsigned`].
 pub(super) enum Update {
     Htlc(Written),
     Feerate(Written),
+    Batch(Written),
 }
 
 impl Heard {
@@ -72,6 +83,9 @@ impl Heard {
         match self.message {
             Message::AddHtlc(_) | Message::RemoveHtlc { .. } => self.note.take().map(Update::Htlc),
             Message::UpdateFee(_) => self.note.take().map(Update::Feerate),
+            Message::CommitmentSigned(_) | Message::Splice(..) => {
+                self.note.take().map(Update::Batch)
+            }
             _ => None,
         }
     }
@@ -87,7 +101,11 @@ impl Unsigned {
         match update {
             Some(Update::Htlc(note)) => updates.of_htlcs.push(note),
             Some(Update::Feerate(note)) => updates.feerate = Some(note),
-            None => {}
+            // The channel ignores some.
+            Some(Update::Batch(note)) if updates.notes().count() < channel.unsigned_by_peer() => {
+                updates.batch.push(note)
+            }
+            Some(Update::Batch(_)) | None => {}
         }
     }
 
@@ -96,7 +114,7 @@ impl Unsigned {
     }
 
     fn of(&self, key: ChannelKey) -> impl Iterator<Item = &Written> {
-        self.0.get(&key).into_iter().flat_map(|it| it.of_htlcs.iter().chain(&it.feerate))
+        self.0.get(&key).into_iter().flat_map(Updates::notes)
     }
 }
 
@@ -118,7 +136,7 @@ impl Shard {
         let may_wait = matches!(
             message,
             AddHtlc(_) | RemoveHtlc { .. } | UpdateFee(_) | CommitmentSigned(_) | RevokeAndAck(_)
-        );
+        ) || matches!(&message, Splice(_, it) if matches!(**it, SpliceMessage::StartBatch(_)));
         let note = || Note::Heard(self.now.unix_ms, bytes.to_vec()).write();
         Heard { message, note: (may_wait && self.logs_streams).then(note) }
     }

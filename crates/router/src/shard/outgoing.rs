@@ -33,7 +33,7 @@ impl Shard {
     /// Whether the channel has forwards waiting, and could offer them now.
     fn has_forwards(&self, channel: &Channel) -> bool {
         self.admission.waiting(channel.key()) > 0
-            && channel.can_sign()
+            && channel.can_offer()
             && self.chain.is_fresh
             && self.is_reading(channel.peer())
     }

@@ -117,7 +117,8 @@ impl Shard {
         // It waits for a write of its own. A superseded instance whose clock has stopped would
         // otherwise show the peer an old state, and the peer would close.
         self.turn.record.begin();
-        self.decide(key, |channel, env, effects| channel.connected(env, effects));
+        let may_splice = self.channel(key).is_some_and(|it| self.will_splice(it.peer()));
+        self.decide(key, |channel, _, effects| channel.connected_to(may_splice, effects));
         if !self.directory.has_confirmed_close(key) {
             self.decide(key, |channel, _, effects| channel.connected_to_raise(effects));
         }

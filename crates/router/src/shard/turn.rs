@@ -102,7 +102,7 @@ impl Shard {
 
     pub(super) fn finish_signings(&mut self) {
         for (peer, signing) in mem::take(&mut self.turn.signings) {
-            self.send_all(peer, [signing.finish()]);
+            self.send_all(peer, signing.finish());
         }
     }
 

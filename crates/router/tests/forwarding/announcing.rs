@@ -55,7 +55,7 @@ fn open_public(node: &mut Fixture, peer: usize) -> Vec<u8> {
 }
 
 /// Gives the updates that the peer is then sent.
-fn subscribe(node: &mut Fixture, peer: usize) -> Vec<UnsignedChannelUpdate> {
+pub fn subscribe(node: &mut Fixture, peer: usize) -> Vec<UnsignedChannelUpdate> {
     let chain_hash = ChainHash::REGTEST;
     let all = GossipTimestampFilter { chain_hash, first_timestamp: 0, timestamp_range: u32::MAX };
     node.peers[peer].heard.clear();

@@ -1,0 +1,282 @@
+//! A bad contribution ends its splice, and the channel goes on.
+
+use bitcoin::{Amount, ScriptBuf, Witness};
+use lightning::ln::msgs::{SpliceInit, TxAddInput, TxAddOutput, TxSignatures};
+use lightning::ln::wire::Type;
+use lightning::util::ser::LengthReadable;
+use picket_channel::{Msat, SpliceOrder, Violation, encode, read};
+use picket_format::Level;
+
+use super::pair::{Pair, SHARE};
+use super::wallet::{self, RATE};
+use super::{ADD_INPUT, ADD_OUTPUT, COMPLETE, INIT, SIGNATURES};
+use crate::peer::SIGNED;
+
+/// Side 0 splices in, and side 1 gets its message of type `kind` changed, after `skipped` others.
+#[track_caller]
+fn assert_aborts(kind: u16, skipped: usize, change: impl FnOnce(Vec<u8>) -> Vec<u8>, reason: &str) {
+    let mut pair = Pair::new();
+    pair.offer(1, Msat(9_000_000)).unwrap();
+    pair.order(0, 100_000, RATE.0).unwrap();
+    for _ in 0..skipped {
+        let message = pair.intercept(0, kind);
+        pair.give(1, &message).unwrap();
+    }
+    let message = change(pair.intercept(0, kind));
+    pair.give(1, &message).unwrap();
+    pair.assert_works();
+    assert!(!pair.channel(0).is_splicing() && !pair.channel(1).is_splicing());
+    assert!(pair.failures(0)[0].contains(reason), "{:?}", pair.failures(0));
+    assert_eq!(pair.balances(), [SHARE + 9_000, SHARE - 9_000]);
+}
+
+fn edit<T: LengthReadable + Type>(change: impl FnOnce(&mut T)) -> impl FnOnce(Vec<u8>) -> Vec<u8> {
+    |bytes| {
+        let mut message = read(&bytes[2..]).unwrap();
+        change(&mut message);
+        encode(&message)
+    }
+}
+
+type Case<T> = (fn(&mut T), &'static str);
+
+#[test]
+fn an_impossible_request_is_aborted() {
+    let cases: [Case<SpliceInit>; 7] = [
+        (|it| it.funding_contribution_satoshis = i64::MAX, "the capacity must stay within"),
+        (|it| it.funding_contribution_satoshis = i64::MIN, "the capacity must stay within"),
+        (|it| it.funding_contribution_satoshis = -SHARE - 1, "the sender must keep"),
+        (|it| it.funding_contribution_satoshis = -SHARE + 50_000, "the sender must keep"),
+        (|it| it.funding_contribution_satoshis += 1, "the new funding must hold"),
+        (|it| it.funding_feerate_per_kw = 252, "the fee rate must be at least"),
+        (|it| it.locktime += 7, "the lock time has not come"),
+    ];
+    cases.into_iter().for_each(|(change, reason)| assert_aborts(INIT, 0, edit(change), reason));
+    let raise = |it: &mut SpliceInit| it.funding_feerate_per_kw = 1_100;
+    assert_aborts(INIT, 0, edit(raise), "the sender pays a fee of");
+}
+
+#[test]
+fn a_bad_input_is_aborted() {
+    let shared: [Case<TxAddInput>; 3] = [
+        (|it| it.prevtx_out += 1, "is not the funding"),
+        (|it| it.shared_input_txid = None, "either a coin or the funding"),
+        (
+            |it| (it.prevtx, it.shared_input_txid) = (Some(wallet::coin(5).parent), None),
+            "the funding is not spent",
+        ),
+    ];
+    shared
+        .into_iter()
+        .for_each(|(change, reason)| assert_aborts(ADD_INPUT, 0, edit(change), reason));
+    let coin: [Case<TxAddInput>; 7] = [
+        (|it| it.serial_id += 1, "wrong parity"),
+        (|it| it.sequence = 0xffff_fffe, "does not allow a replacement"),
+        (|it| it.prevtx_out = 1, "is no segwit output"),
+        (
+            |it| it.prevtx.as_mut().unwrap().output[0].script_pubkey = ScriptBuf::new(),
+            "is no segwit output",
+        ),
+        (|it| it.prevtx.as_mut().unwrap().output[0].value = Amount::MAX, "more than all coins"),
+        (
+            |it| it.prevtx.as_mut().unwrap().output[0].value = Amount::ONE_SAT,
+            "the sender pays a fee of -",
+        ),
+        (
+            |it| {
+                (it.prevtx, it.shared_input_txid) = (None, Some(bitcoin::hashes::Hash::all_zeros()))
+            },
+            "is added twice",
+        ),
+    ];
+    coin.into_iter().for_each(|(change, reason)| assert_aborts(ADD_INPUT, 1, edit(change), reason));
+    assert_aborts(ADD_INPUT, 1, |bytes| bytes[..60].to_vec(), "an input cannot be read");
+}
+
+#[test]
+fn a_bad_output_is_aborted() {
+    let cases: [Case<TxAddOutput>; 4] = [
+        (|it| it.sats = 293, "is dust"),
+        (|it| it.sats = u64::MAX, "more than all coins"),
+        (|it| it.sats += 200, "the sender pays a fee of"),
+        (|it| it.script = vec![0x51; 60_000].into(), "is not standard"),
+    ];
+    cases
+        .into_iter()
+        .for_each(|(change, reason)| assert_aborts(ADD_OUTPUT, 0, edit(change), reason));
+    let divert = |it: &mut TxAddOutput| it.script = wallet::pay(Amount::ZERO).script_pubkey;
+    assert_aborts(ADD_OUTPUT, 1, edit(divert), "not exactly one new funding output");
+    let early = |bytes: Vec<u8>| [&COMPLETE.to_be_bytes(), &bytes[2..34]].concat();
+    assert_aborts(ADD_OUTPUT, 1, early, "not exactly one new funding output");
+}
+
+#[test]
+fn a_bad_signature_on_the_new_commitment_is_aborted() {
+    let mut pair = Pair::new();
+    pair.order(0, 100_000, RATE.0).unwrap();
+    let mut signed = pair.intercept(0, SIGNED);
+    signed[40] ^= 1;
+    pair.give(1, &signed).unwrap();
+    pair.assert_works();
+    assert!(pair.failures(0)[0].contains("is invalid") && !pair.channel(1).is_splicing());
+}
+
+#[test]
+fn bad_signatures_on_the_transaction_never_get_ours() {
+    let cases: [Case<TxSignatures>; 4] = [
+        (|it| it.shared_input_signature = None, "the signature on the funding is invalid"),
+        (|it| it.tx_hash = wallet::coin(5).outpoint().txid, "names another transaction"),
+        (|it| it.witnesses.clear(), "there are 0 witnesses for 1 inputs"),
+        (|it| it.witnesses[0] = Witness::from_slice(&[[0x82; 71], [2; 71]]), "does not cover"),
+    ];
+    for (change, reason) in cases {
+        // The side that does not ask for the replacement repeats its coin, and signs first.
+        let mut pair = Pair::new();
+        pair.splice(1, 100_000, 1_000);
+        pair.order(0, 100_000, 2_000).unwrap();
+        let theirs = edit(change)(pair.intercept(1, SIGNATURES));
+        pair.give(0, &theirs).unwrap();
+        assert!(pair.failures(0)[0].contains(reason), "{:?}", pair.failures(0));
+        assert_eq!((pair.channel(0).candidates().len(), pair.end(0).outbox.len()), (1, 1));
+    }
+}
+
+#[test]
+fn a_bad_signature_on_the_funding_after_ours_fails_the_channel() {
+    let mut pair = Pair::new();
+    pair.order(0, 100_000, RATE.0).unwrap();
+    let theirs = pair.intercept(0, SIGNATURES);
+    let theirs = edit(|it: &mut TxSignatures| it.shared_input_signature = None)(theirs);
+    assert!(matches!(pair.give(1, &theirs), Err(Violation::Fail(_))));
+    pair.assert_safe();
+}
+
+#[test]
+fn a_transaction_takes_only_so_many_parts_and_messages() {
+    for removes in [false, true] {
+        let mut pair = Pair::new();
+        pair.order(0, 100_000, RATE.0).unwrap();
+        let first = pair.intercept(0, ADD_OUTPUT);
+        let taken = (0..).take_while(|serial| {
+            let add = edit(|it: &mut TxAddOutput| it.serial_id = serial * 2)(first.clone());
+            pair.give(1, &add).unwrap();
+            if removes {
+                pair.give(1, &[&69_u16.to_be_bytes(), &add[2..42]].concat()).unwrap();
+            }
+            pair.end(1).outbox.pop_back_if(|it| crate::peer::kind(it) == COMPLETE).is_some()
+        });
+        assert_eq!(taken.count(), if removes { 511 } else { 252 });
+        pair.end(1).outbox.retain(|it| crate::peer::kind(it) != COMPLETE);
+        pair.assert_works();
+        assert!(!pair.channel(1).is_splicing());
+    }
+}
+
+#[test]
+fn the_operators_limit_on_capacity_holds_for_a_peers_splice() {
+    let mut pair = Pair::new();
+    pair.hubs[1].settings.limits.max_capacity_sat = 10_099_999;
+    pair.order(0, 100_000, RATE.0).unwrap();
+    pair.run();
+    assert!(pair.failures(0)[0].contains("to 10099999 sat"));
+    pair.splice(1, 100_000, RATE.0);
+}
+
+#[test]
+fn an_order_that_cannot_be_carried_out_is_refused_at_once() {
+    let cases: [Case<SpliceOrder>; 6] = [
+        (|it| it.coins.push(it.coins[0].clone()), "is given twice"),
+        (|it| it.coins[0].vout = 1, "is no P2WPKH or P2TR output"),
+        (|it| it.coins[0].parent.output.resize(3_000, wallet::pay(Amount::ONE_SAT)), "too large"),
+        (|it| it.outputs[0].value = Amount::from_sat(545), "is under 546 sat"),
+        (|it| it.outputs[0].value = Amount::from_sat(9_950_000), "would not cover the reserve"),
+        (|it| it.feerate.0 = 252, "the fee rate must be at least"),
+    ];
+    let mut pair = Pair::new();
+    for (change, reason) in cases {
+        let mut order = wallet::order(100_000, RATE, 0);
+        change(&mut order);
+        let refusal = pair.with(0, |channel, env, effects| channel.splice(env, order, effects));
+        assert!(refusal.as_ref().unwrap_err().0.contains(reason), "{refusal:?}");
+    }
+    pair.offer(0, Msat(4_880_000_000)).unwrap();
+    pair.finish();
+    assert!(pair.order(1, 4_000_000, RATE.0).unwrap_err().0.contains("under the new reserve"));
+    assert!(!pair.channel(0).is_splicing() && !pair.channel(1).is_splicing());
+}
+
+#[test]
+fn nothing_of_a_splice_is_logged_below_level_4() {
+    let mut pair = Pair::new();
+    pair.hubs[1].settings.level = Level::THREE;
+    assert_eq!(pair.order(1, 100_000, RATE.0).unwrap_err().0, "splicing needs format level 4");
+    pair.order(0, 100_000, RATE.0).unwrap();
+    let stfu = pair.intercept(0, super::STFU);
+    assert!(matches!(pair.give(1, &stfu), Err(Violation::Warn(_))));
+}
+
+#[test]
+fn a_wallet_that_cannot_sign_ends_the_splice_before_the_peer_has_signed() {
+    for is_connected in [true, false] {
+        let mut pair = Pair::new();
+        pair.order(0, 100_000, RATE.0).unwrap();
+        let init = pair.intercept(0, INIT);
+        pair.give(1, &init).unwrap();
+        while pair.deliver(1) || pair.deliver(0) {}
+        assert!(!pair.channel(1).candidates()[0].may_confirm());
+        if !is_connected {
+            pair.hubs[0].take_over(false);
+        }
+        let txid = pair.channel(0).awaits_witnesses().unwrap().txid();
+        pair.with(0, |channel, _, effects| channel.refuse_splice(txid, "spent", effects));
+        if !is_connected {
+            pair.reconnect();
+        }
+        pair.assert_works();
+        assert_eq!((pair.failures(0), pair.channel(1).is_splicing()), (vec!["spent"], false));
+    }
+}
+
+#[test]
+fn a_transaction_is_not_built_again_with_our_coin_credited_to_the_peer() {
+    let mut pair = Pair::new();
+    let ours = wallet::order(100_000, RATE, 0);
+    let attempt = |pair: &mut Pair, side: usize| {
+        let order = ours.clone();
+        pair.with(side, |channel, env, effects| channel.splice(env, order, effects)).unwrap();
+        pair.run();
+    };
+    // The thief has seen our parts on a connection that it then ended, and adds them in our order.
+    let mut rehearsal = Pair::new();
+    attempt(&mut rehearsal, 0);
+    let wanted = rehearsal.channel(0).candidates()[0].transaction.clone();
+    let order = ours.clone();
+    pair.with(1, |channel, env, effects| channel.splice(env, order, effects)).unwrap();
+    for kind in [ADD_INPUT, ADD_INPUT, ADD_OUTPUT, ADD_OUTPUT] {
+        let message = pair.intercept(1, kind);
+        let message = match kind {
+            ADD_INPUT => edit(|it: &mut TxAddInput| {
+                let txid = it.shared_input_txid.unwrap_or(ours.coins[0].outpoint().txid);
+                let place = wanted.input.iter().position(|it| it.previous_output.txid == txid);
+                it.serial_id = place.unwrap() as u64 * 2;
+            })(message),
+            _ => edit(|it: &mut TxAddOutput| {
+                let place = wanted.output.iter().position(|out| out.script_pubkey == it.script);
+                it.serial_id = place.unwrap() as u64 * 2;
+            })(message),
+        };
+        pair.give(0, &message).unwrap();
+    }
+    let last = pair.intercept(1, COMPLETE);
+    pair.give(0, &last).unwrap();
+    assert_eq!(pair.channel(0).candidates()[0].transaction, wanted);
+    // With the victim's signature on that, it lets the transaction be aborted.
+    pair.run();
+    assert!(pair.channel(0).candidates().is_empty());
+
+    attempt(&mut pair, 0);
+    assert!(pair.failures(0)[0].contains("was built before, with other balances"));
+    pair.assert_works();
+    attempt(&mut pair, 0);
+    assert!(pair.channel(0).candidates()[0].may_confirm(), "that commitment is revoked now");
+}

@@ -1,0 +1,271 @@
+//! Splices under payments and takeovers. The node offers none yet, so these tests say that it has.
+
+use bitcoin::transaction::Version;
+use bitcoin::{Amount, Transaction, TxIn, TxOut, Witness, absolute};
+use lightning::ln::msgs::{
+    ChannelAnnouncement, ChannelUpdate, FundingLocked, FundingLockedFlags, StartBatch, Stfu,
+};
+use picket_channel::*;
+use picket_format::Level;
+use picket_gossip::Announcement;
+use picket_router::{Backlog, Store, features};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+
+use crate::announcing::announced;
+use crate::assert_each_ended_once;
+use crate::fixture::*;
+
+const BOTH: [usize; 2] = [PAYER, RECEIVER];
+
+fn new_scid(peer: usize) -> ShortChannelId {
+    ShortChannelId::new(Height(950), peer as u32, 0)
+}
+
+fn output(sat: u64) -> TxOut {
+    TxOut { value: Amount::from_sat(sat), script_pubkey: view(TIP, true).close_script }
+}
+
+fn splice_out() -> SpliceOrder {
+    SpliceOrder { feerate: Feerate(1_000), coins: Vec::new(), outputs: vec![output(100_000)] }
+}
+
+fn splice_in() -> SpliceOrder {
+    let (input, output) = (vec![TxIn::default()], vec![output(200_000)]);
+    let parent =
+        Transaction { version: Version::TWO, lock_time: absolute::LockTime::ZERO, input, output };
+    SpliceOrder { coins: vec![Coin { parent, vout: 0 }], ..splice_out() }
+}
+
+impl Fixture {
+    fn with_splicing(mut self) -> Self {
+        self.offered.set_quiescence_optional();
+        self.offered.set_splicing_production_optional();
+        for peer in BOTH {
+            self.peers[peer].features |= self.offered.clone();
+            self.hang_up(peer);
+            self.connect(peer);
+        }
+        self.settle();
+        self
+    }
+
+    fn splice_by_peer(&mut self, peer: usize) {
+        self.as_peer(peer, |channel, env, effects| {
+            channel.splice(env, splice_out(), effects).unwrap()
+        });
+    }
+
+    /// Plays the wallet and then takes a step.
+    fn step_signing(&mut self) -> bool {
+        let key = self.key(RECEIVER);
+        let Some(txid) = self.channel(RECEIVER).awaits_witnesses().map(Splice::txid) else {
+            return self.step();
+        };
+        let witness = Witness::from_slice(&[[1; 71], [2; 71]]);
+        self.turn(RECEIVER, |shard| shard.witness_splice(key, txid, vec![witness]));
+        true
+    }
+
+    /// Both sides see the pending splice buried.
+    fn bury_splice(&mut self, peer: usize) {
+        let (key, txid) = (self.key(peer), self.channel(peer).candidates()[0].txid());
+        let confirmed = Some((txid, new_scid(peer)));
+        self.as_peer(peer, |channel, _, effects| channel.splice_confirmed(confirmed, effects));
+        self.turn(peer, |shard| shard.splice_confirmed(key, confirmed));
+    }
+
+    fn pay_two(&mut self) {
+        [2, 3].into_iter().for_each(|number| self.pay(Payment::new(number)));
+    }
+}
+
+/// Each way for a takeover to come at one message of what `begin` starts, played to its end: one
+/// that keeps the connections, twice in a row, and one that does not.
+fn at_each_message(begin: fn(&mut Fixture)) -> Vec<Fixture> {
+    let after = |steps, keeps: bool| {
+        let mut node = Fixture::new().with_splicing();
+        node.logs_streams = true;
+        begin(&mut node);
+        (0..steps).all(|_| node.step_signing()).then_some(())?;
+        if keeps {
+            assert_eq!([(); 2].map(|()| node.take_over_resuming()), [[true; 2]; 2], "step {steps}");
+        } else {
+            node.take_over();
+            BOTH.into_iter().for_each(|peer| node.connect(peer));
+        }
+        while node.step_signing() {}
+        assert!(BOTH.iter().all(|&peer| node.is_connected(peer)), "step {steps}");
+        assert_each_ended_once(&node);
+        Some(node)
+    };
+    let ends = [true, false].map(|keeps| (0..).map_while(move |steps| after(steps, keeps)));
+    let ends = Vec::from_iter(ends.into_iter().flatten());
+    assert!(ends.len() > 60, "only {} boundaries", ends.len());
+    ends
+}
+
+#[test]
+fn forwards_wait_for_a_splice_of_ours_through_a_takeover_at_any_message() {
+    let ends = at_each_message(|node| {
+        let key = node.key(RECEIVER);
+        node.pay_two();
+        node.turn(RECEIVER, |shard| shard.splice(key, splice_in()).unwrap());
+    });
+    assert!(ends.iter().all(|node| node.channel(RECEIVER).candidates()[0].signed().is_some()));
+}
+
+#[test]
+fn so_they_do_for_the_splices_of_both_peers() {
+    let ends = at_each_message(|node| {
+        node.pay_two();
+        BOTH.into_iter().for_each(|peer| node.splice_by_peer(peer));
+    });
+    for (node, peer) in ends.iter().flat_map(|node| BOTH.map(|peer| (node, peer))) {
+        assert!(node.channel(peer).candidates()[0].signed().is_some());
+    }
+}
+
+#[test]
+fn a_forward_under_the_old_short_id_outlasts_the_lock_and_a_takeover_at_any_message() {
+    let ends = at_each_message(|node| {
+        BOTH.into_iter().for_each(|peer| node.splice_by_peer(peer));
+        node.settle();
+        node.pay_two();
+        while node.channel(RECEIVER).outgoing().len() == 0 {
+            assert!(node.step());
+        }
+        BOTH.into_iter().for_each(|peer| node.bury_splice(peer));
+    });
+    for mut node in ends {
+        let channel = node.channel(RECEIVER);
+        assert_eq!(channel.scid(), Some(new_scid(RECEIVER)));
+        let capacity = node.shards[0].directory().capacity_with(&channel.peer());
+        assert_eq!(capacity, CAPACITY - Amount::from_sat(100_000) - splice_out().fee());
+        node.pay(Payment::new(4));
+        node.pay(Payment { scid: new_scid(RECEIVER), ..Payment::new(6) });
+        node.settle();
+        assert_eq!((node.ledger().len(), node.refusals()), (3, Vec::new()));
+    }
+}
+
+/// Half of the seeds have a backlog, so that the parts of a batch wait unread.
+#[test]
+fn takeovers_at_random_moments_of_a_splice_end_no_connection_and_fail_no_payment() {
+    const PAYMENTS: u8 = 30;
+    for seed in 0..std::env::var("SEEDS").map_or(12, |count| count.parse().unwrap()) {
+        let rng = &mut ChaCha20Rng::seed_from_u64(seed);
+        let in_line = Backlog { from_htlcs: 0, htlcs_per_turn: 1, ..Backlog::default() };
+        let mut node =
+            Fixture::with(if seed % 2 == 0 { Backlog::default() } else { in_line }).with_splicing();
+        node.logs_streams = true;
+        for number in 0..PAYMENTS {
+            node.pay(Payment { amount: Msat(1_000_000), ..Payment::new(number) });
+            node.turn(PAYER, |shard| {
+                shard.set_store(Store { is_congested: rng.random_ratio(1, 3), ..Store::default() });
+            });
+            for peer in BOTH {
+                let pending = node.channel(peer).candidates().first();
+                if number == 3 {
+                    node.splice_by_peer(peer);
+                } else if number > 20 && pending.is_some_and(|it| it.signed().is_some()) {
+                    node.bury_splice(peer);
+                }
+            }
+            for _ in 0..rng.random_range(0..160) {
+                node.step_at_random(rng);
+                if rng.random_ratio(1, 25) {
+                    assert_eq!(node.take_over_resuming(), [true; 2], "seed {seed}");
+                }
+            }
+        }
+        node.turn(PAYER, |shard| shard.set_store(Store::default()));
+        node.wait(20);
+        for peer in BOTH {
+            assert!(node.is_connected(peer), "seed {seed}");
+            assert_eq!(node.channel(peer).scid(), Some(new_scid(peer)), "seed {seed}");
+        }
+        assert_eq!(node.refusals(), [], "seed {seed}");
+        assert_eq!(node.peers[PAYER].outcomes.len(), PAYMENTS.into(), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_peer_that_stalls_in_quiescence_loses_its_connection_after_a_minute() {
+    let mut node = Fixture::new().with_splicing();
+    (node.peers[RECEIVER].holds, node.peers[PAYER].is_reckless) = (true, true);
+    node.pay(Payment::new(2));
+    node.settle();
+    let stfu = Stfu { channel_id: node.channel(PAYER).id().into(), initiator: true };
+    node.send_raw(PAYER, encode(&stfu));
+    node.settle();
+    node.peers[RECEIVER].fulfil(0, Payment::new(2).preimage);
+    node.wait(59);
+    assert!(node.is_connected(PAYER) && node.peers[PAYER].outcomes.is_empty());
+    node.wait(1);
+    assert!(!node.is_connected(PAYER));
+    node.connect(PAYER);
+    node.settle();
+    assert_eq!(node.peers[PAYER].outcomes, [Outcome::Fulfilled(Payment::new(2).preimage)]);
+}
+
+#[test]
+fn a_spliced_channel_is_announced_under_its_new_short_id() {
+    let mut node = announced().with_splicing();
+    node.splice_by_peer(RECEIVER);
+    node.settle();
+    node.peers[RECEIVER].heard.clear();
+    node.bury_splice(RECEIVER);
+    node.settle();
+    assert_eq!(node.heard(RECEIVER, 259).len(), 1);
+    node.as_peer(RECEIVER, |channel, env, effects| {
+        let announcement = Announcement::of(channel, env.keys, env.chain_hash).unwrap();
+        effects.messages.push(announcement.signatures(env.keys, channel.id()));
+    });
+    node.wait(2);
+    node.hang_up(PAYER);
+    node.connect(PAYER);
+    crate::announcing::subscribe(&mut node, PAYER);
+    let announced = node.heard(PAYER, 256).into_iter().map(read::<ChannelAnnouncement>);
+    let announced = Vec::from_iter(announced.map(|it| it.unwrap().contents.short_channel_id));
+    assert_eq!(announced, [new_scid(RECEIVER).0]);
+    let mut updates =
+        node.heard(PAYER, 258).into_iter().map(|it| read::<ChannelUpdate>(it).unwrap());
+    let update = updates.rfind(|it| it.contents.short_channel_id == new_scid(RECEIVER).0).unwrap();
+    assert!(
+        update.contents.htlc_maximum_msat
+            <= Msat::from(node.channel(RECEIVER).funding().capacity).0
+    );
+
+    // A peer that has missed our signatures asks for them.
+    node.hang_up(RECEIVER);
+    node.connect(RECEIVER);
+    node.peers[RECEIVER].heard.clear();
+    let Ok(Message::Reestablish(mut theirs)) = decode(&node.take_raw(RECEIVER)) else { panic!() };
+    let mut locked =
+        FundingLocked { txid: node.channel(RECEIVER).funding().outpoint.txid, retransmit_flags: 0 };
+    locked.retransmit(FundingLockedFlags::AnnouncementSignatures);
+    theirs.my_current_funding_locked = Some(locked);
+    node.send_raw(RECEIVER, encode(&*theirs));
+    node.settle();
+    assert_eq!(node.heard(RECEIVER, 259).len(), 1);
+}
+
+#[test]
+fn splicing_is_not_offered_and_its_messages_are_of_unknown_types() {
+    let offered = features(Level::NEWEST);
+    assert!(!offered.supports_quiescence() && !offered.supports_splicing_production());
+    let mut node = Fixture::new();
+    let (key, channel_id) = (node.key(PAYER), node.channel(PAYER).id().into());
+    node.turn(PAYER, |shard| assert!(shard.splice(key, splice_out()).is_err()));
+    node.send_raw(
+        PAYER,
+        encode(&StartBatch { channel_id, batch_size: 2, message_type: Some(132) }),
+    );
+    node.pay_two();
+    node.settle();
+    assert_each_ended_once(&node);
+    node.send_raw(PAYER, encode(&Stfu { channel_id, initiator: true }));
+    node.settle();
+    assert!(!node.is_connected(PAYER) && !node.channel(PAYER).is_pausing());
+}
