@@ -19,18 +19,21 @@ pub(super) fn in_session(leader: Pid) -> Vec<Pid> {
 }
 
 /// Where Linux divides the cores among sessions first, a process's own niceness counts only within
-/// its session. Call this repeatedly: the kernel takes ten such requests a second from a user.
-pub(super) fn set_session_niceness(leader: u32, niceness: i32) {
-    if niceness == 0 {
-        return;
-    }
+/// its session, and a new session inherits none. So this one gets the lab's, and `more`.
+///
+/// Call this repeatedly: the kernel takes ten such requests a second from a user.
+pub(super) fn set_session_niceness(leader: u32, more: i32) {
     let path = format!("/proc/{leader}/autogroup");
+    let read = |path: &str| {
+        let text = fs::read_to_string(path).ok()?;
+        let (session, niceness) = text.trim().split_once(" nice ")?;
+        Some((session.to_owned(), niceness.parse::<i32>().ok()?))
+    };
+    let Some(((its, has), (ours, labs))) = read(&path).zip(read(OWN_SESSION)) else { return };
+    let wanted = (labs + more).clamp(-20, 19);
     // Until the leader has called `setsid`, its session is the lab's.
-    if let (Ok(its), Ok(ours)) = (fs::read_to_string(&path), fs::read_to_string(OWN_SESSION))
-        && its != ours
-        && !its.ends_with(&format!("nice {niceness}\n"))
-    {
-        fs::write(path, niceness.to_string()).ok();
+    if its != ours && has != wanted {
+        fs::write(path, wanted.to_string()).ok();
     }
 }
 
