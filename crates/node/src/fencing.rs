@@ -38,6 +38,12 @@ pub fn revoke(config: &Config, holder: HolderId) -> Result<()> {
     }
 }
 
+/// Whether the open sockets of an instance that no longer runs have been silenced.
+pub fn silence(config: &Config, holder: HolderId) -> bool {
+    // An instance that runs unfenced may not have tagged them.
+    !is_on_loopback(config) && !config.node.allow_unfenced && Filter::silence(holder).is_ok()
+}
+
 /// A cluster on one machine leaves that machine's rules alone.
 fn is_on_loopback(config: &Config) -> bool {
     config.listen(Service::Peers).ip().is_loopback()

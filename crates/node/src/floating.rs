@@ -40,9 +40,13 @@ pub fn check(config: &Config) -> Result<()> {
         .context("free the port for peers, or change `ports.peers`")
 }
 
-/// For the parent: sees that its `instance` falls silent as it dies.
-pub fn watch(config: &Config, instance: u32) -> Result<Deathwatch> {
-    Ok(Deathwatch::start(instance, address(config), config.node.resume_sessions)?)
+/// For the parent: sees that its `instance` falls silent as it dies, and tells when it has `stopped`.
+pub fn watch(
+    config: &Config,
+    instance: u32,
+    stopped: impl FnOnce() + Send + 'static,
+) -> Result<Deathwatch> {
+    Ok(Deathwatch::start(instance, (address(config), config.node.resume_sessions), stopped)?)
 }
 
 /// The floating address, if it is one that [`prepare`] takes.

@@ -5,6 +5,7 @@
 
 use std::os::unix::process::CommandExt;
 use std::process::{Command, ExitStatus};
+use std::sync::mpsc;
 use std::time::Duration;
 use std::{env, thread};
 
@@ -45,11 +46,18 @@ pub fn run(args: Args) -> Result<()> {
     let mut signals = Signals::new([SIGCHLD, SIGINT, SIGTERM])?;
     loop {
         let holder = HolderId::random();
-        let (status, stopping) = supervise(&config, holder, &mut signals)?;
-        // The child is reaped, so its sockets are reset and it can send nothing more. Its host or a relay still may.
-        let recalled = crate::fencing::revoke(&config, holder)
-            .and(relay.iter().try_for_each(|relay| relay.recall(holder)));
-        match recalled.and_then(|()| Ok(releaser.release_dead(holder)?)) {
+        // Once the instance and its sockets send nothing more. Its host or a relay still may.
+        let release = || {
+            crate::fencing::revoke(&config, holder)
+                .and(relay.iter().try_for_each(|relay| relay.recall(holder)))
+                .and_then(|()| Ok(releaser.release_dead(holder)?))
+        };
+        let mut early = None;
+        let (status, stopping) = supervise(&config, holder, &mut signals, || {
+            // Outside the tunnel, a successor finds peers free only once these sockets have closed.
+            early = (relay.is_some() && crate::fencing::silence(&config, holder)).then(release);
+        })?;
+        match early.unwrap_or_else(release) {
             Ok(released) => tracing::info!(%status, released, "the instance ended"),
             Err(error) => {
                 tracing::warn!(%status, %error, "the instance ended; its lease will expire")
@@ -80,10 +88,14 @@ fn wait_until_fenced(config: &Config, signals: &mut Signals) -> bool {
 }
 
 /// Runs one instance to its end. Also says whether the parent was asked to stop.
+///
+/// The kernel takes as long as a lease to free the memory and the sockets of a large instance. So
+/// `on_dying` runs in that time, if there is any.
 fn supervise(
     config: &Config,
     holder: HolderId,
     signals: &mut Signals,
+    mut on_dying: impl FnMut(),
 ) -> Result<(ExitStatus, bool)> {
     // The name that we were started by, so that an upgrade of the file takes effect.
     let mut command = Command::new(env::args_os().next().context("the program has no name")?);
@@ -95,13 +107,18 @@ fn supervise(
     unsafe { command.pre_exec(|| Ok(set_pdeathsig(Signal::SIGKILL)?)) };
     let mut child = command.spawn().context("cannot start the instance")?;
     let pid = Pid::from_raw(child.id().try_into()?);
-    let watch = crate::floating::watch(config, child.id())?;
+    let (stopped, has_stopped) = mpsc::channel();
+    let watch = crate::floating::watch(config, child.id(), move || {
+        _ = stopped.send(());
+        _ = kill(Pid::this(), Signal::SIGCHLD);
+    })?;
     let mut stopping = false;
     loop {
         if let Some(status) = child.try_wait()? {
             watch.finish();
             return Ok((status, stopping));
         }
+        has_stopped.try_iter().for_each(|()| on_dying());
         if signals.wait().any(|signal| signal != SIGCHLD) {
             stopping = true;
             kill(pid, Signal::SIGTERM)?;

@@ -3,13 +3,16 @@
 //! The kernel removes the floating address only after it has freed the instance's memory. Until then
 //! it goes on acknowledging what peers send, nobody logs that, and each of those sessions is lost.
 //! And it closes nothing at all while a thread [cannot end](crate::remains).
+//!
+//! The parent also learns here when the last thread has stopped, which is long before it can reap.
 
-use std::io;
 use std::net::Ipv4Addr;
+use std::os::unix::fs::MetadataExt;
 use std::sync::Once;
 use std::sync::atomic::AtomicU32;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
+use std::{fs, io};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded};
 use nix::errno::Errno;
@@ -21,6 +24,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(2);
 /// After so many failed resets the operator is told, and they are tried less often.
 const QUICK_TRIES: u32 = 5;
 const RETRY_EVERY: Duration = Duration::from_secs(1);
+/// Of a thread's [status](remains::status).
+const FLAGS_FIELD: usize = 6;
 
 /// A thread that waits for one instance's death.
 pub struct Deathwatch {
@@ -31,7 +36,13 @@ pub struct Deathwatch {
 impl Deathwatch {
     /// Watches `process`, which may come to hold the `floating` address. If a successor `resumes`
     /// its sessions, the address goes before the sockets, so that their resets never leave.
-    pub fn start(process: u32, floating: Option<Ipv4Addr>, resumes: bool) -> io::Result<Self> {
+    ///
+    /// `stopped` may be called once the process can make no further system call.
+    pub fn start(
+        process: u32,
+        (floating, resumes): (Option<Ipv4Addr>, bool),
+        stopped: impl FnOnce() + Send + 'static,
+    ) -> io::Result<Self> {
         let (ended, has_ended) = bounded(0);
         let remove_address = move || {
             if let Some(Err(error)) = floating.map(|address| strip(process, address)) {
@@ -45,8 +56,9 @@ impl Deathwatch {
             if resumes {
                 remove_address();
             }
-            let removal = Once::new();
+            let (removal, mut stopped) = (Once::new(), Some(stopped));
             keep_trying(&has_ended, || {
+                stopped.take_if(|_| has_stopped(process)).into_iter().for_each(|tell| tell());
                 let outcome = remains::held_open_by(process)?.reset();
                 removal.call_once(remove_address);
                 Some(outcome)
@@ -97,6 +109,19 @@ fn wait_until_dying(process: u32) -> io::Result<()> {
         Ok(_) | Err(Errno::ESRCH) => Ok(()),
         Err(error) => Err(error.into()),
     }
+}
+
+/// Whether every thread of `process` is in the kernel's `do_exit`, from which none returns.
+fn has_stopped(process: u32) -> bool {
+    let tasks = format!("/proc/{process}/task");
+    let is_exiting = |thread: &fs::DirEntry| {
+        let flags = remains::status(thread).nth(FLAGS_FIELD);
+        flags.and_then(|it| it.parse::<i32>().ok()).is_some_and(|it| it & libc::PF_EXITING != 0)
+    };
+    // A listing skips threads when others go meanwhile, so they are counted. A killed process starts none.
+    let threads = fs::metadata(&tasks).map(|folder| folder.nlink() as usize - 2);
+    let exiting = fs::read_dir(&tasks).into_iter().flatten().flatten().take_while(is_exiting);
+    threads.is_ok_and(|threads| threads == exiting.count())
 }
 
 #[cfg(test)]

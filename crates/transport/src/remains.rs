@@ -34,12 +34,16 @@ pub(crate) struct Remains {
     sockets: HashMap<u64, RawFd>,
 }
 
+/// The fields of a thread's `stat` that follow its name. One that has gone has none.
+pub(crate) fn status(thread: &fs::DirEntry) -> impl Iterator<Item = String> {
+    let stat = fs::read_to_string(thread.path().join("stat")).unwrap_or_default();
+    let fields = stat.rsplit_once(") ").map_or("", |(_, fields)| fields);
+    Vec::from_iter(fields.split_whitespace().map(String::from)).into_iter()
+}
+
 /// What `process` has open, if one of its threads is held in the kernel.
 pub(crate) fn held_open_by(process: u32) -> Option<Remains> {
-    let is_held = |thread: &fs::DirEntry| {
-        let stat = fs::read_to_string(thread.path().join("stat")).unwrap_or_default();
-        stat.rsplit_once(") ").is_some_and(|(_, fields)| fields.starts_with('D'))
-    };
+    let is_held = |thread: &fs::DirEntry| status(thread).next().is_some_and(|state| state == "D");
     let number = |entry: &fs::DirEntry| entry.file_name().to_str()?.parse::<i32>().ok();
     let socket = |file: fs::DirEntry| {
         let target = fs::read_link(file.path()).ok()?;

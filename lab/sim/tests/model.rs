@@ -8,6 +8,9 @@
 //!
 //! With a relay, output becomes a datagram, which may arrive at any later time and any number of times.
 //! The relay may freeze and restart. Relays do not affect each other, so one stands for all.
+//!
+//! A process may die one thread at a time. Each then finishes the system call that it is in, which may
+//! send or renew the packet filter. Its parent may revoke its tag there, so as not to wait for its sockets.
 
 use std::collections::BTreeSet;
 
@@ -38,6 +41,8 @@ enum Flaw {
     ParentReleasesBeforeRecall,
     RecallConfirmedInMidSend,
     PermitForAnyRelay,
+    RevokeAsFirstThreadEnds,
+    RevokeOnlyAtDevices,
 }
 
 struct Cluster {
@@ -50,6 +55,7 @@ struct Cluster {
     /// How many of a holder's may be in flight.
     depth: usize,
     has_relay: bool,
+    dies_slowly: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -83,13 +89,19 @@ struct Instance {
     /// It died with its gate open in this epoch, and its sockets are not closed yet. The packet
     /// filter lets them resend while it has `ticks`.
     remains: Option<u8>,
+    /// Its first thread has ended, and others have not.
+    is_dying: bool,
+    /// Whether its parent has revoked its tag, and whether no renewal has undone that.
+    is_revoked: bool,
+    is_filtered: bool,
 }
 
 impl Instance {
     fn killed(&self) -> Self {
         let ticks = if self.is_open { self.ticks } else { 0 };
         let remains = self.is_open.then_some(self.head.epoch);
-        Self { is_dead: true, ticks, remains, ..Self::default() }
+        let Self { is_revoked, is_filtered, .. } = *self;
+        Self { is_dead: true, ticks, remains, is_revoked, is_filtered, ..Self::default() }
     }
 }
 
@@ -151,7 +163,9 @@ enum Step {
     Send,
     Park,
     HandOver,
+    EndFirstThread,
     Die,
+    Revoke,
     Resend,
     CloseSockets,
     ParentReleases,
@@ -235,14 +249,23 @@ impl Cluster {
                     && stored.epoch > 0
                     && stored.holder == id
                     && (is_loan_over || self.has(Flaw::ParentReleasesBeforeRecall))
-                    && (me.remains.is_none() || self.has(Flaw::ReleaseBeforeSocketsClose)) =>
+                    && (me.remains.is_none()
+                        || me.is_revoked
+                        || self.has(Flaw::ReleaseBeforeSocketsClose)) =>
             {
                 state.writes.insert((stored.clone(), Head { lease: 0, ..stored }));
             }
-            Step::Resend => state.sent_superseded |= stored.epoch > me.remains?,
+            Step::Revoke
+                if me.is_dead || me.is_dying && self.has(Flaw::RevokeAsFirstThreadEnds) =>
+            {
+                (me.is_revoked, me.is_filtered) = (true, !self.has(Flaw::RevokeOnlyAtDevices));
+            }
+            Step::Resend if !me.is_filtered => state.sent_superseded |= stored.epoch > me.remains?,
             Step::CloseSockets if me.remains.is_some() => (me.remains, me.ticks) = (None, 0),
             _ if me.is_dead => return None,
             Step::Die => me = me.killed(),
+            _ if me.is_dying && !matches!(step, Step::Send | Step::LearnOutcome) => return None,
+            Step::EndFirstThread => me.is_dying = true,
             Step::See(head) if !me.is_holder && me.in_flight.is_empty() && head != me.head => {
                 let is_next = (head.epoch, head.holder, head.renewals)
                     == (me.head.epoch, me.head.holder, me.head.renewals + 1);
@@ -278,7 +301,7 @@ impl Cluster {
             Step::LearnOutcome if !me.in_flight.is_empty() => match me.in_flight.remove(0) {
                 (next, ticks) if state.heads.contains(&next) && next.lease > 0 => {
                     me.ticks = if self.has(Flaw::DeadlineFromAnswer) { next.lease } else { ticks };
-                    (me.head, me.is_holder) = (next, true);
+                    (me.head, me.is_holder, me.is_filtered) = (next, true, false);
                     // A holder recalls its permits only when it has parked for good.
                     me.is_open |= me.ticks > 0 && !state.loans[id].is_confirmed;
                 }
@@ -334,6 +357,7 @@ impl Model for Cluster {
             let steps = [Swap, LearnOutcome, Check, Send, Park, HandOver, Die, ParentReleases]
                 .into_iter()
                 .chain([Resend, CloseSockets])
+                .chain([EndFirstThread, Revoke].into_iter().filter(|_| self.dies_slowly))
                 .chain(appends.into_iter().flatten())
                 .chain(state.heads.iter().cloned().map(See));
             actions.extend(steps.map(|step| Action::Step(id, step)));
@@ -385,7 +409,8 @@ const BOTH_WRITE: &str = "a successor continues the log";
 
 fn cluster(flaw: Option<Flaw>, lying_clocks: bool) -> Cluster {
     let most_writes = std::env::var("MODEL_WRITES").map_or(4, |count| count.parse().unwrap());
-    Cluster { flaw, lying_clocks, longest_gap: 0, most_writes, depth: 3, has_relay: false }
+    let (has_relay, dies_slowly) = (false, false);
+    Cluster { flaw, lying_clocks, longest_gap: 0, most_writes, depth: 3, has_relay, dies_slowly }
 }
 
 /// Dating multiplies the states, so it gets one write less.
@@ -448,6 +473,17 @@ fn a_relay_keeps_the_silence_but_only_with_every_rule_of_permits() {
         PermitForAnyRelay,
     ];
     assert_eq!(flaws.map(|flaw| breaks_silence(Some(flaw))), [true; 6]);
+}
+
+#[test]
+fn a_parent_need_not_wait_for_sockets_once_every_thread_has_ended_and_the_tag_is_revoked() {
+    let breaks_silence = |flaw| {
+        let cluster = Cluster { dies_slowly: true, has_relay: false, ..relayed(flaw) };
+        let checker = cluster.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+        checker.discovery(SUPERSEDED_IS_SILENT).is_some()
+    };
+    let flaws = [None, Some(Flaw::RevokeAsFirstThreadEnds), Some(Flaw::RevokeOnlyAtDevices)];
+    assert_eq!(flaws.map(breaks_silence), [false, true, true]);
 }
 
 #[test]

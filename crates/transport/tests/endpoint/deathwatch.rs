@@ -4,6 +4,7 @@ use std::io::{ErrorKind, Read};
 use std::net::{TcpListener, TcpStream};
 use std::os::fd::OwnedFd;
 use std::process::Command;
+use std::sync::mpsc;
 use std::time::Duration;
 
 use picket_testbed::isolated;
@@ -58,16 +59,30 @@ fn outlast_a_held_process() {
         .stdin(OwnedFd::from(ours))
         .spawn()
         .unwrap();
-    let watch = Deathwatch::start(process.id(), None, true).unwrap();
+    let (stopped, has_stopped) = mpsc::channel();
+    let watch = Deathwatch::start(process.id(), (None, true), move || _ = stopped.send(()));
 
     peer.set_read_timeout(Some(Duration::from_secs(20))).unwrap();
     let (heard, status) = (peer.read(&mut [0]), process.try_wait().unwrap());
+    let stopped_early = has_stopped.try_recv();
     std::fs::write(pipe, "").unwrap();
     process.wait().unwrap();
-    watch.finish();
+    watch.unwrap().finish();
+    assert!(stopped_early.is_err(), "one of its threads could still make a call");
     assert_eq!((heard.unwrap_err().kind(), status), (ErrorKind::ConnectionReset, None));
     its_peer.set_nonblocking(true).unwrap();
     assert_eq!(its_peer.read(&mut [0]).unwrap_err().kind(), ErrorKind::WouldBlock);
+}
+
+#[test]
+fn a_killed_process_is_known_to_have_stopped_before_it_is_reaped() {
+    let mut process = Command::new("sleep").arg("600").spawn().unwrap();
+    let (stopped, has_stopped) = mpsc::channel();
+    let watch = Deathwatch::start(process.id(), (None, true), move || _ = stopped.send(()));
+    process.kill().unwrap();
+    has_stopped.recv_timeout(Duration::from_secs(20)).unwrap();
+    process.wait().unwrap();
+    watch.unwrap().finish();
 }
 
 #[test]
@@ -76,7 +91,7 @@ fn the_death_of_one_instance_leaves_another_its_address() {
         ip("tuntap add picket0 mode tun");
         ip(&format!("address add {ADDRESS} dev picket0"));
         let mut process = Command::new("true").spawn().unwrap();
-        let watch = Deathwatch::start(process.id(), Some(ADDRESS), true).unwrap();
+        let watch = Deathwatch::start(process.id(), (Some(ADDRESS), true), || ()).unwrap();
         process.wait().unwrap();
         watch.finish();
         assert!(ip("address show picket0").contains(&ADDRESS.to_string()));

@@ -64,6 +64,22 @@ fn a_socket_falls_silent_when_its_process_is_due_to_die_and_can_still_reset_its_
 }
 
 #[test]
+fn a_parent_silences_open_sockets_on_any_device_and_knows_when_it_cannot() {
+    isolated(|| {
+        let holder = HolderId::random();
+        assert!(Filter::silence(holder).is_err());
+        let filter = Filter::install(None).unwrap();
+        filter.start_over(holder).unwrap();
+        let (mut ours, mut peer) = connect(Some(&filter));
+        filter.pass_until(Time::NEVER);
+        Filter::silence(HolderId(holder.0.map(|byte| !byte))).unwrap();
+        assert!(passes(&mut ours, &mut peer));
+        Filter::silence(holder).unwrap();
+        assert!(!passes(&mut ours, &mut peer));
+    });
+}
+
+#[test]
 fn the_filter_outlasts_a_flush_of_the_hosts_rules() {
     isolated(|| {
         let filter = Filter::install(None).unwrap();

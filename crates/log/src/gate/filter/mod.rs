@@ -131,6 +131,16 @@ impl Filter {
         open_renewals(egress::RENEWALS, tag(holder))?.send(&[]).map(drop)
     }
 
+    /// Silences the sockets of `holder`, which are still open though none of its threads runs. It fails
+    /// unless the rules have taken that in.
+    pub fn silence(holder: HolderId) -> io::Result<()> {
+        match open_renewals(Ipv4Addr::LOCALHOST, tag(holder))?.send(&[]) {
+            Ok(_) => Err(io::Error::other("the packet filter is not in force")),
+            Err(dropped) if dropped.kind() == io::ErrorKind::PermissionDenied => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
     /// From the next [`pass_until`](Self::pass_until) on, only resets and bare ACKs leave while `is_parked`.
     pub(super) fn set_parked(&self, is_parked: bool) {
         self.0.request.lock().is_parked = is_parked;

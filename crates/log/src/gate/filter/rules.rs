@@ -98,7 +98,7 @@ pub(super) fn is_tagged() -> String {
 const IS_RENEWAL: &str = "ip daddr 127.0.0.1 meta l4proto udp";
 
 /// One transaction, which leaves the tags of other processes as they are. A reset loses its tag, so that
-/// the second check passes it too, whatever a device has wrapped it in by then.
+/// the second check passes it too, whatever a device has wrapped it in by then. An empty renewal revokes its tag.
 fn gate_rules() -> String {
     let is_tagged = is_tagged();
     let renewals = for_each_timeout(|length, ms| {
@@ -117,7 +117,8 @@ flush chain inet picket renew
 add rule inet picket gate {is_tagged} {IS_RENEWAL} jump renew
 add rule inet picket gate {is_tagged} tcp flags & rst == 0 meta priority != @alive drop
 add rule inet picket untag {is_tagged} tcp flags & rst == rst meta priority set 0
-{renewals}"
+{renewals}add rule inet picket renew udp length {UDP_HEADER_BYTES} delete @alive {{ meta priority }} drop
+"
     )
 }
 
