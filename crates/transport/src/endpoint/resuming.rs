@@ -4,7 +4,7 @@
 //! one of the peer's channels first *stirs* it. So whichever record is the last to commit, a session
 //! that the log shows at rest agrees with the channels that the log shows.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use bitcoin::secp256k1::PublicKey;
 use crossbeam_channel::{Receiver, Sender, unbounded};
@@ -12,7 +12,7 @@ use lightning::types::features::InitFeatures;
 
 use super::Endpoint;
 use crate::connection::{Connection, Ended, Phase};
-use crate::floating::{Floating, Heirloom, Legacy, Ruling, Stage, Trial, Verdict};
+use crate::floating::{Demand, Floating, Heirloom, Legacy, Ruling, Stage, Trial, Verdict};
 use crate::{ConnId, Event};
 
 /// Present only if sessions are resumed.
@@ -21,6 +21,8 @@ pub(super) struct Resuming {
     /// Sessions that may have come to rest.
     restless: HashSet<ConnId>,
     verdicts: (Sender<Ruling>, Receiver<Ruling>),
+    /// For the sessions on trial that no payment has needed yet.
+    demands: HashMap<ConnId, Demand>,
     stage: Stage,
 }
 
@@ -30,6 +32,7 @@ impl Resuming {
             floating: floating.clone(),
             restless: HashSet::new(),
             verdicts: unbounded(),
+            demands: HashMap::new(),
             stage: Stage::Serving,
         })
     }
@@ -96,7 +99,10 @@ impl Endpoint {
             self.end(conn, why);
             return Err(text);
         }
-        Ok(Trial::new((subject, cleared.as_deref()), conn, (verdicts.clone(), self.waker())))
+        let trial =
+            Trial::new((subject, cleared.as_deref()), conn, (verdicts.clone(), self.waker()));
+        self.resuming.iter_mut().for_each(|it| _ = it.demands.insert(conn, trial.demand.clone()));
+        Ok(trial)
     }
 
     pub(super) fn heed_verdicts(&mut self) {
@@ -106,6 +112,7 @@ impl Endpoint {
         }
         let (floating, verdicts) = (floating.clone(), Vec::from_iter(verdicts.1.try_iter()));
         for (conn, verdict) in verdicts {
+            self.take_demand(conn);
             let is_resumed = self.heed(conn, verdict);
             match verdict {
                 Verdict::MaySend => floating.count_heard(),
@@ -114,6 +121,10 @@ impl Endpoint {
                 _ => floating.count_reset(),
             }
         }
+    }
+
+    fn take_demand(&mut self, conn: ConnId) -> Option<Demand> {
+        self.resuming.as_mut()?.demands.remove(&conn)
     }
 
     /// Returns whether the connection goes on.
@@ -149,7 +160,10 @@ impl Endpoint {
     /// Call it before logging a change to one of a peer's channels, or a successor could resume without sending what follows from that change.
     pub fn stir(&mut self, conns: impl Iterator<Item = ConnId>) {
         if self.resuming.is_some() {
-            conns.for_each(|conn| self.stir_one(conn));
+            for conn in conns {
+                self.take_demand(conn).into_iter().for_each(Demand::raise);
+                self.stir_one(conn);
+            }
         }
     }
 

@@ -38,6 +38,12 @@ impl Evidence {
         Self { output, end, acknowledged: 0, resent: 0 }
     }
 
+    /// Whether the predecessor had lately sent nothing but a ping or a pong.
+    pub fn is_idle(&self) -> bool {
+        const SHORTEST_UPDATE_BYTES: usize = 100;
+        self.output.len() < SHORTEST_UPDATE_BYTES
+    }
+
     /// Returns the verdict, if this settles it.
     pub fn handle_report(&mut self, report: Report) -> Option<Verdict> {
         let Report { acknowledged, selected, is_fresh, is_final } = report;

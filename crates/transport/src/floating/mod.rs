@@ -13,6 +13,7 @@
 //! connection and resets it, and the peer is free.
 
 mod advances;
+mod agenda;
 mod arp;
 mod device;
 mod evidence;
@@ -64,7 +65,7 @@ use self::routes::{Record, Route, RouteId};
 pub use self::streams::Note;
 pub(crate) use self::streams::{Advance, Piece, Place, Stream};
 pub(crate) use self::transcript::Transcript;
-pub(crate) use self::trials::{Ruling, Trial, Verdict};
+pub(crate) use self::trials::{Demand, Ruling, Trial, Verdict};
 pub use self::tunnelled::Carrier;
 use self::tunnelled::Tunnelled;
 use self::unanswered::Unanswered;

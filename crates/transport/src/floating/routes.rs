@@ -19,6 +19,8 @@ use crate::socket::Offsets;
 const FORMAT_VERSION: u8 = 1;
 /// Each moves the sessions' timestamps on, and a peer takes a leap of 24 days for a step back.
 const MOST_SILENT_EPOCHS: u64 = 500;
+/// At 400 payments a second, as many are logged while the kernel delays one ACK.
+const LAST_INPUTS: usize = 256;
 
 /// Tells apart two connections that used the same ports one after the other.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -116,6 +118,8 @@ pub struct Routes {
     /// Those of them that are behind the tunnel.
     tunnelled: BTreeSet<(Route, RouteId)>,
     library: Library,
+    /// Where the latest pieces of streams' input begin.
+    last_inputs: VecDeque<(Route, u32)>,
     unused: RouteId,
     /// The epoch that last kept this list.
     epoch: Option<Epoch>,
@@ -132,6 +136,8 @@ pub struct Offered {
     pub sent: u32,
     /// The one after its logged input.
     pub received: u32,
+    /// How much of its output the log keeps, since the peer may lack it.
+    pub unacknowledged: u32,
     /// Whether each of its turns is logged, and its ACKs wait for that. Otherwise it is at rest.
     pub is_stream: bool,
 }
@@ -168,6 +174,10 @@ impl Entry {
     fn end(&mut self) {
         (self.is_open, self.saved) = (false, None);
         self.withdraw();
+    }
+
+    fn received(&self) -> Option<u32> {
+        Some(self.stream.as_ref()?.place.offsets.received)
     }
 
     fn withdraw(&mut self) {
@@ -219,8 +229,13 @@ impl Routes {
             let Offsets { sent, received } =
                 stream.as_ref().map(|it| it.place.offsets).or(of_rest)?;
             let ends = (route.inner, route.local_port, route.remote);
-            Some(Offered { ends, sent, received, is_stream: stream.is_some() })
+            let unacknowledged = stream.as_ref().map_or(0, |it| it.place.unacknowledged);
+            Some(Offered { ends, sent, received, unacknowledged, is_stream: stream.is_some() })
         })
+    }
+
+    pub(super) fn last_inputs(&self) -> impl Iterator<Item = (Route, u32)> {
+        self.last_inputs.iter().copied()
     }
 
     /// Whether a connection behind the tunnel is listed.
@@ -262,8 +277,13 @@ impl Routes {
             Record::Advanced(supplement, steps) => {
                 let read = self.library.read(supplement);
                 for (id, step) in steps {
-                    self.entries.entry(id).and_modify(|entry| entry.advance(step, &read));
+                    let Some(entry) = self.entries.get_mut(&id) else { continue };
+                    let before = entry.received();
+                    entry.advance(step, &read);
+                    let start = before.filter(|_| entry.received() != before);
+                    self.last_inputs.extend(start.map(|start| (entry.route, start)));
                 }
+                self.last_inputs.drain(..self.last_inputs.len().saturating_sub(LAST_INPUTS));
             }
             Record::Moved(id, offsets) => {
                 self.edit(id, |entry| (entry.offsets, entry.rest) = (Some(offsets), None));

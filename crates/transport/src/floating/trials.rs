@@ -14,6 +14,7 @@ use std::io::{self, Read};
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::fd::AsFd;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::Sender;
@@ -23,6 +24,7 @@ use nix::poll::{PollFd, PollFlags, poll};
 use picket_log::{Gate, GateState};
 use socket2::Socket;
 
+use super::agenda::{Agenda, Due};
 use super::evidence::{Evidence, Report};
 use super::packets::sniffer;
 use super::repair::{Negotiated, Timestamps};
@@ -48,11 +50,13 @@ const STREAM_SLOW_AFTER: Duration = Duration::from_secs(5);
 const UNHEARD_AFTER: Duration = Duration::from_secs(20);
 /// A segment that acknowledges something further off than this is not of this connection.
 const PLAUSIBLE_BYTES: u32 = 1 << 24;
-const REVIEW_EVERY_MS: u8 = 10;
+const REVIEW_EVERY_MS: u8 = 3;
 /// Probes sent before answers are looked at again.
 const PROBES_PER_TURN: usize = 64;
 /// A successor does not know how long the outage was. This is enough for about three seconds.
 const LEAST_DOUBLINGS: u32 = 3;
+/// From so far away, even an idle peer is hurried before its answer shows whether it needs that.
+const FAR: Duration = Duration::from_millis(300);
 /// Room for the longest IP and TCP headers.
 const HEADER_BYTES: usize = 120;
 
@@ -82,7 +86,18 @@ pub(crate) enum Verdict {
 /// What a worker is told.
 pub(crate) type Ruling = (ConnId, Verdict);
 
+/// A worker's way to say that a payment waits for a trial.
+#[derive(Clone, Default)]
+pub(crate) struct Demand(Arc<AtomicBool>);
+
+impl Demand {
+    pub fn raise(self) {
+        self.0.store(true, Relaxed);
+    }
+}
+
 pub(crate) struct Trial {
+    pub demand: Demand,
     subject: Subject,
     conn: ConnId,
     worker: (Sender<Ruling>, Arc<Waker>),
@@ -126,6 +141,7 @@ impl Trial {
     ) -> Self {
         let [may_send, is_input_whole, is_hurried, is_slow] = [false; 4];
         Self {
+            demand: Demand::default(),
             subject,
             conn,
             worker,
@@ -212,6 +228,11 @@ impl Trial {
         }
     }
 
+    /// Nothing tells of a session at rest whether its peer is busy.
+    fn is_urgent(&self) -> bool {
+        self.evidence.as_ref().is_none_or(|it| !it.is_idle()) || self.demand.0.load(Relaxed)
+    }
+
     fn needs_probe(&self, now: Instant) -> bool {
         let again = PROBE_AGAIN_AFTER.max(self.subject.tcp.round_trip() + STRAGGLERS);
         self.probed.is_none_or(|(_, last)| now >= last + again)
@@ -251,6 +272,8 @@ impl Court {
     }
 
     pub fn run(mut self) {
+        let mut agenda = Agenda::new();
+        self.report_last_inputs();
         while !self.trials.is_empty() {
             let (now, passage) = (Instant::now(), self.shared.passage(self.inner));
             if passage == Passage::Lost || self.gate.state() == GateState::Offline {
@@ -260,10 +283,16 @@ impl Court {
                 // No peer's time runs while it cannot be heard.
                 self.trials.values_mut().for_each(|it| (it.probed, it.is_hurried) = (None, false));
             }
-            let due = self.trials.values().filter(|it| passage.is_open() && it.needs_probe(now));
-            let due: Vec<_> = due.map(|trial| trial.subject.route).collect();
+            let due = self.trials.values().filter(|it| it.needs_probe(now));
+            let due = due.map(|trial| Due {
+                name: trial.subject.route,
+                is_urgent: trial.is_urgent(),
+                round_trip: trial.subject.tcp.round_trip(),
+            });
+            let due = if passage.is_open() { agenda.next(due, now) } else { Vec::new() };
             for routes in due.chunks(PROBES_PER_TURN) {
-                routes.iter().for_each(|route| self.probe(route));
+                routes.iter().for_each(|route| self.probe(route, passage));
+                self.shared.tunnelled.iter().for_each(|it| it.carrier.tunnel.flush());
                 self.hear_all();
             }
             let review_at = now + Duration::from_millis(REVIEW_EVERY_MS.into());
@@ -280,9 +309,31 @@ impl Court {
         }
     }
 
+    /// The ACK of the predecessor's last input may never have left. Such a peer heeds only errors that
+    /// quote an earlier byte, and only before that ACK, so they [wait](crate::tunnel) ahead of all else.
+    fn report_last_inputs(&self) {
+        let last_inputs = Vec::from_iter(self.shared.routes.lock().last_inputs());
+        let may_have_backed_off = |trial: &Trial| match self.shared.passage(self.inner) {
+            Passage::Open { dark_for, .. } => {
+                doublings(dark_for, trial.subject.tcp.round_trip()) > 0
+            }
+            _ => true,
+        };
+        for (route, start) in last_inputs {
+            if self.trials.get(&route).is_some_and(may_have_backed_off)
+                && let Some(pass) = self.gate.enter()
+            {
+                _ = self.shared.packets.hurry(pass, route, start, LEAST_DOUBLINGS);
+            }
+        }
+    }
+
     /// A probe that the gate keeps back counts as lost, so that trials always end.
-    fn probe(&mut self, route: &Route) {
-        let Some(trial) = self.trials.get_mut(route) else { return };
+    fn probe(&mut self, route: &Route, passage: Passage) {
+        let now = Instant::now();
+        let Some(trial) = self.trials.get_mut(route).filter(|it| it.needs_probe(now)) else {
+            return;
+        };
         let (offsets, timestamp) = (trial.subject.offsets, trial.subject.timestamp());
         trial.evidence.iter_mut().for_each(Evidence::begin_round);
         // Data is answered too, and so saves two packets for each peer in the first round.
@@ -296,9 +347,18 @@ impl Court {
                 _ = self.shared.packets.provoke(pass, *route, Some(offsets), timestamp);
             }
         }
-        let now = Instant::now();
         if trial.probed.is_none() {
             self.shared.phases.note(super::Phase::Probed, 1);
+            let round_trip = trial.subject.tcp.round_trip();
+            // It saves a round trip. A session at rest may have lost input, and nothing can hurry that.
+            if trial.evidence.is_some()
+                && (trial.is_urgent() || round_trip >= FAR)
+                && let Passage::Open { dark_for, .. } = passage
+                && let Some(pass) = self.gate.enter()
+            {
+                let doublings = doublings(dark_for, round_trip);
+                _ = self.shared.packets.hurry(pass, *route, offsets.received, doublings);
+            }
         }
         trial.probed = Some((trial.probed.map_or(now, |(first, _)| first), now));
     }

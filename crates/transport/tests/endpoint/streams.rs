@@ -280,6 +280,45 @@ fn nor_does_it_end_a_session_at_rest() {
     outlives_a_silent_successor(false);
 }
 
+/// Left alone, the peer would send again after about 13 s, and then after 26 s. By the takeover, the
+/// relay has forgotten the first of those.
+#[test]
+fn a_peer_that_missed_the_predecessors_last_ack_does_not_sit_out_its_backoff() {
+    isolated(|| {
+        let (mut cluster, mut peer, conn) = Cluster::start(true);
+        cluster.commit(&peer);
+        wait_for_acks(&peer);
+        peer.stream.set_nodelay(true).unwrap();
+        cut("input", FROM_NODE);
+        peer.send(&NOTE).unwrap();
+        cluster.node.expect_note(&peer, conn);
+        let committed = cluster.commit(&peer);
+        cluster.lose_host();
+        peer.send(&PING).unwrap();
+        sleep(Duration::from_secs(18));
+        mend();
+        cluster.succeed(committed, &peer);
+        peer.stream.set_read_timeout(Some(Duration::from_secs(6))).unwrap();
+        assert_eq!(peer.receive().expect("the peer sends again at once"), PONG);
+    });
+}
+
+#[test]
+fn a_successor_sends_an_idle_peer_none_of_what_that_has_acknowledged() {
+    isolated(|| {
+        let (mut cluster, mut peer, conn) = Cluster::start(true);
+        cluster.node.keeper.commit(ALL);
+        cluster.node.send(&peer, conn, 0, &update(500, 1));
+        peer.receive().unwrap();
+        let offered = |cluster: &Cluster| cluster.log.replay().offered().next().unwrap();
+        wait_until("the log has only the place", || offered(&cluster).unacknowledged == 0);
+        cluster.lose_host();
+        let (conn, _) = cluster.succeed(cluster.log.so_far(), &peer);
+        cluster.expect_counted(1, 0);
+        cluster.talk(&mut peer, conn);
+    });
+}
+
 fn sends_output_that_committed_and_never_arrived(messages: &[Vec<u8>]) {
     isolated(|| {
         let (mut cluster, mut peer, conn) = Cluster::start(true);
