@@ -95,6 +95,8 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [transport](transport.md) | Reconnecting thousands of peers at once |
 | [floating-address](floating-address.md) | Peers that refuse a second connection; hosts that are cut off. Most connections are now resumed, not reset |
 | [session-resumption](session-resumption.md) | Carrying TCP and BOLT 8 sessions through a takeover |
+| [probing-peers](probing-peers.md) | Busy peers first and idle ones at a steady rate, so that 12,500 do not flood the tunnel |
+| [early-release](early-release.md) | Releasing a crashed lease before the kernel has closed the sockets |
 | [logged-streams](logged-streams.md) | Keeping busy connections: held ACKs, logged output, and notes |
 | [floating-streams](floating-streams.md) | Holding ACKs at a floating address, with no relay |
 | [stream-output](stream-output.md) | Logging output as plain text, updates by their tags, and gossip once |

@@ -1,6 +1,7 @@
 # A pause of 1.3 s stopped forwarding for 20 s
 
-Open, and **not reproduced.** It was seen once, in `many-wallets.toml` on 0.8.0, which added 26 s at p50 and 44 s at p99.
+Open, and **not reproduced.** With streams, the same file had stalls of up to 11 s, from [a flood of probes](../probing-peers.md) that is now gone.
+0.8.0 also probes all peers at once, and repeats what is unanswered, so that is the likeliest cause here too. It was seen once, in `many-wallets.toml` on 0.8.0, which added 26 s at p50 and 44 s at p99.
 We had none of that run's logs.
 
 We tried 19 pauses without streams, on 32 cores that other work kept at a load of 70 to 135. Every kernel counter of the

@@ -1,0 +1,24 @@
+# Releasing a crashed lease while the process dies
+
+**The problem.** After a kill with 3,200 connections, the next epoch committed at 0.20 to 0.24 s, no sooner than if the lease had expired.
+The parent released it only once it had reaped the instance, and the kernel first frees the memory and closes each socket.
+
+A release needs only that nothing more of the instance can leave.
+
+| What could leave | What stops it now |
+|---|---|
+| A send or a renewal of the filter, by a thread that has not yet seen the signal | The parent waits until every thread has `PF_EXITING`. It compares their number with the folder's links, since a listing skips threads as others go |
+| Packets of the tunnel | The recall at each relay, as before |
+| What sockets outside the tunnel resend: to chain sources, and to peers over IPv6 or Tor | The parent revokes the tag in both of the filter's checks. The first answers by dropping the datagram, so rules that are missing or older are noticed |
+
+If any of these fails, the parent waits to reap, as before. A thread that a disk holds never starts to exit, and the lease then expires.
+
+| Option | Outcome |
+|---|---|
+| Release when the first thread ends, which the parent already learns from a futex | The model finds a renewal that undoes the revocation |
+| Revoke only at the devices, as after reaping | The model finds a resend. That check does not cover the loopback, or devices without neighbours |
+| Release early in every layout | Not built. Outside the tunnel the successor dials, and a peer that refuses a second connection is free only once these sockets have reset it |
+| **All threads, both checks, and only behind the tunnel** | The epoch committed 0.06 to 0.07 s after each of three kills, on a loaded machine |
+
+The simulation needed no change: its sockets end with their process, and its parent already releases 0 to 50 ms later.
+No test of a cluster fails if the release is merely late, since that would be a timed test.
