@@ -103,11 +103,22 @@ impl Intake {
             offers += channel.incoming().len();
             shedding += usize::from(channel.incoming().any(|it| it.route() == Some(&shed)));
         }
-        self.take(offers);
-        if has_backlog && shedding >= SHEDDING_CHANNELS {
-            *self.allowance.lock() =
-                Allowance { used: self.whole, is_spent: true, is_burst: false };
-        }
+        self.inherit_offers(offers, has_backlog && shedding >= SHEDDING_CHANNELS);
+    }
+
+    /// Pending offers alone are no overload, since the predecessor may have been keeping up with them.
+    fn inherit_offers(&self, offers: usize, was_shedding: bool) {
+        let mut allowance = self.allowance.lock();
+        allowance.used = match was_shedding || allowance.is_spent {
+            true => self.whole,
+            false => self.recovered().min(allowance.used + offers),
+        };
+        allowance.is_spent = allowance.used == self.whole;
+    }
+
+    /// Overload ends when no more than this is used.
+    fn recovered(&self) -> usize {
+        self.whole / 10 * 9
     }
 
     pub fn follows_outage(&self) -> bool {
@@ -124,7 +135,7 @@ impl Intake {
         self.is_choked = waiting >= MANY_WAITING.div_ceil(self.shards);
         let mut allowance = self.allowance.lock();
         allowance.used = allowance.used.saturating_sub(ALLOWANCE_PER_TICK.div_ceil(self.shards));
-        allowance.is_spent &= allowance.used > self.whole / 10 * 9;
+        allowance.is_spent &= allowance.used > self.recovered();
     }
 
     /// The shard's last outage ended so long `ago`.
@@ -156,6 +167,18 @@ mod tests {
             assert_eq!(intake.follows_outage(), is_backlog);
             assert_eq!(1 + offers_until_overload(&intake), 40_000);
         }
+    }
+
+    #[test]
+    fn a_takeover_begins_no_overload_and_ends_none() {
+        let left = |shards: [(usize, bool); 2]| {
+            let intake = Intake::new(Arc::default(), 40_000, 2);
+            shards.into_iter().for_each(|(offers, sheds)| intake.inherit_offers(offers, sheds));
+            offers_until_overload(&intake)
+        };
+        assert_eq!(left([(5_000, false); 2]), 30_000);
+        assert_eq!(left([(25_000, false); 2]), 4_000);
+        assert_eq!(left([(5_000, true), (5_000, false)]), 0);
     }
 
     #[test]
