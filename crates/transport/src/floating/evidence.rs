@@ -4,8 +4,6 @@
 //! reuse a nonce if the log were old. They wait until the peer, in answer to this instance,
 //! acknowledges exactly the logged end and reports nothing beyond it.
 
-use std::ops::Range;
-
 use super::trials::Verdict;
 use crate::tunnel::is_after;
 
@@ -22,6 +20,8 @@ pub(super) struct Report {
     pub is_fresh: bool,
     /// Whether all that a predecessor sent had reached the peer by then, or was lost.
     pub is_final: bool,
+    /// Whether its window is closed.
+    pub is_full: bool,
 }
 
 pub(super) struct Evidence {
@@ -31,11 +31,12 @@ pub(super) struct Evidence {
     /// How much of it the peer has acknowledged, and how much has gone in this round.
     acknowledged: usize,
     resent: usize,
+    is_full: bool,
 }
 
 impl Evidence {
     pub fn new(output: Vec<u8>, end: u32) -> Self {
-        Self { output, end, acknowledged: 0, resent: 0 }
+        Self { output, end, acknowledged: 0, resent: 0, is_full: false }
     }
 
     /// Whether the predecessor had lately sent nothing but a ping or a pong.
@@ -44,9 +45,16 @@ impl Evidence {
         self.output.len() < SHORTEST_UPDATE_BYTES
     }
 
+    /// Whether a peer that sends this `report` only needs more time to read the logged output.
+    pub fn shows_reading(&self, report: Report) -> bool {
+        let lacking = self.end.wrapping_sub(report.acknowledged) as usize;
+        let has_taken_more = lacking < self.output.len() - self.acknowledged;
+        has_taken_more || report.is_full && lacking > 0
+    }
+
     /// Returns the verdict, if this settles it.
     pub fn handle_report(&mut self, report: Report) -> Option<Verdict> {
-        let Report { acknowledged, selected, is_fresh, is_final } = report;
+        let Report { acknowledged, selected, is_fresh, is_final, is_full } = report;
         if is_after(acknowledged, self.end) || selected.is_some_and(|end| is_after(end, self.end)) {
             return Some(Verdict::Broken);
         }
@@ -57,6 +65,9 @@ impl Evidence {
             return (is_fresh || is_final).then_some(Verdict::Broken);
         };
         self.acknowledged = self.acknowledged.max(had);
+        if std::mem::replace(&mut self.is_full, is_full) && !is_full {
+            self.begin_round();
+        }
         (lacking == 0 && is_fresh).then_some(Verdict::Whole)
     }
 
@@ -67,8 +78,10 @@ impl Evidence {
 
     /// The bytes to send now, and the sequence number of the first.
     pub fn poll_output(&mut self) -> (u32, &[u8]) {
-        let Range { start, end } = self.resent.max(self.acknowledged)
-            ..self.output.len().min(self.acknowledged + WINDOW_BYTES);
+        // One byte asks whether a closed window has opened.
+        let window = if self.is_full { 1 } else { WINDOW_BYTES };
+        let start = self.resent.max(self.acknowledged);
+        let end = self.output.len().min(self.acknowledged + window).max(start);
         self.resent = end;
         (self.end.wrapping_sub((self.output.len() - start) as u32), &self.output[start..end])
     }
@@ -84,6 +97,7 @@ mod tests {
             selected,
             is_fresh,
             is_final: false,
+            is_full: false,
         })
     }
 
@@ -106,10 +120,37 @@ mod tests {
     #[test]
     fn time_alone_shows_that_unlogged_output_was_lost_and_never_that_the_log_is_the_latest() {
         let late = |acknowledged| {
-            let report = Report { acknowledged, selected: None, is_fresh: false, is_final: true };
+            let report = Report {
+                acknowledged,
+                selected: None,
+                is_fresh: false,
+                is_final: true,
+                is_full: false,
+            };
             Evidence::new(vec![0; 10], 20).handle_report(report)
         };
         assert_eq!([9, 10, 20].map(late), [Some(Verdict::Broken), None, None]);
+    }
+
+    #[test]
+    fn a_closed_window_gets_one_byte_a_round_and_the_rest_once_it_opens() {
+        let mut evidence = Evidence::new(vec![0; 100], 100);
+        let report = |acknowledged, is_full| Report {
+            acknowledged,
+            selected: None,
+            is_fresh: true,
+            is_final: true,
+            is_full,
+        };
+        evidence.poll_output();
+        evidence.handle_report(report(40, true));
+        assert!(evidence.poll_output().1.is_empty());
+        evidence.begin_round();
+        assert_eq!(evidence.poll_output(), (40, &[0][..]));
+        let later = [report(40, true), report(41, false), report(40, false), report(39, false)];
+        assert_eq!(later.map(|it| evidence.shows_reading(it)), [true, true, false, false]);
+        evidence.handle_report(report(40, false));
+        assert_eq!(evidence.poll_output(), (40, &[0; 60][..]));
     }
 
     #[test]
@@ -123,6 +164,7 @@ mod tests {
                         selected: None,
                         is_fresh: true,
                         is_final: true,
+                        is_full: false,
                     });
                 }
                 None => evidence.begin_round(),

@@ -105,6 +105,8 @@ pub(crate) struct Trial {
     probed: Option<(Instant, Instant)>,
     /// When the peer first showed that it has sent more than the log has.
     gap_since: Option<Instant>,
+    /// When a stream's peer was last seen to be reading its way through the logged output.
+    reading_at: Option<Instant>,
     may_send: bool,
     is_input_whole: bool,
     is_hurried: bool,
@@ -124,6 +126,7 @@ struct Segment {
     echo: Option<u32>,
     /// A relay kept it, so the peer may have received more since.
     is_copy: bool,
+    is_full: bool,
 }
 
 impl Subject {
@@ -147,6 +150,7 @@ impl Trial {
             worker,
             probed: None,
             gap_since: None,
+            reading_at: None,
             may_send,
             is_input_whole,
             is_hurried,
@@ -195,10 +199,14 @@ impl Trial {
             true => segment.echo.is_some_and(|echo| timestamps.includes(echo)),
             false => self.probed.is_some_and(|(first, _)| now >= first + tcp.round_trip() / 2),
         };
-        let Segment { acknowledged, selected, is_copy, .. } = segment;
+        let Segment { acknowledged, selected, is_copy, is_full, .. } = segment;
         let (is_fresh, is_final) = (is_answer && !is_copy, self.has_no_stragglers(now) && !is_copy);
-        let report = Report { acknowledged, selected, is_fresh, is_final };
-        let verdict = self.evidence.as_mut()?.handle_report(report);
+        let report = Report { acknowledged, selected, is_fresh, is_final, is_full };
+        let evidence = self.evidence.as_mut()?;
+        if evidence.shows_reading(report) {
+            self.reading_at = Some(now);
+        }
+        let verdict = evidence.handle_report(report);
         if verdict == Some(Verdict::Whole) {
             self.tell(Verdict::MaySend);
         }
@@ -207,7 +215,7 @@ impl Trial {
 
     /// Returns the last verdict, if time has run out.
     fn review(&mut self, now: Instant, follows_stall: bool) -> Option<Verdict> {
-        let waited = now - self.probed?.0;
+        let waited = now - self.reading_at.max(Some(self.probed?.0))?;
         let least = if self.evidence.is_some() { STREAM_SLOW_AFTER } else { SLOW_AFTER };
         let patience = least + SLOW_AFTER_ROUND_TRIPS * self.subject.tcp.round_trip();
         // The predecessor's last keepalive may have used up the answer to the first probe.
@@ -444,6 +452,7 @@ fn parse(packet: &[u8], inner: Option<Ipv4Addr>) -> Option<(Route, Segment)> {
         data_bytes: u32::from(ip.payload_len().ok()?).checked_sub(tcp.slice().len() as u32)?,
         acknowledged: tcp.acknowledgment_number(),
         is_copy: ip.ttl() == COPY_MARK,
+        is_full: tcp.window_size() == 0,
     };
     let is_ordinary = tcp.ack() && !tcp.syn() && !tcp.rst();
     is_ordinary.then_some((Route { inner, local_port: tcp.destination_port(), remote }, segment))

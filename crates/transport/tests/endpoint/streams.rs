@@ -319,6 +319,29 @@ fn a_successor_sends_an_idle_peer_none_of_what_that_has_acknowledged() {
     });
 }
 
+/// It could be dialled, which is quicker than waiting for a peer that does not answer.
+#[test]
+fn a_peer_that_is_slow_to_read_its_logged_output_is_waited_for() {
+    isolated(|| {
+        let (mut cluster, mut peer, conn) = Cluster::start(true);
+        socket2::SockRef::from(&peer.stream).set_recv_buffer_size(16 << 10).unwrap();
+        let messages = Vec::from_iter((0..5).map(|fill| update(60_000, fill)));
+        let turn = messages.clone();
+        cluster.node.on(&peer.id, move |endpoint| {
+            turn.into_iter().for_each(|mut message| assert!(endpoint.place(conn, &mut message)));
+        });
+        let committed = cluster.commit(&peer);
+        sleep(QUIET);
+        cluster.lose_host();
+        let (conn, _) = cluster.succeed(committed, &peer);
+        cluster.node.keep(peer.id, &[(PEERS_ADDRESS, 9).into()]);
+        sleep(Duration::from_secs(8));
+        messages.iter().for_each(|message| assert_eq!(peer.receive().unwrap(), *message));
+        cluster.talk(&mut peer, conn);
+        cluster.expect_counted(1, 0);
+    });
+}
+
 fn sends_output_that_committed_and_never_arrived(messages: &[Vec<u8>]) {
     isolated(|| {
         let (mut cluster, mut peer, conn) = Cluster::start(true);
