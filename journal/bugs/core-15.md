@@ -31,4 +31,4 @@ A trial did also end a session whose peer could not be dialled and answered noth
 The share jumped when [the node's own gossip had made the peers ping in step](listed-5.md). Without that, pings are under a tenth of the messages, and the rest are payments'.
 So a protocol for pongs alone, whose ciphertext a successor could work out, would keep few more.
 
-**Test.** `a_takeover_at_any_message_boundary_keeps_every_connection` and `busy_connections_outlast_every_kind_of_takeover`.
+**Test.** `a_takeover_at_any_message_boundary_keeps_every_connection` and `busy::connections_outlast_every_kind_of_takeover`.

@@ -128,7 +128,11 @@ impl Shard {
     /// their tags. It may give more.
     pub fn updates_under_way(&self, peer: NodeId) -> Vec<Vec<u8>> {
         let channels = self.channels_with(peer).into_iter().filter_map(|key| self.channel(key));
-        channels.flat_map(Channel::updates_under_way).collect()
+        let mut updates = Vec::from_iter(channels.flat_map(Channel::updates_under_way));
+        if sabotaged("remake_differently") {
+            updates.iter_mut().filter_map(|it| it.last_mut()).for_each(|byte| *byte ^= 1);
+        }
+        updates
     }
 
     pub(super) fn hear(&self, message: Message, bytes: &[u8]) -> Heard {
@@ -198,6 +202,7 @@ impl Shard {
                 Note::Stray(id) => {
                     _ = self.peers.contacts.get_mut(&peer)?.strays.answered.insert(id)
                 }
+                Note::Heard(..) if sabotaged("forget_heard") => {}
                 Note::Heard(unix_ms, bytes) => {
                     let (message, now) = (picket_channel::decode(&bytes).ok()?, self.now);
                     // Its hold time counts from when it came.

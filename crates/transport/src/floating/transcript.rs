@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use picket_sabotage::sabotaged;
 use serde::{Deserialize, Serialize};
 
 use super::text::Text;
@@ -80,7 +81,7 @@ impl Said {
             Self::Update { bytes, hint: wanted, tag: logged } => (updates.iter())
                 .filter(|it| it.len() == usize::from(*bytes) && hint(it) == Some(*wanted))
                 .filter_map(|it| seal(it))
-                .find(|frame| tag(frame) == *logged),
+                .find(|frame| tag(frame) == *logged || sabotaged("ignore_tags")),
             Self::Unknown => None,
         }
     }

@@ -47,6 +47,19 @@ fn a_takeover_at_any_message_boundary_keeps_every_connection() {
     });
 }
 
+fn sabotaged(switch: &str, node: Node) -> Node {
+    let picket = Some(executable("picket-sabotaged").unwrap());
+    Node { picket, sabotage: Some(switch.into()), ..node }
+}
+
+#[test]
+fn a_successor_that_forgets_unsigned_updates_ends_their_connections_and_closes_no_channel() {
+    isolated(|| {
+        let after = take_over_at_every_boundary(sabotaged("forget_heard", Node::default()), None);
+        assert!(connections_ended(after) > 0);
+    });
+}
+
 #[test]
 fn at_level_3_only_peers_with_an_unsigned_update_are_disconnected() {
     isolated(|| {
@@ -58,8 +71,7 @@ fn at_level_3_only_peers_with_an_unsigned_update_are_disconnected() {
 #[test]
 fn resuming_those_too_closes_their_channels() {
     isolated(|| {
-        let picket = Some(executable("picket-sabotaged").unwrap());
-        let node = Node { picket, sabotage: Some("always_at_rest".into()), ..at_level_3() };
+        let node = sabotaged("always_at_rest", at_level_3());
         let (scenario, _) = take_over_at_every_boundary(node, Some(PEERS));
         scenario.wait_for("a force close", |seen| match &seen.event {
             Event::ChannelClosed(_, closure) => (closure.kind == ClosureKind::ByNode).then_some(()),

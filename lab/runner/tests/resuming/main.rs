@@ -1,5 +1,6 @@
 //! Peers that never notice a takeover, and the checks that would catch a resumption gone wrong.
 
+mod busy;
 mod observed;
 mod zones;
 
@@ -121,6 +122,11 @@ fn run_with(level: Level, switches: &str, overrides: &str) -> Report {
     report
 }
 
+fn assert_safe(report: &Report) {
+    let mut safety = report.measured.iter().filter(|(measure, _)| measure.is_safety());
+    assert!(safety.all(|(_, value)| *value == Some(0.0)));
+}
+
 fn caught(level: Level, switches: &str, overrides: &str, by: Measure, words: &str) {
     isolated(|| {
         let report = run_with(level, switches, overrides);
@@ -137,11 +143,7 @@ macro_rules! checks_at {
 
             #[test]
             fn with_no_switch_on_resuming_passes_every_check() {
-                isolated(|| {
-                    let report = run_with($level, "", KILLS);
-                    let mut safety = report.measured.iter().filter(|(it, _)| it.is_safety());
-                    assert!(safety.all(|(_, value)| *value == Some(0.0)));
-                });
+                isolated(|| assert_safe(&run_with($level, "", KILLS)));
             }
 
             #[test]
@@ -208,8 +210,7 @@ fn takeovers_in_a_row_under_load_close_no_channel() {
         println!("{report}\n{} of {} connections were at rest", sum("at_rest"), sum("were_open"));
         // The node hangs up where a slip of its own would otherwise close a channel.
         assert!(!logs.contains("disconnecting a peer") && !logs.contains("panicked"));
-        let mut safety = report.measured.iter().filter(|(measure, _)| measure.is_safety());
-        assert!(safety.all(|(_, value)| *value == Some(0.0)));
+        assert_safe(&report);
         assert!(report.measured[&Measure::Takeovers] >= Some(150.0) && sum("at_rest") > 0);
     });
 }

@@ -148,47 +148,6 @@ fn an_ack_that_does_not_wait_for_its_commit_is_caught() {
     );
 }
 
-/// Four hubs have a payment under way at nearly every moment, and cannot be dialled.
-fn outlast_takeovers_while_busy(layout: &str) {
-    const BUSY: &str = "duration_s = 22
-        phases = [{ until_s = 22, rate_per_s = 60 }]
-        faults = [{ at_s = 3, target = 'active', action = 'kill', for_s = 0.5 },
-            { at_s = 8, target = 'active', action = 'handover' },
-            { at_s = 13, target = 'active', action = 'freeze', for_s = 1 },
-            { at_s = 18, target = 'active_host', action = 'power_loss', for_s = 2 }]
-        [[peers]]
-        class = 'hub'
-        count = 4
-        channels = 8
-        capacity_sat = { fixed = 50_000_000 }
-        node_share = { fixed = 0.5 }
-        rtt_ms = 30
-        send_weight = 1
-        receive_weight = 1
-        non_dialable_share = 1
-        redial_s = { fixed = 0.5 }
-        silence_timeout_s = 60";
-    isolated(|| {
-        let report = run(&small(&format!("{layout}\n{BUSY}")), &Options::default());
-        println!("{report}");
-        let mut safety = report.measured.iter().filter(|(measure, _)| measure.is_safety());
-        assert!(safety.all(|(_, value)| *value == Some(0.0)));
-        assert_eq!(report.measured[&Measure::ConnectionsEndedShare], Some(0.0));
-        assert_eq!(report.measured[&Measure::FailedByNode], Some(0.0));
-        assert!(report.measured[&Measure::Takeovers] >= Some(4.0));
-    });
-}
-
-#[test]
-fn busy_connections_outlast_every_kind_of_takeover() {
-    outlast_takeovers_while_busy("hosts = { entry = 'routed', move_s = 1 }");
-}
-
-#[test]
-fn so_they_do_at_a_floating_address() {
-    outlast_takeovers_while_busy("floating_address = true");
-}
-
 /// The move comes long after the node has begun to dial from its own address.
 #[test]
 fn payments_go_on_while_the_address_is_stuck_and_peers_return_to_it_afterwards() {
