@@ -98,7 +98,7 @@ impl Streaming {
         self.unplaced.push(message);
     }
 
-    pub(super) fn is_on_trial(&self) -> bool {
+    pub fn is_on_trial(&self) -> bool {
         matches!(self.proof, Proof::Awaited(_))
     }
 

@@ -60,6 +60,8 @@ pub struct Endpoint {
     resuming: Option<resuming::Resuming>,
     streams: streams::Streams,
     state: GateState,
+    /// When that was last open, unless it is.
+    shut_at: Option<Instant>,
     passages: Passages,
     passages_seen: u64,
     stopgaps: Option<stopgaps::Stopgaps>,
@@ -117,6 +119,7 @@ impl Endpoint {
             floating,
             streams: Default::default(),
             state: GateState::Parked,
+            shut_at: None,
             passages: Passages::default(),
             passages_seen: 0,
             stopgaps: None,

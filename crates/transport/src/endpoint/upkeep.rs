@@ -59,7 +59,13 @@ impl Endpoint {
         if state == self.state {
             return;
         }
-        self.state = state;
+        if std::mem::replace(&mut self.state, state) == GateState::Open {
+            self.shut_at = Some(Instant::now());
+        } else if state == GateState::Open
+            && let Some(shut_at) = self.shut_at.take()
+        {
+            self.hurry_after_parking(shut_at.elapsed());
+        }
         if state == GateState::Offline {
             self.go_offline();
         } else if state == GateState::Open && self.listeners.is_empty() {

@@ -16,6 +16,14 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 const BRIEF: Duration = Duration::from_secs(8);
 
 impl Endpoint {
+    /// A floating address leaves its host for that time, where the tunnel would keep the packets.
+    pub(super) fn hurry_after_parking(&self, parked_for: Duration) {
+        for connection in self.connections.values().filter(|it| it.socket.inner().is_none()) {
+            connection.hurry_peer(parked_for, &self.gate);
+            connection.hurry_own(&self.gate);
+        }
+    }
+
     /// Says that peers can be reached again, after an `outage`. Both ends of each connection are made
     /// to send at once, and it is kept if it then works: a peer that we cannot dial may be slow to return.
     pub fn uplink_returned(&mut self, outage: Duration) {
@@ -31,8 +39,13 @@ impl Endpoint {
             let may_last = connection.hurry_own(&self.gate).is_some() || is_waited_for;
             let timers = connection.socket.timers().ok();
             match timers.filter(|(_, backoff)| may_last || *backoff < DEEP_BACKOFF) {
+                // It can send no ping yet, and its trial has limits of its own.
+                _ if connection.streaming().is_some_and(|it| it.is_on_trial()) => {}
                 // The peer's backoff cannot be seen from here, but it holds up the pong.
                 Some((round_trip, _)) if connection.phase == Phase::Live => {
+                    // A restored socket has yet to measure it.
+                    let logged = connection.route.as_ref().map(|it| it.tcp().round_trip());
+                    let round_trip = round_trip.max(logged.unwrap_or_default());
                     let extra = if is_waited_for { outage } else { Duration::ZERO };
                     let patience = ANSWER_WITHIN + 2 * round_trip + extra;
                     connection.vitals.silent_for = (2 * silence).saturating_sub(patience);

@@ -402,7 +402,8 @@ impl Shared {
     fn passage(&self, inner: Option<Ipv4Addr>) -> Passage {
         match &self.tunnelled {
             Some(tunnelled) => tunnelled.passages.lock().of(inner),
-            None => Passages::default().of(inner),
+            None if self.claimed.load(Ordering::Acquire) => Passages::default().of(inner),
+            None => Passage::Dark,
         }
     }
 

@@ -631,6 +631,45 @@ mod at_a_floating_address {
     }
 
     #[test]
+    fn a_peer_is_hurried_after_a_parking_in_which_it_has_backed_off() {
+        IS_FLOATING.store(true, Relaxed);
+        isolated(|| {
+            let (mut cluster, mut peer, conn) = Cluster::start(true);
+            cluster.node.keeper.commit(ALL);
+            cluster.node.keeper.park();
+            wait_until("the address has gone", || !host_has(ADDRESS));
+            peer.send(&NOTE).unwrap();
+            sleep(Duration::from_secs(1));
+            cut("input", &format!("ip saddr {ADDRESS} icmp type destination-unreachable counter"));
+            cluster.node.keeper.open_until(picket_log::Time::NEVER);
+            wait_until("an error has come", || !nft("list table ip cut").contains("packets 0"));
+            cluster.node.expect_note(&peer, conn);
+        });
+    }
+
+    /// The trial's wait is that for a peer which can be dialled.
+    #[test]
+    fn no_trial_runs_out_while_the_address_is_away_or_when_the_uplink_returns() {
+        IS_FLOATING.store(true, Relaxed);
+        isolated(|| {
+            let (mut cluster, mut peer, _) = Cluster::start(true);
+            let committed = cluster.commit(&peer);
+            cluster.lose_host();
+            cut("input", FROM_NODE);
+            let (conn, _) = cluster.succeed(committed, &peer);
+            cluster.node.keep(peer.id, &[(PEERS_ADDRESS, 1).into()]);
+            wait_until("the address has come", || host_has(ADDRESS));
+            cluster.node.keeper.park();
+            sleep(Duration::from_secs(6));
+            cluster.node.keeper.open_until(picket_log::Time::NEVER);
+            cluster.node.on(&peer.id, |endpoint| endpoint.uplink_returned(Duration::from_secs(6)));
+            sleep(Duration::from_millis(2_500));
+            mend();
+            cluster.talk(&mut peer, conn);
+        });
+    }
+
+    #[test]
     fn a_stream_is_withdrawn_while_a_standby_has_another_address() {
         IS_FLOATING.store(true, Relaxed);
         isolated(|| {
