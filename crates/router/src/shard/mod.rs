@@ -33,7 +33,7 @@ mod quarrels;
 mod receiving;
 mod relaying;
 mod renewing;
-mod resting;
+mod resuming;
 mod screening;
 mod sources;
 mod splicing;

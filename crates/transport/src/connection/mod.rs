@@ -2,6 +2,7 @@
 
 mod allowance;
 mod resting;
+mod resuming;
 mod streaming;
 
 use std::io;

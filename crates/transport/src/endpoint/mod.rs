@@ -5,6 +5,7 @@ mod entries;
 mod lifecycle;
 mod opening;
 mod reading;
+mod resting;
 mod resuming;
 mod spreading;
 mod stalls;

@@ -9,9 +9,8 @@ use picket_log::{Pass, Position};
 use super::Floating;
 use super::keeper::Notice;
 use super::repair::{Clock, Negotiated, Timestamps};
-use super::routes::{Record, Rest, Route, RouteId, Saved};
+use super::routes::{Record, Route, RouteId, Saved};
 use crate::backoff::doublings;
-use crate::noise::KeyUses;
 use crate::socket::Offsets;
 use crate::tunnel::{Hold, Start, Voucher};
 
@@ -21,22 +20,18 @@ const MOST_DRIFT_BYTES: u32 = 16 << 10;
 
 /// Dropping it has the peer's end reset, then removes the entry.
 pub(crate) struct LoggedRoute {
-    floating: Floating,
-    id: RouteId,
+    pub(super) floating: Floating,
+    pub(super) id: RouteId,
     position: Position,
     pub(super) route: Route,
     pub(super) tcp: Negotiated,
     pub(super) timestamps: Timestamps,
     /// As last logged.
-    offsets: Offsets,
-    saved: Option<Saved>,
+    pub(super) offsets: Offsets,
+    pub(super) saved: Option<Saved>,
     closed_by_peer: bool,
     voucher: Option<Voucher>,
 }
-
-/// The log says that a session rests, so a successor may send with its next nonce.
-#[must_use = "nothing may be sent until this is stirred"]
-pub(crate) struct Resting(Floating, RouteId);
 
 impl LoggedRoute {
     pub(super) fn open(
@@ -83,11 +78,6 @@ impl LoggedRoute {
             closed_by_peer: false,
             voucher: None,
         }
-    }
-
-    /// For a session that was inherited at rest.
-    pub fn resting(&self) -> Resting {
-        Resting(self.floating.clone(), self.id)
     }
 
     pub fn id(&self) -> RouteId {
@@ -164,24 +154,6 @@ impl LoggedRoute {
         }
     }
 
-    /// Logs that a successor may carry the session on from here.
-    pub fn rest(
-        &mut self,
-        saved: Saved,
-        uses: [KeyUses; 2],
-        (offsets, unread): (Offsets, Vec<u8>),
-    ) -> Resting {
-        if self.saved.as_ref() != Some(&saved) {
-            self.floating.record(Record::Saved(self.id, Box::new(saved.clone())));
-            self.saved = Some(saved);
-        }
-        let received = offsets.received.wrapping_add(unread.len() as u32);
-        self.offsets = Offsets { received, ..offsets };
-        let rest = Rest { uses, clock: self.timestamps.clock(), unread };
-        self.floating.record(Record::Rested(self.id, self.offsets, rest));
-        self.resting()
-    }
-
     /// The peer's end is known to be gone, so there is nothing to reset.
     pub fn closed_by_peer(mut self) {
         self.closed_by_peer = true;
@@ -193,12 +165,5 @@ impl Drop for LoggedRoute {
         self.floating.record(Record::Ended(self.id));
         let notice = if self.closed_by_peer { Notice::Closed } else { Notice::Abandoned };
         drop(self.floating.0.notices.send(notice(self.id)));
-    }
-}
-
-impl Resting {
-    /// Logs that the rest is over. Once the position has committed, no successor uses its nonces.
-    pub fn stir(self) -> Position {
-        self.0.record(Record::Stirred(self.1))
     }
 }
