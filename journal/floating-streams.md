@@ -17,7 +17,8 @@ The plan was to put the floating address behind the same tunnel, for one path. O
 ## What had to differ
 
 - **Input is not seen,** so the tunnel's blanking of old timestamp echoes could not serve. Linux ignores an echo that is over 2,147 s old. A stream's
-  successor now leaps 3,146 s in place of 1,049, and the blanking is gone from the tunnel too, with one lock for each packet.
+  successor now leaps 3,146 s in place of 1,049, and the blanking is gone from the tunnel too, with one lock for each packet. The hazard is known only from the kernel's
+  source. A test for it passed on Linux 7.3 with leaps of 66 and 1,049 s too, since that took no round trip from the echo, and so was dropped.
 - **A missing route must not mean the usual route,** or ACKs would leave unheld. The table ends in a black hole.
 - **The rule goes by a mark, and not by ports.** The kernel's check of the reverse path sees ports, and would drop input where it is strict.
 - **The route is added only at a takeover.** A standby's device would otherwise collect the resets of a dying predecessor on its host, and send them much later.
@@ -26,6 +27,6 @@ The plan was to put the floating address behind the same tunnel, for one path. O
 
 ## Tests
 
-The transport's tests of streams run in both layouts. The lab's tests of resuming no longer stop pings and blocks or wait for silence, as they had since
+The transport's tests of streams run in both layouts. Without the black hole, the one with a deleted device fails. The lab's tests of resuming no longer stop pings and blocks or wait for silence, as they had since
 `c92b08de` and `d08e001a`. Their old forms run at level 3, which still has rests. `payments_go_on_if_that_host_is_lost_before_the_connections_rest` is gone,
 since its stricter twin now strikes at the same moment.

@@ -34,3 +34,20 @@ The numbered messages are in no checkpoint, which would grow by 2 MiB a worker. 
 that may name a message which a reader from that checkpoint lacks. It is then a hole for that reader, and never a wrong text, since numbers are not used twice.
 
 Pongs are mostly zeros, and LND asks for up to 4 KB. They are logged as a count.
+
+## What it gained
+
+Without faults, `zones.toml` logged 8.2 kB an attempt over 70 s and 8.6 over 50 s, with the subscribers' catching up. That was on a busy machine. Counters in
+the second half of the longer run gave these bytes for an attempt:
+
+| Part | Bytes |
+|---|---|
+| The peer's commitments, with each peeled onion | 2,200 |
+| Attribution data, once as it came and once as it is to leave | 1,850 |
+| Our signatures and revocations | 1,150 |
+| Input that came ahead of its signature: half frames, and notes | 600 |
+| New gossip, for 16 workers | 600 |
+| Places, tags and numbers | 250 |
+| The channels' other events, and the history | 700 |
+
+The next to take is the second copy of attribution data.

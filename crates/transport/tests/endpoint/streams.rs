@@ -544,29 +544,6 @@ fn gossip_is_logged_once_however_often_it_is_sent_and_again_after_a_checkpoint()
     });
 }
 
-/// Its first ACK echoes the predecessor's timestamp. That must not pass for a round trip.
-#[test]
-fn a_successor_soon_repeats_a_lost_packet_after_its_peer_has_acknowledged_logged_output() {
-    isolated(|| {
-        let (mut cluster, mut peer, conn) = Cluster::start(true);
-        cluster.node.send(&peer, conn, 0, &NOTE);
-        let committed = cluster.commit(&peer);
-        assert_eq!(peer.receive().unwrap(), NOTE);
-        cluster.lose_host();
-        cut("input", FROM_NODE);
-        peer.send(&NOTE).unwrap();
-        let (conn, _) = cluster.succeed(committed, &peer);
-        cluster.node.expect_note(&peer, conn);
-        mend();
-        cluster.expect_counted(1, 0);
-        cut("input", FROM_NODE);
-        cluster.node.send(&peer, conn, 0, &NOTE);
-        sleep(QUIET);
-        mend();
-        assert_eq!(peer.receive().unwrap(), NOTE);
-    });
-}
-
 #[test]
 fn parking_sends_nothing_and_ends_no_stream_that_has_output_on_its_way() {
     isolated(|| {
@@ -609,7 +586,6 @@ mod at_a_floating_address {
         an_old_log_sends_nothing_new_even_through_a_second_takeover,
         a_peer_that_lacks_an_update_which_cannot_be_made_again_is_reset,
         a_session_is_withdrawn_while_its_worker_says_so_and_its_input_is_still_acknowledged,
-        a_successor_soon_repeats_a_lost_packet_after_its_peer_has_acknowledged_logged_output,
         parking_sends_nothing_and_ends_no_stream_that_has_output_on_its_way,
     );
 
