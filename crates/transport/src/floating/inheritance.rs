@@ -132,6 +132,11 @@ impl Floating {
         let (tcp, timestamps) = (logged.tcp, logged.timestamps);
         let mut socket =
             GatedSocket::restore((route.inner, route.remote), *offsets, gate, |socket| {
+                // Connecting sizes the segments for the route. One that is too large for the detour
+                // would wait 3 s for its next try.
+                if output.is_some() && route.inner.is_none() {
+                    socket.set_mark(crate::tunnel::MARK)?;
+                }
                 let streams = (*offsets, output.as_ref().map_or(&[][..], |it| &it.cleared));
                 repair::restore(socket, (local, route.remote), streams, (tcp, timestamps))
             })?;

@@ -606,6 +606,25 @@ mod at_a_floating_address {
         });
     }
 
+    /// The kernel would try it again only after 3 s.
+    #[test]
+    fn a_successors_first_segment_fits_the_detour() {
+        IS_FLOATING.store(true, Relaxed);
+        isolated(|| {
+            let (mut cluster, mut peer, _) = Cluster::start(true);
+            let committed = cluster.commit(&peer);
+            cluster.lose_host();
+            let (conn, _) = cluster.succeed(committed, &peer);
+            cluster.expect_counted(1, 0);
+            cluster.node.send(&peer, conn, 0, &update(2_000, 1));
+            assert_eq!(peer.receive().unwrap(), update(2_000, 1));
+            let read = || std::fs::read_to_string("/proc/thread-self/net/snmp").unwrap();
+            let counters = on_host(&cluster.node, read);
+            let [names, values] = [0, 1].map(|at| counters.lines().nth(at).unwrap().split(' '));
+            assert_eq!(names.zip(values).find(|it| it.0 == "FragFails").unwrap().1, "0");
+        });
+    }
+
     #[test]
     fn a_peer_is_hurried_after_a_parking_in_which_it_has_backed_off() {
         IS_FLOATING.store(true, Relaxed);
