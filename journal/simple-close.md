@@ -36,4 +36,5 @@ Read in LND 0.21.2 and Core Lightning 26.12.1.
 - Core Lightning's `make install` leaves out `lightning_simpleclosed`. The trial needs it built and copied by hand.
 - Both use lock time 0, and so do we.
 
-Eclair offers the feature by default, and was not run against it.
+The trial `simple-close` passed with both: closes begun by each side with HTLCs, and raises across a crash. Core Lightning has
+no call to raise. Eclair offers the feature by default, and was not run against it.

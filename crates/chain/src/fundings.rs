@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use bitcoin::constants::COINBASE_MATURITY;
-use bitcoin::{Transaction, Txid};
-use picket_channel::{ChannelKey, Height, ShortChannelId, Side};
+use bitcoin::{Amount, OutPoint, Transaction, Txid};
+use picket_channel::{ChannelKey, Height, ShortChannelId, Side, Splice};
 use picket_onchain::deadlines::{LATE, is_buried};
-use picket_onchain::{Finding, Standing, Watch};
+use picket_onchain::{Finding, Splices, Standing, Watch};
 
 use crate::State;
 use crate::node::Journal;
@@ -28,6 +28,8 @@ pub(crate) struct Fundings {
     all: BTreeMap<ChannelKey, Funding>,
     /// A peer may name any transaction, also another channel's, so one id can have several.
     by_txid: HashMap<Txid, Vec<ChannelKey>>,
+    /// The outputs of the splices that the shards know, with their values.
+    later: HashMap<OutPoint, (ChannelKey, Amount)>,
     /// Those that a new block can bring news of. The rest cost a block nothing.
     unsettled: BTreeSet<ChannelKey>,
     /// The batches that this instance has dropped. A peer may sign for one afterwards.
@@ -51,7 +53,10 @@ impl Watchlist {
         let mut found = state.fundings.iter().peekable();
         for (key, Funding { watch, .. }) in &self.0.all {
             while found.next_if(|(other, _)| *other < key).is_some() {}
-            if found.peek().is_none_or(|(other, scid)| (*other, Some(**scid)) != (key, watch.scid))
+            if watch.splices.is_some()
+                || found
+                    .peek()
+                    .is_none_or(|(other, scid)| (*other, Some(**scid)) != (key, watch.scid))
             {
                 self.0.unsettled.insert(*key);
             }
@@ -73,6 +78,16 @@ impl Fundings {
 
     pub fn watch(&mut self, watch: Watch) {
         let key = watch.key;
+        if self.get(key).map_or(&None, |known| &known.splices) != &watch.splices {
+            self.forget_splices(key);
+            let later = watch.splices.iter().flat_map(|it| it.all()).map(|it| it.funding);
+            self.later.extend(later.map(|it| (it.outpoint, (key, it.capacity))));
+            if let Some(known) = self.all.get_mut(&key) {
+                (known.watch.splices, known.watch.scid) = (watch.splices, watch.scid);
+                self.unsettled.insert(key);
+                return;
+            }
+        }
         if !self.contains(key) {
             self.by_txid.entry(watch.outpoint.txid).or_default().push(key);
             let is_void = self.void.contains(&watch.outpoint.txid);
@@ -82,7 +97,35 @@ impl Fundings {
         }
     }
 
+    fn forget_splices(&mut self, key: ChannelKey) {
+        let known = self.all.get(&key).and_then(|it| it.watch.splices.as_ref());
+        known
+            .iter()
+            .flat_map(|it| it.all())
+            .for_each(|it| _ = self.later.remove(&it.funding.outpoint));
+    }
+
+    /// The channel's splice `txid`, if its shard knows one.
+    pub fn splice(&self, key: ChannelKey, txid: Txid) -> Option<&Splice> {
+        self.get(key)?.splices.as_ref()?.all().find(|it| it.txid() == txid)
+    }
+
+    /// The channels with splices that the chain or the wallet may have work for.
+    pub fn splicing(&self) -> impl Iterator<Item = (ChannelKey, &Splices)> {
+        self.unsettled
+            .iter()
+            .filter_map(|key| Some((*key, self.all[key].watch.splices.as_deref()?)))
+    }
+
+    /// The channels that have a first or a later funding there, and its value.
+    pub fn at(&self, outpoint: OutPoint) -> impl Iterator<Item = (ChannelKey, Amount)> {
+        let first = self.naming(&outpoint.txid).filter(move |it| it.outpoint == outpoint);
+        let later = self.later.get(&outpoint).copied();
+        later.into_iter().chain(first.map(|it| (it.key, it.output.value)))
+    }
+
     pub fn forget(&mut self, key: ChannelKey) {
+        self.forget_splices(key);
         let Some(Funding { watch, .. }) = self.all.remove(&key) else { return };
         self.unsettled.remove(&key);
         let mut others = self.by_txid.remove(&watch.outpoint.txid).unwrap_or_default();
@@ -113,7 +156,7 @@ impl Fundings {
     }
 
     /// The channels that name an output of the transaction `txid`.
-    pub fn naming(&self, txid: &Txid) -> impl Iterator<Item = &Watch> {
+    pub fn naming<'a>(&'a self, txid: &Txid) -> impl Iterator<Item = &'a Watch> + use<'a> {
         self.by_txid.get(txid).into_iter().flatten().map(|key| &self.all[key].watch)
     }
 
@@ -152,8 +195,13 @@ impl Fundings {
     /// The blocks that held the confirmed outputs that are not in their places.
     pub fn moved(&self, state: &State) -> Vec<Height> {
         let known = self.unsettled.iter().filter_map(|key| Some((key, self.all[key].watch.scid?)));
-        let moved = known.filter(|(key, scid)| state.fundings.get(key) != Some(scid));
+        let moved = known.filter(|(key, scid)| self.place(state, **key) != Some(*scid));
         moved.map(|(_, scid)| scid.block()).collect()
+    }
+
+    /// Where the chain has the channel's funding in force.
+    pub fn place(&self, state: &State, key: ChannelKey) -> Option<ShortChannelId> {
+        self.all.get(&key)?.place(state)
     }
 
     /// How each output stands that is not sound, or was not at the last call.
@@ -180,13 +228,27 @@ impl Fundings {
         let mut findings = Vec::new();
         self.unsettled.retain(|key| {
             let funding = self.all.get_mut(key).expect("only watched channels are unsettled");
-            let found = state.fundings.get(key).copied();
+            let found = funding.place(&state);
             // Our own funding transaction stays valid, and may yet confirm however late.
-            let is_missing = found.is_none() && !ours.contains(key);
+            let is_missing = !state.is_funded(*key) && !ours.contains(key);
             awaited.extend((is_missing && !state.awaited.contains_key(key)).then_some(*key));
             funding.is_overdue = is_missing && state.is_overdue(*key);
             findings.extend(funding.review(found, height).map(|finding| (*key, finding)));
-            found.is_none() || funding.watch.scid != found || funding.standing != Standing::Sound
+            let splices = funding.watch.splices.as_ref();
+            let candidates = splices.map_or(&[][..], |it| &it.candidates);
+            if !candidates.is_empty() {
+                let deep = candidates.iter().find_map(|it| {
+                    let place = state.splices.place(*key, it.txid())?;
+                    is_buried(place.block(), it.depth, height).then_some((it.txid(), place))
+                });
+                findings.push((*key, Finding::Spliced(deep)));
+            }
+            let is_splicing =
+                !candidates.is_empty() || splices.is_some_and(|it| it.ordered.is_some());
+            is_splicing
+                || found.is_none()
+                || funding.watch.scid != found
+                || funding.standing != Standing::Sound
         });
         drop(state);
         if !awaited.is_empty() {
@@ -201,6 +263,13 @@ impl Funding {
         self.is_void || self.is_overdue
     }
 
+    fn place(&self, state: &State) -> Option<ShortChannelId> {
+        match self.watch.splices.as_ref().and_then(|it| it.last.as_ref()) {
+            Some(last) => state.splices.place(self.watch.key, last.txid()),
+            None => state.fundings.get(&self.watch.key).copied(),
+        }
+    }
+
     /// No commitment can spend a coinbase until that is mature.
     fn is_deep(&self, place: ShortChannelId, height: Height) -> bool {
         let least = if place.is_coinbase() { COINBASE_MATURITY } else { 0 };
@@ -209,7 +278,7 @@ impl Funding {
 
     fn judge(&self, state: &State, height: Height) -> Standing {
         let Watch { key, outpoint, scid: known, .. } = self.watch;
-        match (known, state.fundings.get(&key).copied()) {
+        match (known, self.place(state)) {
             (None, Some(_)) => Standing::Sound,
             (None, None) if state.is_beaten(key, 1) => Standing::TakenBack,
             (None, None) => {
@@ -228,7 +297,12 @@ impl Funding {
             (known, found) if known == found && self.standing == Standing::Sound => Standing::Sound,
             (_, Some(found)) if !self.is_deep(found, height) => Standing::Shallow,
             (known, found) if known == found => Standing::Sound,
-            (Some(old), _) if state.fundings.values().any(|it| *it == old) => Standing::Supplanted,
+            (Some(old), _)
+                if state.fundings.values().any(|it| *it == old)
+                    || state.splices.all().any(|it| it.1 == old) =>
+            {
+                Standing::Supplanted
+            }
             _ => Standing::Moved,
         }
     }
@@ -267,6 +341,7 @@ mod tests {
             is_trusted: false,
             depth: 3,
             scid: None,
+            splices: None,
         });
         let wallet = Wallet::load(&[1; 32], Network::Regtest, &state);
         let digest = Scanner::default().scan(&block, Height(10), &state, &fundings, &wallet);

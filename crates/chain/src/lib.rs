@@ -22,6 +22,7 @@ mod retired;
 mod scan;
 mod service;
 mod source;
+mod splices;
 mod state;
 mod stored;
 mod trusted;
@@ -36,7 +37,7 @@ pub use node::{Breaches, Handle, Needs, Node, PartlyRetired, Retired};
 pub use outside::{Handed, Offer, Outside, Ticket};
 pub use pulse::Pulse;
 pub use retired::retired_htlcs;
-pub use service::{Found, Funds, Lease, Options, Service, check_rate};
+pub use service::{Found, Funds, Lease, Options, Resize, Service, check_rate};
 pub use source::{
     ChainInfo, Headers, Landmark, Quorum, Rpc, Scout, addresses, agreed, drop_twins, probe, reached,
 };

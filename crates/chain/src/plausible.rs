@@ -3,7 +3,7 @@
 //! A stranger can pass one large coin through any number of a close's outputs, so only these count:
 //! what is unspent at one time, what one transaction spends, and what the node itself gets or spends.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use bitcoin::amount::CheckedSum;
 use bitcoin::{Amount, Block, OutPoint};
@@ -31,6 +31,7 @@ pub(crate) fn is_plausible(
         }));
     }
     let mut counted = Vec::from_iter(wallet.coins().iter().map(|coin| coin.value));
+    let spliced = HashSet::<_>::from_iter(state.splices.all().map(|(_, _, it)| it.outpoint));
     let mut new_coins = HashMap::new();
     for tx in state.matured_by(height).into_iter().chain(&block.txdata) {
         let (mut spent, mut is_own, mut is_followed) = (Vec::new(), false, false);
@@ -42,7 +43,7 @@ pub(crate) fn is_plausible(
                 spent.push(*value);
                 (*counts, is_followed) = (false, true);
             } else {
-                is_followed |= fundings.naming(&at.txid).any(|watch| watch.outpoint == at);
+                is_followed |= fundings.at(at).next().is_some() || spliced.contains(&at);
             }
         }
         let Some(spent) = sum(spent) else { return false };

@@ -3,11 +3,12 @@
 use std::collections::{HashMap, HashSet};
 
 use bitcoin::{Amount, Block, OutPoint, Transaction, Txid, Witness};
-use picket_channel::{ChannelKey, Height, ShortChannelId};
+use picket_channel::{ChannelKey, Funding, Height, ShortChannelId};
 use picket_onchain::{Spend, Trail};
 
 use crate::State;
 use crate::fundings::Fundings;
+use crate::splices::Resizing;
 use crate::state::{Digest, Sighting};
 use crate::wallet::Wallet;
 
@@ -18,10 +19,11 @@ enum Stage {
     Second,
 }
 
-/// The outputs of closing transactions, and of the HTLC transactions that spend them.
+/// The outputs of splices, of closing transactions, and of the HTLC transactions that spend them.
 #[derive(Default)]
 pub(crate) struct Scanner {
     outputs: HashMap<OutPoint, (ChannelKey, Stage)>,
+    spliced: HashMap<OutPoint, (ChannelKey, Amount)>,
 }
 
 impl Scanner {
@@ -33,7 +35,17 @@ impl Scanner {
                 trail.second_stage().map(|(outpoint, ..)| (outpoint, (key, Stage::Second))),
             );
         }
-        Scanner { outputs }
+        let spliced = state.splices.all().map(|(key, _, it)| (it.outpoint, (key, it.capacity)));
+        Scanner { outputs, spliced: spliced.collect() }
+    }
+
+    /// The channel whose funding a mined splice has put there, and its capacity.
+    pub fn spliced_at(&self, outpoint: &OutPoint) -> Option<(ChannelKey, Amount)> {
+        self.spliced.get(outpoint).copied()
+    }
+
+    pub fn forget_splices(&mut self, key: ChannelKey) {
+        self.spliced.retain(|_, (of, _)| *of != key);
     }
 
     pub fn follows(&self, outpoint: &OutPoint) -> bool {
@@ -79,14 +91,23 @@ impl Scanner {
                 spenders.insert(spent, txid);
                 touches_wallet |= wallet_txids.contains(&spent.txid);
                 let is_funded = |key| state.fundings.contains_key(&key) || funded.contains(&key);
-                let closed = fundings
+                let first = fundings
                     .naming(&spent.txid)
                     .find(|watch| watch.outpoint == spent && is_funded(watch.key));
-                if let Some(watch) = closed {
+                let channel = self.spliced.remove(&spent).unzip().0.or(first.map(|it| it.key));
+                let splice = channel.and_then(|key| {
+                    let known = fundings.splice(key, txid).map(Resizing::from);
+                    known.or_else(|| state.splices.undone(key, txid).cloned())
+                });
+                if let Some((key, splice)) = channel.zip(splice) {
+                    let Funding { outpoint, capacity, .. } = splice.funding;
+                    self.spliced.insert(outpoint, (key, capacity));
+                    let place = ShortChannelId::new(height, position, outpoint.vout as u16);
+                    sightings.push((key, Sighting::Spliced(place, Box::new(splice))));
+                } else if let Some(key) = channel {
                     let outputs = (0..tx.output.len() as u32).map(|vout| OutPoint::new(txid, vout));
-                    self.outputs
-                        .extend(outputs.map(|outpoint| (outpoint, (watch.key, Stage::Closing))));
-                    sightings.push((watch.key, Sighting::Closed(tx.clone())));
+                    self.outputs.extend(outputs.map(|outpoint| (outpoint, (key, Stage::Closing))));
+                    sightings.push((key, Sighting::Closed(tx.clone())));
                 } else if let Some((key, stage)) = self.outputs.remove(&spent) {
                     let spend =
                         Spend::new(tx, txid, index, height, wallet.received(tx) > Amount::ZERO);
@@ -106,7 +127,7 @@ impl Scanner {
         let reward = block.coinbase().filter(|tx| wallet.is_touched_by(tx)).map(stripped);
         let wallet =
             (!wallet_txs.is_empty()).then_some(Block { header: block.header, txdata: wallet_txs });
-        let mut ended = ended(state, &spenders);
+        let mut ended = ended(state, fundings, &spenders);
         ended.extend(of_other_closes(state, &sightings));
         Digest {
             height,
@@ -129,11 +150,16 @@ fn stripped(tx: &Transaction) -> Transaction {
 }
 
 /// The attempts and fundings that a block with these spends confirms or makes invalid.
-fn ended(state: &State, spenders: &HashMap<OutPoint, Txid>) -> Vec<Txid> {
+fn ended(state: &State, fundings: &Fundings, spenders: &HashMap<OutPoint, Txid>) -> Vec<Txid> {
     let attempts = state.live_attempts().filter(|(_, attempt)| {
         let lost_parent = matches!(&attempt.package[..], [parent, _] if (parent.input.iter())
             .filter_map(|input| spenders.get(&input.previous_output))
             .any(|spender| *spender != parent.compute_txid()));
+        // The parent may be a commitment on a splice that has lost.
+        let first = attempt.package[0].input[0].previous_output;
+        let splice = attempt.key.and_then(|key| fundings.splice(key, first.txid));
+        let rival = splice.and_then(|it| spenders.get(&it.spends.outpoint));
+        let lost_parent = lost_parent || rival.is_some_and(|rival| *rival != first.txid);
         lost_parent || attempt.inputs().any(|outpoint| spenders.contains_key(&outpoint))
     });
     let handed = (state.outside.live())

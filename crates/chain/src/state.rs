@@ -17,6 +17,7 @@ use crate::books::pruning::Pruning;
 use crate::books::{Books, Step};
 use crate::fundings::Fundings;
 use crate::outside::{self, Outside};
+use crate::splices::{Resizing, Resizings};
 use crate::trusted::Trusted;
 
 /// The durable state of the chain service.
@@ -26,7 +27,9 @@ pub struct State {
     pub(crate) recent: VecDeque<(Height, BlockHash)>,
     /// The time in the header of the last block connected.
     pub(crate) time: u32,
+    /// Where each channel's first funding is.
     pub(crate) fundings: BTreeMap<ChannelKey, ShortChannelId>,
+    pub(crate) splices: Resizings,
     pub(crate) trails: BTreeMap<ChannelKey, Trail>,
     /// Closing transactions that a reorganisation took out of the chain.
     pub(crate) displaced: BTreeMap<ChannelKey, Transaction>,
@@ -160,6 +163,8 @@ pub(crate) enum Sighting {
     Funded(ShortChannelId),
     Closed(Transaction),
     Spent(OutPoint, Spend),
+    /// It takes level 4.
+    Spliced(ShortChannelId, Box<Resizing>),
 }
 
 /// All that matters in one block.
@@ -339,6 +344,7 @@ impl State {
             Record::Progressed(key, close) => drop(self.closes.insert(key, close)),
             Record::Forgot(key) => {
                 self.fundings.remove(&key);
+                self.splices.forget(key);
                 self.awaited.remove(&key);
                 self.trusted.remove(&key);
                 // Anybody can open a channel and never fund it, so that leaves no trace unless it was trusted.
@@ -402,6 +408,10 @@ impl State {
                     self.awaited.remove(&key);
                     self.fundings.insert(key, scid);
                 }
+                Sighting::Spliced(place, resizing) => {
+                    self.displaced.remove(&key);
+                    self.splices.connect(key, place, *resizing);
+                }
                 Sighting::Closed(tx) => {
                     self.displaced.remove(&key);
                     self.trails.insert(key, Trail::new(tx, height));
@@ -435,6 +445,7 @@ impl State {
     fn disconnect(&mut self) {
         let (height, _) = self.recent.pop_back().expect("only a connected block is disconnected");
         self.fundings.retain(|_, scid| scid.block() < height);
+        self.splices.disconnect(height);
         self.rewards.remove(&height);
         self.outside.disconnect(height);
         self.trusted.values_mut().for_each(|it| _ = it.ended.take_if(|at| *at == height));

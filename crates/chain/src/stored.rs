@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::books::pruning::Pruning;
 use crate::books::{Books, Step};
 use crate::outside::{self, Outside};
+use crate::splices::Resizings;
 use crate::state::{self as live, Attempt, Balance, Close, Record as Live, Sighting};
 use crate::trusted::Trusted;
 
@@ -73,7 +74,7 @@ frozen! {
         market: Feerates,
         payout: ScriptBuf,
     } without {
-        awaited, books, highest_undone, revived, undone, rewards, booked, outside, trusted
+        awaited, books, highest_undone, revived, undone, rewards, booked, outside, trusted, splices
     }
 }
 
@@ -90,6 +91,8 @@ enum StateField {
     Outside(Outside),
     // Level 3 begins here.
     Trusted(BTreeMap<ChannelKey, Trusted>),
+    // Level 4 begins here.
+    Splices(Resizings),
 }
 
 frozen! {
@@ -219,6 +222,7 @@ fn restore(base: State, fields: Vec<StateField>) -> Live {
             StateField::Booked(booked) => state.booked = booked,
             StateField::Outside(outside) => state.outside = outside,
             StateField::Trusted(trusted) => state.trusted = trusted,
+            StateField::Splices(splices) => state.splices = splices,
         }
     }
     Live::Image(state)
@@ -260,6 +264,10 @@ impl live::State {
         // Below level 3 there are none.
         if !self.trusted.is_empty() {
             fields.push(StateField::Trusted(self.trusted.clone()));
+        }
+        // Nor are there splices below level 4.
+        if !self.splices.is_empty() {
+            fields.push(StateField::Splices(self.splices.clone()));
         }
         Record::StateImage(self.base(), fields)
     }

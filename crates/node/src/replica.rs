@@ -170,6 +170,8 @@ impl Replica {
                 }
                 self.owes_heights |= batch.is_none();
                 for item in items {
+                    self.owes_heights |=
+                        matches!(item, Item::Channel(_, picket_channel::Event::Splice(_)));
                     self.channel_list.note(&item, || self.chain.tip().map(|(height, _)| height));
                     match item {
                         item if batch.is_none() => router.apply_kept(item),

@@ -56,13 +56,15 @@ pub struct Parent {
     pub tx: Transaction,
     /// What it pays by itself.
     pub fee: Amount,
+    /// The weight of an unconfirmed splice that it spends. `fee` then includes that one's.
+    pub behind: bitcoin::Weight,
 }
 
 impl Parent {
     /// `tx`, if it can be a spend of a funding output of `capacity`.
     pub fn closing(tx: Transaction, capacity: Amount) -> Option<Parent> {
         let fee = tx.output.iter().try_fold(capacity, |left, paid| left.checked_sub(paid.value))?;
-        Some(Parent { tx, fee })
+        Some(Parent { tx, fee, behind: bitcoin::Weight::ZERO })
     }
 }
 
@@ -139,6 +141,13 @@ impl Input {
     /// was would reach no miner.
     pub fn sign_afresh(&self, tx: &mut Transaction, entropy: &[u8; 32]) {
         self.sign(&mut SighashCache::new(tx), 0, *entropy);
+    }
+
+    /// Its witness as input `index` of `tx`.
+    pub fn witness_in(&self, tx: &Transaction, index: usize) -> Witness {
+        let mut signed = tx.clone();
+        self.sign(&mut SighashCache::new(&mut signed), index, [0; 32]);
+        signed.input.swap_remove(index).witness
     }
 
     fn sign(

@@ -1,5 +1,8 @@
 //! What the shards tell the chain service when it counts what the node owns.
 
+use std::collections::HashMap;
+
+use bitcoin::SignedAmount;
 use picket_channel::{ChannelKey, Msat, Source};
 
 /// All channels at one position in the log.
@@ -7,6 +10,8 @@ use picket_channel::{ChannelKey, Msat, Source};
 pub struct Holdings {
     /// Each one's present [worth](picket_channel::Channel::worth), and its first.
     pub channels: Vec<(ChannelKey, Msat, Msat)>,
+    /// What [splices](picket_channel::Channel::spliced) have added to that, where they have.
+    pub spliced: HashMap<ChannelKey, SignedAmount>,
     /// Forwards that we have paid for, and have yet to collect.
     pub to_collect: Msat,
     /// Forwards whose incoming HTLC has ended, and whose outgoing one has not.

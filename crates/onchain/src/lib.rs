@@ -17,6 +17,7 @@ mod link;
 mod market;
 mod pending;
 pub mod reserve;
+mod splices;
 mod trail;
 
 pub use bid::{Bid, price_of_patience};
@@ -26,4 +27,5 @@ pub use holdings::Holdings;
 pub use link::{Batch, CloseKind, Feerates, Finding, Progress, Standing, ToChain, View, Watch};
 pub use market::{HEADROOM, Market, Quote};
 pub use pending::PendingHtlc;
+pub use splices::Splices;
 pub use trail::{Spend, Trail, preimage_in};

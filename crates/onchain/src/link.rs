@@ -4,18 +4,21 @@
 //! state implies, so every message may arrive twice and must do no harm then. A sender appends the
 //! events behind a message to the log before it sends the message.
 
-use bitcoin::{Amount, BlockHash, FeeRate, OutPoint, ScriptBuf, TxOut};
+use bitcoin::{Amount, BlockHash, FeeRate, OutPoint, ScriptBuf, TxOut, Txid, Witness};
 use picket_channel::{
     Channel, ChannelKey, CommitmentNumber, Feerate, Height, HtlcId, Msat, Outcome, ShortChannelId,
     Side,
 };
 use serde::{Deserialize, Serialize};
 
+use crate::Splices;
+
 /// From a shard to the chain service.
 #[derive(Clone, Debug)]
 pub enum ToChain {
     /// Follow this channel. It must be sent before the message that lets the funding transaction
     /// be broadcast leaves the node. If we fund the channel, this also broadcasts that transaction.
+    /// Send it again whenever its [`Splices`] change, likewise before our signature on one leaves.
     Watch(Box<Watch>),
     /// The channel is closed: get its closing transaction confirmed and claim what is ours. Send it
     /// again whenever one of its incoming HTLCs is given a preimage.
@@ -53,7 +56,7 @@ pub struct Batch {
     pub channels: usize,
 }
 
-/// A funding output to follow.
+/// A channel's first funding output, to follow.
 #[derive(Clone, Debug)]
 pub struct Watch {
     /// The channel.
@@ -70,14 +73,16 @@ pub struct Watch {
     pub is_trusted: bool,
     /// Confirmations before its shard is told where it is.
     pub depth: u32,
-    /// Where the shard already knows it to be.
+    /// Where the shard already knows the funding in force to be.
     pub scid: Option<ShortChannelId>,
+    /// What has replaced the output, or may.
+    pub splices: Option<Box<Splices>>,
 }
 
 impl Watch {
     /// That of `channel`'s funding output.
     pub fn of(channel: &Channel) -> Self {
-        let (terms, funding) = (channel.terms(), channel.funding());
+        let (terms, funding) = (channel.terms(), channel.first_funding());
         Self {
             key: channel.key(),
             outpoint: funding.outpoint,
@@ -87,7 +92,15 @@ impl Watch {
             is_trusted: terms.funder == Side::Remote && terms.is_zero_conf(),
             depth: terms.confirmations(),
             scid: channel.scid(),
+            splices: Splices::of(channel).map(Box::new),
         }
+    }
+
+    /// The same, with only what holds until its short id changes. A channel that is splicing is not
+    /// idle, so a successor [introduces](ToChain::introduce) it in full.
+    pub fn lasting(channel: &Channel) -> Self {
+        let only = |last| Splices { last: Some(last), ..Splices::default() }.into();
+        Self { splices: channel.last_splice().cloned().map(only), ..Self::of(channel) }
     }
 }
 
@@ -137,6 +150,11 @@ pub enum Finding {
     Funded(Result<OutPoint, String>),
     /// An outside wallet has paid the opening's address here, in a block, and handed in nothing.
     Paid(OutPoint),
+    /// The candidate for a splice that is deep enough, and where, if any is. It is said with each block.
+    Spliced(Option<(Txid, ShortChannelId)>),
+    /// The wallet's signatures for our coins in that candidate, in the order of their inputs. `None`
+    /// if one of them has been spent.
+    Witnessed(Txid, Option<Vec<Witness>>),
 }
 
 /// How a funding output stands, against what its shard has logged.

@@ -79,7 +79,9 @@ impl Case {
         let enforcer = |channel: &Channel| {
             let mut channel = channel.clone();
             channel.closed_on_chain(&mut Effects::default());
-            Enforcer::new(channel, keys.clone())
+            let mut enforcer = Enforcer::new(channel, keys.clone());
+            enforcer.follow(trail.tx.input[0].previous_output);
+            enforcer
         };
         let versions = Vec::from_iter(versions.into_iter().map(enforcer));
         let channels = || versions.iter().map(Enforcer::channel);

@@ -90,7 +90,7 @@ impl<'a> Claimer<'a> {
         self.last_change = Height(0);
         self.purse.forget_chain();
         for (key, listed) in &self.list.channels {
-            self.open.entry(listed.funding.outpoint).or_default().push(*key);
+            listed.fundings().for_each(|it| self.open.entry(it.outpoint).or_default().push(*key));
         }
         self.displaced.extend(std::mem::take(&mut self.cases));
     }
@@ -104,7 +104,13 @@ impl<'a> Claimer<'a> {
         let mut is_claim = false;
         for (index, spent) in tx.input.iter().map(|it| it.previous_output).enumerate() {
             if let Some(keys) = self.open.remove(&spent) {
-                keys.into_iter().for_each(|key| _ = self.open_case(key, tx, height));
+                for key in keys {
+                    for heir in self.list.channels[&key].heirs(tx, spent) {
+                        let known = self.open.entry(heir.outpoint).or_default();
+                        known.extend((!known.contains(&key)).then_some(key));
+                    }
+                    self.open_case(key, tx, height);
+                }
             } else if let Some(key) = self.watched.remove(&spent) {
                 let spend = Spend::new(tx, tx.compute_txid(), index, height, received.is_some());
                 let case = self.cases.get_mut(&key).expect("it is watched");
@@ -122,8 +128,11 @@ impl<'a> Claimer<'a> {
 
     fn open_case(&mut self, key: ChannelKey, tx: &Transaction, height: Height) -> Option<()> {
         let script = tx.input[0].witness.witness_script()?.to_p2wsh();
-        let listed =
-            self.list.versions(key).find(|it| it.funding.output().script_pubkey == script)?;
+        let spent = tx.input[0].previous_output;
+        let listed = self.list.versions(key).find(|it| match it.funding.outpoint == spent {
+            true => it.funding.output().script_pubkey == script,
+            false => it.is_spent_by(tx, spent),
+        })?;
         let trail = Trail::new(tx.clone(), height);
         let mut case = match self.displaced.remove(&key).filter(|it| it.trail.txid == trail.txid) {
             Some(same) => same,

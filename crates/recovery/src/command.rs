@@ -263,6 +263,13 @@ pub(crate) fn last_words(
             listed.funding.outpoint, listed.peer
         );
     }
+    for listed in sweeper.unsure_channels().map(|key| &list.channels[&key]) {
+        text += &format!(
+            "{} with {} has closed by agreement, or may have been spliced. If it was, have that \
+             peer close it, and run this again.\n",
+            listed.funding.outpoint, listed.peer
+        );
+    }
     let mut unmined = Vec::from_iter(sweeper.unmined_channels().map(|key| &list.channels[&key]));
     if !unmined.is_empty() {
         text += &format!(

@@ -1,6 +1,6 @@
 //! Keeps the list of channels on a host's disk, off the path of any payment.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use std::{fs, iter, thread};
 
 use anyhow::Result;
+use bitcoin::OutPoint;
 use picket_channel::{Channel, ChannelKey, Height, NodeId, PeerAddress};
 use picket_router::{Item, Peer, State};
 
@@ -23,8 +24,8 @@ const WAIT_PER_MB: Duration = Duration::from_millis(25);
 /// its close is final, so a store that has lost its data cannot empty the list.
 #[derive(Clone)]
 pub struct Keeper {
-    /// Every checkpoint shows every channel again.
-    sent: Arc<Mutex<HashSet<ChannelKey>>>,
+    /// Every checkpoint shows every channel again. Each is here with its newest splice.
+    sent: Arc<Mutex<HashMap<ChannelKey, Option<Box<OutPoint>>>>>,
     fault: Fault,
     news: Sender<News>,
 }
@@ -79,10 +80,11 @@ impl Keeper {
 
     /// Looks at one channel. `tip` gives the chain's height.
     pub fn note_channel(&self, channel: &Channel, tip: impl FnOnce() -> Option<Height>) {
-        if !lock(&self.sent).contains(&channel.key()) {
+        let newest = Listed::spliced(channel).last().map(|it| Box::new(it.outpoint));
+        if lock(&self.sent).get(&channel.key()) != Some(&newest) {
             // A replay can meet a channel before the chain. It is then sent again with its height.
             let listed = Listed::of(channel, tip());
-            lock(&self.sent).extend((listed.since > Height(0)).then_some(channel.key()));
+            lock(&self.sent).extend((listed.since > Height(0)).then_some((channel.key(), newest)));
             self.send(News::Channel(channel.key(), Box::new(listed)));
         }
     }

@@ -26,9 +26,11 @@ use crate::rows;
 pub const FILE_NAME: &str = "channels.json";
 
 const FORMAT: u32 = 1;
+/// The older ones are found from the chain.
+const MOST_SPLICES: usize = 64;
 
 /// Every channel that a host has known. It holds no secret and no balance, and never goes stale:
-/// an old copy only lacks the newer channels.
+/// an old copy only lacks the newer channels and [splices](crate::splices).
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ChannelList {
     /// The channels, closed ones too until that is final.
@@ -40,7 +42,7 @@ pub struct ChannelList {
     pub addresses: BTreeMap<NodeId, Vec<PeerAddress>>,
 }
 
-/// What never changes about a channel.
+/// What never changes about a channel, and its splices.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Listed {
     /// The other end.
@@ -49,8 +51,10 @@ pub struct Listed {
     pub since: Height,
     /// Its public keys and limits.
     pub terms: Terms,
-    /// Its funding output.
+    /// Its first funding output.
     pub funding: Funding,
+    /// Those that splices have made, or may. An old list lacks some.
+    pub spliced: Vec<Funding>,
 }
 
 impl Listed {
@@ -64,8 +68,20 @@ impl Listed {
             peer: channel.peer(),
             since,
             terms: channel.terms().clone(),
-            funding: *channel.funding(),
+            funding: *channel.first_funding(),
+            spliced: Self::spliced(channel).collect(),
         }
+    }
+
+    /// The channel's fundings after the first, oldest first.
+    pub(crate) fn spliced(channel: &Channel) -> impl Iterator<Item = Funding> {
+        let signed = channel.candidates().iter().filter(|it| it.may_confirm());
+        channel.last_splice().into_iter().chain(signed).map(|it| it.funding)
+    }
+
+    /// The first, and the later ones.
+    pub(crate) fn fundings(&self) -> impl Iterator<Item = &Funding> {
+        [&self.funding].into_iter().chain(&self.spliced)
     }
 
     fn stored_terms(&self) -> stored::Terms {
@@ -114,6 +130,9 @@ struct Row {
     key: [u8; 8],
     #[serde(with = "hex")]
     terms: Vec<u8>,
+    /// From format level 4.
+    #[serde(default, with = "hex", skip_serializing_if = "Vec::is_empty")]
+    spliced: Vec<u8>,
     /// Releases up to 0.5.0 write none, and ignore it.
     checksum: Option<String>,
 }
@@ -121,7 +140,8 @@ struct Row {
 impl Row {
     /// Of all but the addresses, which an operator may correct.
     fn digest(&self) -> String {
-        let fields = [&self.key[..], &self.peer, &self.since.to_be_bytes(), &self.terms];
+        let fields =
+            [&self.key[..], &self.peer, &self.since.to_be_bytes(), &self.terms, &self.spliced];
         hex::encode(&sha256::Hash::hash(&fields.concat())[..8])
     }
 }
@@ -234,9 +254,13 @@ impl ChannelList {
         ensure!(is_ours, "its keys are not the seed's");
         let Basepoints { revocation, payment, delayed_payment, htlc } = terms.remote.keys;
         let bases = [funding.remote_key, revocation, payment, delayed_payment, htlc];
-        let is_usable = keys.is_none() || bases.iter().all(|base| base.parse().is_some());
+        let spliced: Vec<Funding> =
+            if row.spliced.is_empty() { Vec::new() } else { postcard::from_bytes(&row.spliced)? };
+        let mut bases =
+            bases.into_iter().chain(spliced.iter().flat_map(|it| [it.local_key, it.remote_key]));
+        let is_usable = keys.is_none() || bases.all(|base| base.parse().is_some());
         ensure!(is_usable, "one of the peer's keys is no public key");
-        self.add_version(key, Listed { peer, since: Height(row.since), terms, funding })?;
+        self.add_version(key, Listed { peer, since: Height(row.since), terms, funding, spliced })?;
         let known = self.addresses.entry(peer).or_default();
         known.retain(|address| !addresses.contains(address));
         known.extend(addresses);
@@ -249,7 +273,7 @@ impl ChannelList {
             first.funding.outpoint == listed.funding.outpoint,
             "its key is also another output's"
         );
-        self.add(key, Listed { since: listed.since, ..first });
+        self.add(key, Listed { since: listed.since, spliced: listed.spliced.clone(), ..first });
         if !self
             .versions(key)
             .any(|it| it.peer == listed.peer && it.stored_terms() == listed.stored_terms())
@@ -292,6 +316,10 @@ impl ChannelList {
             .chain([&listed])
             .map(|it| it.since);
         listed.since = heights.filter(|since| since.0 > 0).min().unwrap_or(Height(0));
+        let mut spliced = self.channels.get(&key).map_or(Vec::new(), |known| known.spliced.clone());
+        listed.spliced.retain(|it| !spliced.contains(it));
+        spliced.append(&mut listed.spliced);
+        listed.spliced = spliced.split_off(spliced.len().saturating_sub(MOST_SPLICES));
         let is_news = self.channels.get(&key).is_none_or(|known| **known != listed);
         self.channels.extend(is_news.then(|| (key, Box::new(listed))));
         is_news
@@ -319,6 +347,10 @@ impl ChannelList {
             since: listed.since.0,
             key: key.0.to_be_bytes(),
             terms: postcard::to_stdvec(&listed.stored_terms()).expect("terms are plain data"),
+            spliced: match listed.spliced.is_empty() {
+                true => Vec::new(),
+                false => postcard::to_stdvec(&listed.spliced).expect("fundings are plain data"),
+            },
             checksum: None,
         };
         let seal = |row: Row| Row { checksum: Some(row.digest()), ..row };

@@ -192,7 +192,8 @@ impl<'a> Reader<'a> {
             self.sweeper.look_up_unmined(sources)?;
         }
         self.swept_at = Some(hash);
-        let unsure = self.sweeper.mismatched_channels().chain(young);
+        let unsure =
+            self.sweeper.mismatched_channels().chain(self.sweeper.unsure_channels()).chain(young);
         let mut unmined = self.sweeper.unmined_channels().map(|key| &self.list.channels[&key]);
         let behind = unmined.find(|listed| listed.since > tip).map(|listed| {
             let (funding, since) = (listed.funding.outpoint, listed.since);

@@ -11,7 +11,7 @@ use picket_channel::{ChannelKey, Height, Keys, Side};
 use picket_onchain::deadlines::FINAL;
 use picket_onchain::{Claim, Input};
 
-use crate::ChannelList;
+use crate::{ChannelList, Listed};
 
 /// Keeps a sweep far below the standard size.
 const INPUTS_PER_SWEEP: usize = 200;
@@ -26,6 +26,10 @@ pub struct Sweeper<'a> {
     funded: HashSet<ChannelKey>,
     /// Channels whose output is not as listed. Either the entry is damaged, or the peer lied.
     mismatched: BTreeSet<ChannelKey>,
+    /// The channels that have had more than one output in `unspent`, and those that they have now.
+    spliced: HashMap<ChannelKey, Vec<OutPoint>>,
+    /// Those whose outputs there may just as well be a close's.
+    unsure: BTreeSet<ChannelKey>,
     /// The transaction that closed each channel.
     closes: HashMap<Txid, Vec<(ChannelKey, Transaction)>>,
     /// Our unspent balances, each with the height of its transaction.
@@ -53,8 +57,11 @@ pub struct Progress {
 impl<'a> Sweeper<'a> {
     pub fn new(list: &'a ChannelList, keys: &'a Keys, to: &'a Script) -> Self {
         let mut unspent = BTreeMap::<_, Vec<_>>::new();
+        let mut spliced = HashMap::new();
         for (key, listed) in &list.channels {
-            unspent.entry(listed.funding.outpoint).or_default().push(*key);
+            let outputs = || listed.fundings().map(|it| it.outpoint);
+            outputs().for_each(|at| unspent.entry(at).or_default().push(*key));
+            spliced.extend((!listed.spliced.is_empty()).then(|| (*key, outputs().collect())));
         }
         let (funded, mismatched, closes, balances, swept, elsewhere, forfeited) =
             Default::default();
@@ -65,6 +72,8 @@ impl<'a> Sweeper<'a> {
             unspent,
             funded,
             mismatched,
+            spliced,
+            unsure: BTreeSet::new(),
             closes,
             balances,
             to,
@@ -109,7 +118,19 @@ impl<'a> Sweeper<'a> {
                 found.extend(self.delayed(*key, close, tx));
             }
             for key in self.unspent.remove(&spent).into_iter().flatten() {
-                let (terms, secrets) = (&self.list.channels[&key].terms, self.keys.channel(key));
+                let listed = &self.list.channels[&key];
+                if self.unsure.contains(&key) && !listed.is_spent_by(tx, spent) {
+                    continue;
+                }
+                let heirs = listed.heirs(tx, spent);
+                self.move_to(key, Vec::from_iter(heirs.iter().map(|it| it.outpoint)));
+                if let Some(heir) = heirs.first() {
+                    self.funded.insert(key);
+                    self.unsure.extend((!heir.is_sure).then_some(key));
+                    self.last_change = height;
+                    continue;
+                }
+                let (terms, secrets) = (&listed.terms, self.keys.channel(key));
                 found.extend(Input::remote_balance(terms, &secrets, tx));
                 found.extend(self.delayed(key, tx, tx));
                 self.mismatched.remove(&key);
@@ -127,18 +148,34 @@ impl<'a> Sweeper<'a> {
         matters
     }
 
+    /// Leaves a channel only these `outputs`.
+    fn move_to(&mut self, key: ChannelKey, outputs: Vec<OutPoint>) {
+        self.unsure.remove(&key);
+        for at in self.spliced.remove(&key).into_iter().flatten() {
+            self.unspent.entry(at).and_modify(|keys| keys.retain(|it| *it != key));
+        }
+        outputs.iter().for_each(|at| self.unspent.entry(*at).or_default().push(key));
+        self.spliced.extend((!outputs.is_empty()).then_some((key, outputs)));
+    }
+
     /// Takes in a confirmed output, which may fund a channel or show that a listed one is false.
     pub fn note_output(&mut self, at: OutPoint, output: &TxOut) {
         let Some(keys) = self.unspent.get_mut(&at) else { return };
         let list = self.list;
         // If we chose the output, it is the channel's whatever else the entry says.
         let is_real = |key: &ChannelKey| {
-            list.versions(*key).any(|it| it.funding.output() == *output)
+            list.versions(*key).flat_map(Listed::fundings).any(|it| it.output() == *output)
                 || !list.may_be_funded_by(*key, Side::Remote)
         };
         if keys.iter().any(is_real) || !output.script_pubkey.is_p2wsh() {
             keys.retain(is_real);
             self.funded.extend(&*keys);
+            // Any other funding of such a channel is spent, or a rival.
+            for key in
+                Vec::from_iter(keys.iter().copied().filter(|it| self.spliced.contains_key(it)))
+            {
+                self.move_to(key, vec![at]);
+            }
         } else {
             self.mismatched.extend(&*keys);
         }
@@ -146,8 +183,8 @@ impl<'a> Sweeper<'a> {
 
     /// Finds the funding outputs that are in blocks other than those read.
     pub fn look_up_unmined(&mut self, sources: &Quorum) -> Result<()> {
-        let funding = |key| self.list.channels[&key].funding.outpoint;
-        for batch in Vec::from_iter(self.unmined_channels().map(funding)).chunks(250) {
+        let fundings = |key| self.list.channels[&key].fundings().map(|it| it.outpoint);
+        for batch in Vec::from_iter(self.unmined_channels().flat_map(fundings)).chunks(250) {
             for (at, output) in batch.iter().zip(sources.unspent(batch)?) {
                 output.inspect(|output| self.note_output(*at, output));
             }
@@ -196,13 +233,24 @@ impl<'a> Sweeper<'a> {
     }
 
     pub fn open_channels(&self) -> impl Iterator<Item = ChannelKey> {
-        self.unspent.values().flatten().copied().filter(|key| self.funded.contains(key))
+        self.unclosed().filter(|key| self.funded.contains(key) && !self.unsure.contains(key))
+    }
+
+    /// Those that have either closed by agreement, or been spliced to an output that no copy has.
+    /// Nothing waits for them, but a close of theirs is swept.
+    pub fn unsure_channels(&self) -> impl Iterator<Item = ChannelKey> {
+        self.unclosed().filter(|key| self.unsure.contains(key))
+    }
+
+    fn unclosed(&self) -> impl Iterator<Item = ChannelKey> {
+        let mut seen = HashSet::new();
+        self.unspent.values().flatten().copied().filter(move |key| seen.insert(*key))
     }
 
     /// The channels whose funding transaction has been in no block.
     pub fn unmined_channels(&self) -> impl Iterator<Item = ChannelKey> {
         let is_unmined = |key: &_| !self.funded.contains(key) && !self.mismatched.contains(key);
-        self.unspent.values().flatten().copied().filter(is_unmined)
+        self.unclosed().filter(is_unmined)
     }
 
     /// The channels whose output is unspent, and is not what any copy says. Nothing waits for them,

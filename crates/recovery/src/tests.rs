@@ -5,6 +5,7 @@ mod false_blocks;
 mod histories;
 mod own_commitments;
 mod reorganisations;
+mod splices;
 
 use bitcoin::absolute::LockTime;
 use bitcoin::transaction::Version;
@@ -66,7 +67,7 @@ pub fn listed(key: ChannelKey, outpoint: OutPoint) -> Box<Listed> {
         local: party(&keys()),
         remote: party(&peer),
     };
-    Box::new(Listed { peer: peer.node_id(), since: Height(1), terms, funding })
+    Box::new(Listed { peer: peer.node_id(), since: Height(1), terms, funding, spliced: Vec::new() })
 }
 
 fn encode(list: &ChannelList) -> Vec<u8> {

@@ -189,7 +189,10 @@ impl<'a> Bidder<'a> {
 }
 
 fn parent_weight(claim: &Claim) -> Weight {
-    claim.parent.as_ref().map_or(Weight::ZERO, |parent| billed(parent.tx.weight()))
+    claim
+        .parent
+        .as_ref()
+        .map_or(Weight::ZERO, |parent| billed(parent.tx.weight()) + billed(parent.behind))
 }
 
 /// Bitcoin Core judges a fee against whole virtual bytes.

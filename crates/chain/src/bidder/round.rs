@@ -145,9 +145,9 @@ impl Bidder<'_> {
                     |at| self.purse.spenders(&at).any(|it| state.attempts[&it].bid.is_some());
                 let (tx, own) = (payment.tx(), self.wallet.coins_in(payment.tx()));
                 let change = own.max_by_key(|coin| (has_child(coin.outpoint), coin.value))?;
-                let (parent, locked) = (Parent { tx: tx.clone(), fee: payment.fee }, change.value);
+                let parent = Parent { tx: tx.clone(), fee: payment.fee, behind: Weight::ZERO };
                 let since = state.waiting_since(tx);
-                let mut claim = Claim::child_of(parent, change, locked);
+                let mut claim = Claim::child_of(parent, change.clone(), change.value);
                 if payment.key.is_some() {
                     let channels = total(tx.output.iter().filter(|it| !self.wallet.owns(it)));
                     claim.budget = claim.budget.max(price_of_patience(channels).min(share));

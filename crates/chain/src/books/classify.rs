@@ -12,6 +12,7 @@ use picket_onchain::{Trail, Watch};
 use super::{msat, outputs, total, written};
 use crate::State;
 use crate::fundings::Fundings;
+use crate::splices::Resizing;
 use crate::state::{Attempt, Digest, Sighting};
 use crate::wallet::Wallet;
 
@@ -49,6 +50,8 @@ pub(crate) struct Classifier<'a> {
     closings: HashMap<Txid, ChannelKey>,
     /// The places of channels that `state` does not have yet.
     funded: HashMap<ChannelKey, ShortChannelId>,
+    /// The splices in the block that is read, and where their fundings are.
+    splices: Vec<(ShortChannelId, Resizing)>,
     /// The wallet's outputs that are not confirmed.
     unconfirmed: HashMap<OutPoint, Amount>,
 }
@@ -63,9 +66,18 @@ struct Reading {
 
 impl<'a> Classifier<'a> {
     pub fn new(state: &'a State, fundings: &'a Fundings, wallet: &'a Wallet, unix_ms: u64) -> Self {
-        let (claimable, closings, funded, unconfirmed) = Default::default();
-        let mut this =
-            Self { state, fundings, wallet, unix_ms, claimable, closings, funded, unconfirmed };
+        let (claimable, closings, funded, splices, unconfirmed) = Default::default();
+        let mut this = Self {
+            state,
+            fundings,
+            wallet,
+            unix_ms,
+            claimable,
+            closings,
+            funded,
+            splices,
+            unconfirmed,
+        };
         let closings = state.closes.iter().filter_map(|(key, it)| Some((it.confirmed?.0, *key)));
         this.closings.extend(closings);
         for (&key, trail) in &state.trails {
@@ -93,6 +105,7 @@ impl<'a> Classifier<'a> {
                     self.claimable.extend(paired);
                 }
                 Sighting::Spent(..) => {}
+                Sighting::Spliced(place, splice) => self.splices.push((*place, *splice.clone())),
             }
         }
         let funded = digest.sightings.iter().filter(|(_, it)| matches!(it, Sighting::Funded(_)));
@@ -145,7 +158,8 @@ impl<'a> Classifier<'a> {
                 spent.extend(tx.input.iter().map(|input| input.previous_output));
             }
             // The scan also keeps a stranger's child of a transaction that pays the wallet.
-            if reading.is_ours || !reading.record.own_outputs.is_empty() {
+            let Reading { record, is_ours, .. } = &reading;
+            if *is_ours || !record.own_outputs.is_empty() || !record.own_inputs.is_empty() {
                 transactions.push(reading.record);
                 lines.extend(reading.lines);
             }
@@ -163,9 +177,29 @@ impl<'a> Classifier<'a> {
             let push = self.line(Kind::Push, msat(*worth) - paid, outpoint.txid, Some(*key));
             lines.extend((push.change_msat != 0).then_some(push));
         }
+        lines.extend(self.splices.iter().flat_map(|(place, splice)| self.spliced(*place, splice)));
         let hash = block.map_or([0; 32], |block| written(block.block_hash()));
         let unix_s = block.map_or(0, |block| block.header.time);
         (picket_history::Block { height: height.0, hash, unix_s, transactions, lines }, spent)
+    }
+
+    /// A splice is booked as if all that it moves went through the wallet.
+    fn spliced(&self, place: ShortChannelId, splice: &Resizing) -> Vec<Line> {
+        let (txid, change_msat) = (splice.funding.outpoint.txid, splice.change.to_sat() * 1000);
+        let line = |kind, change_msat| Line {
+            scid: Some(place.0),
+            note: "splice".into(),
+            ..self.line(kind, change_msat, txid, None)
+        };
+        let kind = if change_msat > 0 { Kind::Open } else { Kind::Close };
+        let fee_msat = splice.brought.to_sat() * 1000 - change_msat - msat(total(&splice.outputs));
+        let sent = splice.outputs.iter().filter(|output| !self.wallet.owns(output));
+        let sent = sent.map(|it| self.paid(Kind::Withdrawal, -msat(it.value), txid, it));
+        let own = [
+            Line { moved_msat: change_msat.abs(), ..line(kind, 0) },
+            line(Kind::OpenFee, -fee_msat),
+        ];
+        own.into_iter().chain(sent).filter(|it| it.change_msat != 0 || it.moved_msat != 0).collect()
     }
 
     /// Our transactions that are out and not confirmed.
@@ -242,12 +276,21 @@ impl<'a> Classifier<'a> {
         let received = total(own().map(|(_, output)| output));
         // What descends from a close need not be ours, but our claims pay only change addresses.
         let is_all_change = tx.output.iter().all(|output| self.wallet.is_change(output));
-        let is_ours = !own_inputs.is_empty() || !claimed.is_empty() && is_all_change;
+        let splices = self.splices.iter().filter(|(_, it)| it.funding.outpoint.txid == txid);
+        let splices = Vec::from_iter(splices.map(|(_, it)| it));
+        // The peer may have added anything to a splice, such as a channel that it funds.
+        let is_ours =
+            splices.is_empty() && (!own_inputs.is_empty() || !claimed.is_empty() && is_all_change);
 
         let (mut lines, mut fee_sat) = (Vec::new(), None);
         let kind = if let Some(key) = self.closings.get(&txid) {
             lines.push(self.moved(Kind::Close, received, txid, *key));
             Kind::Close
+        } else if !splices.is_empty() {
+            let ours = splices.iter().flat_map(|it| &it.outputs).filter(|it| self.wallet.owns(it));
+            let gift_msat = msat(received) - msat(total(ours));
+            lines.extend((gift_msat != 0).then(|| self.line(Kind::Deposit, gift_msat, txid, None)));
+            if received > sent { Kind::Close } else { Kind::Open }
         } else if is_ours {
             let (mut spare, mut channels) = (msat(sent) - msat(received), Vec::new());
             for (&key, &value) in &claimed {

@@ -28,8 +28,9 @@ pub(super) struct Case {
     /// As last reported. A successor's shard also waits to hear that there is none.
     evidence: Option<Option<Evidence>>,
     is_reported_resolved: bool,
-    /// The closing transaction that was last broadcast, and the tip then.
-    sent_at: Option<(Txid, Height)>,
+    is_reported_spliced: bool,
+    /// The closing transactions that are out, and the tip at which each was last broadcast.
+    sent: HashMap<Txid, Height>,
     /// When this instance began to look for spends of the funding in the mempools.
     watched_since: Option<(Height, Instant)>,
     is_withheld: bool,
@@ -47,7 +48,8 @@ impl Case {
             claimed: Vec::new(),
             evidence: None,
             is_reported_resolved: false,
-            sent_at: None,
+            is_reported_spliced: false,
+            sent: HashMap::new(),
             watched_since: None,
             is_withheld: false,
             is_public: false,
@@ -67,12 +69,12 @@ impl Case {
         let channel = self.enforcer.channel();
         let (key, funding) = (channel.key(), channel.funding().outpoint);
         if is_asked && channel.closure() == Some(&Closure::Forced) && !self.is_public {
-            let (ours, state) = (self.enforcer.commitment().compute_txid(), journal.state());
+            let (ours, state) = (self.enforcer.commitments(), journal.state());
             let mined = state.trails.get(&key).map(|trail| trail.txid);
-            self.is_public =
-                mined == Some(ours) || self.shown(mempools).any(|(txid, _)| txid == ours);
+            let is_shown = self.shown(mempools).any(|(txid, _)| ours.contains(&txid));
+            self.is_public = is_shown || mined.is_some_and(|it| ours.contains(&it));
             self.is_withheld = !self.is_public && mined.is_none();
-            review.withheld.extend((!self.is_public).then_some(ours));
+            review.withheld.extend(ours.into_iter().filter(|_| !self.is_public));
             review.waiting_closes += u32::from(self.is_withheld);
         }
         match (was_withheld, self.is_withheld) {
@@ -81,7 +83,7 @@ impl Case {
                 "a force close is held back, because this channel's state may be old; reach the \
                  peer, or vouch for the state if it is the latest"
             ),
-            (true, false) => self.sent_at = None,
+            (true, false) => self.sent.clear(),
             _ => {}
         }
     }
@@ -124,30 +126,7 @@ impl Case {
             None => {
                 let (displaced, is_slow) =
                     (state.displaced.get(&key), since.plus(COOPERATIVE) <= height);
-                let channel = self.enforcer.channel();
-                // A source that cannot show its mempool gets one block, which may come at once.
-                let (tip, at) = *self.watched_since.get_or_insert((height, Instant::now()));
-                let has_looked = tip != height && at.elapsed() >= LOOKS_WITHIN
-                    || mempools.know(&channel.funding().outpoint);
-                review.awaits_mempools |= !has_looked
-                    && channel.closure() == Some(&Closure::Forced)
-                    && channel.may_have_agreed_close();
-                let (tx, children) = self.closing_transaction(
-                    displaced,
-                    wallet,
-                    mempools,
-                    (is_slow, has_looked),
-                    review.rates.normal,
-                );
-                let funding = self.enforcer.channel().funding().outpoint;
-                review.watched.insert(funding);
-                review.unconfirmed.extend(tx.as_ref().map(|_| funding));
-                let sent_at = tx.as_ref().map(|tx| (tx.compute_txid(), height));
-                review.has_new_close |= tx.is_some() && self.sent_at.unzip().0 != sent_at.unzip().0;
-                let is_new_tip = std::mem::replace(&mut self.sent_at, sent_at) != sent_at;
-                if is_new_tip || review.resends || review.vacated.contains(&funding) {
-                    review.broadcasts.extend(tx.map(|tx| vec![tx]));
-                }
+                let children = self.send(displaced, wallet, mempools, (is_slow, height), review);
                 self.enforcer.wait(children)
             }
         };
@@ -157,6 +136,14 @@ impl Case {
         {
             journal.node.report(key, Finding::Ahead(number));
             (plan.outcomes, plan.is_resolved) = (Vec::new(), false);
+        }
+        // Its HTLCs live on in the new funding. It also stays in the list, for `picket recover` to follow.
+        if let Some(trail) = trail.filter(|it| self.enforcer.may_be_lost_splice(&it.tx)) {
+            (plan.outcomes, plan.is_resolved) = (Vec::new(), false);
+            if !std::mem::replace(&mut self.is_reported_spliced, true) {
+                let (funding, txid) = (self.enforcer.channel().funding().outpoint, trail.txid);
+                error!(%funding, %txid, "a channel seems spliced by a state that the log has lost");
+            }
         }
         let delivery = self.enforcer.channel().delivery_script();
         let paid = trail.iter().flat_map(|trail| &trail.tx.output);
@@ -197,6 +184,65 @@ impl Case {
         plan.claims
     }
 
+    /// Has the close broadcast, and returns the children that can pay for one. A splice that is in a
+    /// mempool gets a close of its own, as it may be too dear to replace.
+    fn send(
+        &mut self,
+        displaced: Option<&Transaction>,
+        wallet: &Wallet,
+        mempools: &Mempools,
+        (is_slow, height): (bool, Height),
+        review: &mut Review,
+    ) -> Vec<Claim> {
+        let channel = self.enforcer.channel();
+        let (funding, rate) = (channel.funding().outpoint, review.rates.normal);
+        // A source that cannot show its mempool gets one block, which may come at once.
+        let (tip, at) = *self.watched_since.get_or_insert((height, Instant::now()));
+        let has_looked = tip != height && at.elapsed() >= LOOKS_WITHIN || mempools.know(&funding);
+        let is_forced = channel.closure() == Some(&Closure::Forced);
+        review.awaits_mempools |= !has_looked && is_forced && channel.may_have_agreed_close();
+        let held = mempools.spenders(&funding).filter_map(|(txid, tx)| {
+            let splice = channel.candidates().iter().find(|it| it.txid() == txid)?;
+            // The id covers no witness, so a source could make it look heavier.
+            let weight = splice.signed().map_or(tx.weight(), |it| it.weight());
+            Some((splice.funding.outpoint, (weight, splice.fee)))
+        });
+        let held = Vec::from_iter(held.filter(|_| is_forced));
+        let is_kept_out = held.len() >= mempools.count.max(1);
+
+        let progress = (is_slow, has_looked);
+        let (tx, mut children) =
+            self.closing_transaction(displaced, wallet, mempools, progress, rate);
+        review.unconfirmed.extend(tx.as_ref().map(|_| funding));
+        children.retain(|_| !is_kept_out);
+        let mut closes = vec![(funding, tx)];
+        for (spliced, (weight, fee)) in BTreeMap::from_iter(held) {
+            self.enforcer.follow(spliced);
+            let (tx, mut more) = self.closing_transaction(None, wallet, mempools, progress, rate);
+            for parent in more.iter_mut().filter_map(|child| child.parent.as_mut()) {
+                (parent.behind, parent.fee) = (weight, parent.fee + fee);
+            }
+            children.extend(more);
+            closes.push((spliced, tx));
+        }
+        self.enforcer.follow(funding);
+
+        let before = std::mem::take(&mut self.sent);
+        for (funding, tx) in closes {
+            review.watched.insert(funding);
+            let Some((txid, tx)) = tx.map(|tx| (tx.compute_txid(), tx)) else { continue };
+            self.sent.insert(txid, height);
+            review.has_new_close |= !before.contains_key(&txid);
+            if before.get(&txid) != Some(&height)
+                || review.resends
+                || review.vacated.contains(&funding)
+            {
+                review.broadcasts.push(vec![tx]);
+            }
+        }
+        children
+    }
+
     /// The paid incoming HTLCs that none of `claims` can be for. Each has a claim as soon as the
     /// close confirms, for as long as it has an unspent output.
     fn claimed_beside(&self, claims: &[Claim]) -> Vec<HtlcId> {
@@ -210,10 +256,12 @@ impl Case {
         claimed
     }
 
-    /// The spends of the funding output in the mempools, but for those that a source has made up.
+    /// The closes in the mempools, but for those that a source has made up.
     fn shown<'a>(&self, mempools: &'a Mempools) -> impl Iterator<Item = (Txid, &'a Transaction)> {
         let spenders = mempools.spenders(&self.enforcer.channel().funding().outpoint);
-        spenders.filter(|(_, tx)| self.enforcer.could_relay(tx))
+        let is_splice =
+            |txid| self.enforcer.logged().candidates().iter().any(|it| it.txid() == txid);
+        spenders.filter(move |(txid, tx)| !is_splice(*txid) && self.enforcer.could_relay(tx))
     }
 
     /// What should spend the funding output, and a child for each transaction that may do so.

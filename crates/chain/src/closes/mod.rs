@@ -57,9 +57,11 @@ pub(crate) struct Review {
     pub claimed_by: HashMap<OutPoint, Txid>,
     /// The rates that decide which HTLCs are worth claiming.
     pub rates: Feerates,
+    /// The fundings that splices have made in blocks which are proven, and not agreed.
+    pub spliced: HashMap<ChannelKey, OutPoint>,
     /// The outputs whose unconfirmed spenders matter.
     pub watched: HashSet<OutPoint>,
-    /// The funding outputs for which a closing transaction is out.
+    /// The funding outputs for which a closing transaction or a splice is out.
     pub unconfirmed: Vec<OutPoint>,
     /// When each unconfirmed funding that HTLCs wait for should confirm, and their value.
     pub hurried: HashMap<ChannelKey, (Height, Amount)>,
@@ -221,6 +223,9 @@ impl Closes {
             if sabotaged("panic_on_input") {
                 assert_ne!(case.enforcer.channel().balances().local.0 % 1000, 666);
             }
+            let latest = self.journal.state().splices.latest(key);
+            let first = case.enforcer.logged().first_funding().outpoint;
+            case.enforcer.follow(review.spliced.get(&key).copied().or(latest).unwrap_or(first));
             case.set_withheld(self.withheld.contains(&key), &self.journal, mempools, review);
             let is_abandoned = dropped.contains(&key);
             let claims = case.review(&self.journal, is_abandoned, wallet, mempools, height, review);

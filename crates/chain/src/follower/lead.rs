@@ -24,6 +24,8 @@ pub(crate) struct Sifted {
     pub block: Block,
     /// The spends of fundings that have our signature.
     pub closes: Vec<(ChannelKey, Transaction)>,
+    /// The fundings that its splices make.
+    pub splices: Vec<(ChannelKey, OutPoint)>,
 }
 
 /// What a lead's blocks have shown so far.
@@ -31,8 +33,8 @@ pub(crate) struct Sifted {
 pub(crate) struct Traces {
     /// The outputs of its closes.
     pub followed: HashSet<OutPoint>,
-    /// The channels whose spends were checked. A valid chain has one for each, and a check is dear.
-    pub tried: HashSet<ChannelKey>,
+    /// The fundings whose spends were checked. A valid chain has one for each, and a check is dear.
+    pub tried: HashSet<(ChannelKey, OutPoint)>,
 }
 
 /// Picks that out of a block.

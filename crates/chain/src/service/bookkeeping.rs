@@ -147,14 +147,23 @@ impl Running {
             }
             None => {
                 let channel = enforcer.channel();
-                let earned = msat(channel.worth()) - msat(channel.first_worth());
+                let earned = msat(channel.worth())
+                    - msat(channel.first_worth())
+                    - channel.spliced().to_sat() * 1000;
                 (
                     BTreeMap::from_iter((is_lost && earned != 0).then_some((Kind::Lost, -earned))),
                     None,
                 )
             }
         };
-        let worth_msat = msat(enforcer.channel().worth());
+        // A reorganisation may have undone a splice that is in force, and let an older funding be spent.
+        let undone_msat =
+            (enforcer.channel().spliced() - state.splices.change(key)).to_sat() * 1000;
+        if unswept.is_some() && undone_msat != 0 {
+            let kind = Some(Kind::Penalty).filter(|it| items.contains_key(it));
+            *items.entry(kind.unwrap_or(Kind::UnknownClose)).or_default() += undone_msat;
+        }
+        let worth_msat = msat(enforcer.channel().worth()) - undone_msat;
         // Going live books every channel's opening balance, and this one is then taken back.
         let is_arrival = is_unowned && unswept.is_some();
         items.extend(is_arrival.then_some((Kind::OpeningBalance, worth_msat)));
@@ -223,7 +232,9 @@ impl Running {
         let wallet_msat = self.wallet.coins().iter().map(|coin| msat(coin.value)).sum();
         let mut total = Worth { wallet_msat, ..Worth::default() };
         for &(key, worth, first_worth) in &holdings.channels {
-            let worth_msat = msat(worth);
+            // A splice counts from its block, as its coins do.
+            let in_force = holdings.spliced.get(&key).copied().unwrap_or_default();
+            let worth_msat = msat(worth) + (state.splices.change(key) - in_force).to_sat() * 1000;
             let booked: i64 = state.books.settled.get(&key).iter().flat_map(|it| it.values()).sum();
             if let Some((unswept, reviewed_msat)) = closes.get(&key) {
                 // A preimage may be on its way here from the shard.

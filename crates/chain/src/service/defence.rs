@@ -5,10 +5,10 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use bitcoin::{Block, BlockHash, OutPoint, Transaction, TxIn};
+use bitcoin::{Amount, Block, BlockHash, OutPoint, Transaction, TxIn};
 use picket_channel::commitment::has_signed;
-use picket_channel::{Closure, Height, Keys};
-use picket_onchain::{Finding, Input, Trail, Watch, preimage_in};
+use picket_channel::{ChannelKey, Closure, Height, Keys};
+use picket_onchain::{Finding, Input, Trail, preimage_in};
 
 use super::Running;
 use crate::books::outputs;
@@ -166,25 +166,27 @@ impl Sieve<'_> {
         mut block: Block,
         Traces { followed, tried }: &mut Traces,
     ) -> Option<Sifted> {
-        let mut closes = Vec::new();
+        let (mut closes, mut splices) = (Vec::new(), Vec::new());
         block.txdata.retain(|tx| {
             let txid = tx.compute_txid();
             // What we sign spends one funding, and each check hashes the whole transaction.
             let mut spends = tx.input.iter().map(|it| it.previous_output);
-            let funding =
-                spends.find(|at| self.fundings.naming(&at.txid).any(|it| it.outpoint == *at));
+            let funding = spends.find(|at| self.channels_at(*at).next().is_some());
             let mut matters = tx.is_coinbase()
                 || self.wallet.is_touched_by(tx)
                 || self.fundings.funded_by(tx, &txid).next().is_some();
             for (TxIn { previous_output: spent, .. }, index) in tx.input.iter().zip(0..) {
-                let mut named = self
-                    .fundings
-                    .naming(&spent.txid)
-                    .filter(|it| funding == Some(*spent) && it.outpoint == *spent);
-                if let Some(watch) = named.find(|it| tried.insert(it.key) && self.is_signed(tx, it))
-                {
+                let spliced =
+                    |(key, _)| Some((key, self.fundings.splice(key, txid)?.funding.outpoint));
+                let mut named = self.channels_at(*spent).filter(|_| funding == Some(*spent));
+                if let Some(splice) = self.channels_at(*spent).find_map(spliced) {
+                    splices.push(splice);
+                    matters = true;
+                } else if let Some((key, _)) = named.find(|&(key, capacity)| {
+                    tried.insert((key, *spent)) && self.is_signed(tx, key, *spent, capacity)
+                }) {
                     followed.extend((0..tx.output.len() as u32).map(|it| OutPoint::new(txid, it)));
-                    closes.push((watch.key, tx.clone()));
+                    closes.push((key, tx.clone()));
                     matters = true;
                 } else if followed.remove(spent) || self.scanner.follows(spent) {
                     followed.insert(OutPoint::new(txid, index));
@@ -193,11 +195,15 @@ impl Sieve<'_> {
             }
             matters
         });
-        (block.txdata.len() > 1).then_some(Sifted { height, block, closes })
+        (block.txdata.len() > 1).then_some(Sifted { height, block, closes, splices })
     }
 
-    fn is_signed(&self, tx: &Transaction, watch: &Watch) -> bool {
-        let ours = picket_channel::curve::public_key(&self.keys.channel(watch.key).funding);
-        has_signed(tx, watch.outpoint, watch.output.value, &ours)
+    fn channels_at(&self, at: OutPoint) -> impl Iterator<Item = (ChannelKey, Amount)> {
+        self.scanner.spliced_at(&at).into_iter().chain(self.fundings.at(at))
+    }
+
+    fn is_signed(&self, tx: &Transaction, key: ChannelKey, at: OutPoint, capacity: Amount) -> bool {
+        let ours = picket_channel::curve::public_key(&self.keys.channel(key).funding);
+        has_signed(tx, at, capacity, &ours)
     }
 }

@@ -43,7 +43,7 @@ pub struct Lease {
 pub struct Funds {
     /// In confirmed coins that a new payment may spend.
     pub free: Amount,
-    /// In confirmed coins that PSBTs hold.
+    /// In confirmed coins that PSBTs and splices hold.
     pub leased: Amount,
     /// What our unconfirmed transactions pay the wallet.
     pub unconfirmed: Amount,
@@ -147,12 +147,19 @@ impl Running {
         Ok((psbt, leases))
     }
 
-    /// The coins of drafts, also of one whose lease lapses while peers sign.
+    /// The coins of splices and drafts, also of one whose lease lapses while peers sign.
     pub(super) fn leased(&self) -> HashSet<OutPoint> {
+        let splices = self.contributions().into_iter().flat_map(|(_, it)| &it.coins);
+        let splices = splices.map(picket_channel::Coin::outpoint);
         let state = self.journal.state();
         let signing =
             state.outside.live().filter(|(_, it)| it.is_new(&state)).map(|(_, it)| &it.tx);
-        self.drafts().map(|draft| &draft.tx).chain(signing).flat_map(spent_by).collect()
+        self.drafts()
+            .map(|draft| &draft.tx)
+            .chain(signing)
+            .flat_map(spent_by)
+            .chain(splices)
+            .collect()
     }
 
     /// What those hold of the [confirmed](Balance::confirmed) balance.

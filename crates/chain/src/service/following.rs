@@ -122,6 +122,9 @@ impl Running {
         for (key, _) in state.fundings.iter().filter(|(_, it)| it.block() > fork) {
             self.fundings.unsettle(*key);
         }
+        for (key, ..) in state.splices.all().filter(|it| it.1.block() > fork) {
+            self.fundings.unsettle(key);
+        }
         self.stuck.orphans.rewind(&state, fork);
     }
 
@@ -164,7 +167,7 @@ impl Running {
             let standings =
                 is_whole.then(|| self.fundings.standings(&self.journal.state(), height));
             for (key, standing) in standings.unwrap_or_default() {
-                let place = self.journal.state().fundings.get(&key).copied();
+                let place = self.fundings.place(&self.journal.state(), key);
                 if let (Standing::Moved, Some(place)) = (standing, place) {
                     self.journal.node.report(key, Finding::MovedTo(place));
                 }

@@ -12,12 +12,14 @@ mod handed;
 mod overlooked;
 mod quotes;
 mod returning;
+mod splicing;
 mod stranded;
 mod treasury;
 mod trusting;
 mod versions;
 
 pub use self::drafts::{Funds, Lease};
+pub use self::splicing::Resize;
 pub use self::treasury::check_rate;
 
 use std::collections::{HashMap, HashSet};
@@ -86,6 +88,7 @@ pub(crate) struct Running {
     fundings: Fundings,
     batches: batches::Batches,
     drafts: Vec<drafts::Draft>,
+    splicing: splicing::Splicing,
     /// The channels whose fundings this instance has looked for in a past block.
     sought: HashMap<ChannelKey, early::Search>,
     look: trusting::Look,
@@ -199,6 +202,7 @@ impl Service {
             fundings,
             batches: Default::default(),
             drafts: Vec::new(),
+            splicing: Default::default(),
             sought: HashMap::new(),
             look: None,
             overlooked: Default::default(),
@@ -292,6 +296,7 @@ impl Running {
         self.fundings.forget(key);
         self.closes.forget(key);
         self.sought.remove(&key);
+        self.scanner.forget_splices(key);
         if let Some(trail) = self.journal.state().trails.get(&key) {
             self.scanner.forget(trail);
         }
@@ -410,7 +415,9 @@ impl Running {
         let mempools = self.follower.mempools();
         let vacated = std::mem::take(&mut self.vacated);
         let rates = self.market.within_reason();
-        let mut review = Review { vacated, resends, rates, ..Review::default() };
+        let spliced = self.spliced_in_proven_lead(height);
+        let mut review = Review { vacated, resends, rates, spliced, ..Review::default() };
+        self.advance_splices(front.1, &mut review);
         self.closes.review(&self.fundings, &self.wallet, &mempools, height, &mut review);
         let mut outlook = self.outlook(height);
         self.defend(outlook.as_ref(), &mempools, front.0, &mut review);

@@ -88,6 +88,8 @@ impl Running {
         facts.extend(state.fundings.iter().filter_map(|(key, place)| {
             Some((place.block(), Fact::Holds(self.fundings.get(*key)?.outpoint.txid)))
         }));
+        let spliced = state.splices.all();
+        facts.extend(spliced.map(|(_, place, it)| (place.block(), Fact::Holds(it.outpoint.txid))));
         for trail in state.trails.values() {
             facts.push((trail.height, Fact::Holds(trail.txid)));
             facts.extend(trail.spends.iter().map(|(spent, it)| (it.height, Fact::Spends(*spent))));

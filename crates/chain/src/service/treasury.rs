@@ -1,6 +1,6 @@
 //! Payments out of the wallet, and its balance.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -45,7 +45,7 @@ fn worth(outputs: &[TxOut]) -> Result<Amount> {
 
 impl Running {
     /// `rate`, or the estimate, if a mempool would take it.
-    fn checked_rate(&self, rate: Option<FeeRate>) -> Result<FeeRate> {
+    pub(super) fn checked_rate(&self, rate: Option<FeeRate>) -> Result<FeeRate> {
         self.ensure_whole_chain()?;
         let rate = rate.unwrap_or(self.market.within_reason().normal);
         check_rate(rate, self.market.rates.floor)
@@ -91,7 +91,15 @@ impl Running {
         Ok((attempt, fee))
     }
 
-    /// Requires that `tx` and all drafts leave the reserve, with so many `more` channels. Money that
+    /// Requires that all drafts and splices leave the reserve.
+    pub(super) fn check_reserve_after_splices(&self) -> Result<()> {
+        let (version, lock_time) =
+            (bitcoin::transaction::Version::TWO, bitcoin::absolute::LockTime::ZERO);
+        let nothing = Transaction { version, lock_time, input: Vec::new(), output: Vec::new() };
+        self.check_reserve_after(&nothing, &[], 0)
+    }
+
+    /// Requires that `tx` and all drafts and splices leave the reserve, with so many `more` channels. Money that
     /// is `paid` to one of the wallet's own addresses is not counted on.
     pub(super) fn check_reserve_after(
         &self,
@@ -107,16 +115,25 @@ impl Running {
             }
         }
         let inputs = all.iter().flat_map(|tx| &tx.input);
-        let spent = inputs.filter_map(|input| self.wallet.value_of(&input.previous_output));
+        let mut coins = HashSet::<_>::from_iter(inputs.map(|input| input.previous_output));
+        // Of a channel's rival splices any may confirm, so all coins count, and the least change.
+        let mut returned = HashMap::<_, Amount>::new();
+        for (key, ours) in self.contributions().into_iter().filter(|(_, it)| !it.coins.is_empty()) {
+            coins.extend(ours.coins.iter().map(picket_channel::Coin::outpoint));
+            let change = total(ours.outputs.iter().filter(|it| self.wallet.owns(it)));
+            returned.entry(key).and_modify(|least| *least = change.min(*least)).or_insert(change);
+        }
+        let spent = coins.iter().filter_map(|coin| self.wallet.value_of(coin));
         let is_change = |output: &&TxOut| self.wallet.owns(output) && !paid.contains(output);
         let change = all.iter().flat_map(|tx| &tx.output).filter(is_change).map(|it| it.value);
-        let reserve = self.reserve(more);
+        let (change, reserve) = (change.chain(returned.into_values()), self.reserve(more));
+        let sent = total(tx.output.iter().filter(|output| !is_change(output))).to_sat();
         ensure!(
             self.balance(0).1 + reserve::funds(change, &self.market.rates)
                 >= reserve::funds(spent, &self.market.rates) + reserve,
-            "the wallet must keep {} sat to pay for claims; deposit more, or spend less than {} sat",
+            "the wallet must keep {} sat to pay for claims; deposit more, or spend less{}",
             reserve.to_sat(),
-            total(tx.output.iter().filter(|output| !is_change(output))).to_sat()
+            if sent > 0 { format!(" than {sent} sat") } else { String::new() }
         );
         Ok(())
     }
@@ -133,7 +150,7 @@ impl Running {
         Ok(Estimate { rate, fee, coins: coins.iter().map(|coin| coin.outpoint).collect() })
     }
 
-    fn payment<'a>(
+    pub(super) fn payment<'a>(
         &mut self,
         key: Option<ChannelKey>,
         outputs: &'a [TxOut],

@@ -29,6 +29,7 @@ fn a_block_costs_the_same_with_50_000_channels_as_with_none() {
                 is_trusted: false,
                 depth: 1,
                 scid: None,
+                splices: None,
             };
             world.hosts[US].service().send(ToChain::Watch(Box::new(watch)));
         }

@@ -61,6 +61,7 @@ fn a_funding_with_the_wrong_amount_or_script_never_confirms() {
             is_trusted: false,
             depth: 3,
             scid: None,
+            splices: None,
         };
         world.hosts[host].service().send(ToChain::Watch(Box::new(watch)));
     }

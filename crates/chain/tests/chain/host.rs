@@ -32,6 +32,8 @@ pub struct Ties {
     pub filed: Mutex<BTreeMap<ChannelKey, Close>>,
     /// Each channel's present and first worth.
     worths: Mutex<HashMap<ChannelKey, (Msat, Msat)>>,
+    /// What splices have added to that.
+    spliced: Mutex<HashMap<ChannelKey, bitcoin::SignedAmount>>,
     pub is_store_stalled: Mutex<bool>,
     pub view: Mutex<Option<View>>,
     /// While this is held, the service's turn stands still just after it has asked for blocks.
@@ -69,7 +71,7 @@ impl Node for Ties {
     fn hold_channels(&self, count: &mut dyn FnMut(&Holdings)) {
         let worths = self.worths.lock();
         let channels = worths.iter().map(|(key, (now, first))| (*key, *now, *first)).collect();
-        count(&Holdings { channels, ..Holdings::default() });
+        count(&Holdings { channels, spliced: self.spliced.lock().clone(), ..Holdings::default() });
     }
 
     fn flush(&self) -> Position {
@@ -157,6 +159,7 @@ impl Host {
                 bookings: Mutex::default(),
                 filed: Mutex::default(),
                 worths: Mutex::default(),
+                spliced: Mutex::default(),
                 is_store_stalled: Mutex::default(),
                 view: Mutex::default(),
                 stall: Mutex::default(),
@@ -244,7 +247,7 @@ impl Host {
         let mut watchlist = picket_chain::Watchlist::default();
         channels
             .clone()
-            .for_each(|it| watchlist.set(it.key(), Some(picket_onchain::Watch::of(it))));
+            .for_each(|it| watchlist.set(it.key(), Some(picket_onchain::Watch::lasting(it))));
         let busy = channels.filter(|channel| !channel.is_idle());
         busy.flat_map(ToChain::introduce).for_each(|message| handle.send(message));
         handle.checkpoint();
@@ -333,8 +336,10 @@ impl Host {
         let (worth, first) = (channel.worth(), channel.first_worth());
         let mut worths = self.ties.worths.lock();
         let (before, _) = worths.insert(self.key, (worth, first)).unwrap_or((first, first));
-        let line = Line::new(0, Kind::Receipt, worth.0 as i64 - before.0 as i64);
-        self.ties.bookings.lock().extend((worth != before).then_some(Booking::Line(line)));
+        let earlier = self.ties.spliced.lock().insert(self.key, channel.spliced());
+        let spliced_msat = (channel.spliced() - earlier.unwrap_or_default()).to_sat() * 1000;
+        let line = Line::new(0, Kind::Receipt, worth.0 as i64 - before.0 as i64 - spliced_msat);
+        self.ties.bookings.lock().extend((line.change_msat != 0).then_some(Booking::Line(line)));
     }
 
     /// The books, which must add up to what the service counts in the wallet and the channels.
@@ -369,6 +374,15 @@ impl Host {
                 Finding::Paid(at) => self.funded = Some(Ok(at)),
                 Finding::Confirmed(scid) => {
                     self.act(|channel, env, effects| channel.funding_confirmed(env, scid, effects))
+                }
+                Finding::Spliced(deep) => {
+                    self.act(|channel, _, fx| channel.splice_confirmed(deep, fx))
+                }
+                Finding::Witnessed(txid, None) => {
+                    self.act(|channel, _, fx| channel.refuse_splice(txid, "spent", fx));
+                }
+                Finding::Witnessed(txid, Some(all)) => {
+                    self.act(|channel, env, fx| _ = channel.witness_splice(env, txid, all, fx));
                 }
                 Finding::Funding(standing) => self.standing = standing,
                 Finding::MovedTo(place) => self.moved_to = Some(place),

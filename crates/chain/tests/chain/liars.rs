@@ -16,7 +16,7 @@ use crate::random::for_each_seed;
 use crate::world::{CAPACITY, DEPOSIT, PEER, US, World};
 
 /// Gives us so many forgers, listed ahead of so many `honest` sources.
-fn with_forgers<const N: usize>(world: &mut World, honest: usize) -> [Forger; N] {
+pub fn with_forgers<const N: usize>(world: &mut World, honest: usize) -> [Forger; N] {
     let forgers = [(); N].map(|()| Forger::new(world));
     let endpoints = &mut world.hosts[US].options.endpoints;
     endpoints.truncate(honest);

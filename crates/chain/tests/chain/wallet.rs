@@ -192,6 +192,7 @@ pub fn watch_unfunded(world: &World, keys: std::ops::Range<u64>) {
             is_trusted: false,
             depth: 1,
             scid: None,
+            splices: None,
         };
         world.hosts[US].service().send(ToChain::Watch(Box::new(watch)));
     }
@@ -342,8 +343,17 @@ fn a_peers_channel_on_our_funding_output_does_not_send_it_out() {
     let output = TxOut { value: Amount::from_sat(1_000_000), script_pubkey };
     let outpoint = world.ask_wallet(output.clone()).unwrap();
     let (key, worth, funder) = (ChannelKey(100), picket_channel::Msat::ZERO, Side::Remote);
-    let watch =
-        Watch { key, outpoint, output, worth, funder, is_trusted: false, depth: 1, scid: None };
+    let watch = Watch {
+        key,
+        outpoint,
+        output,
+        worth,
+        funder,
+        is_trusted: false,
+        depth: 1,
+        scid: None,
+        splices: None,
+    };
     world.hosts[US].service().send(ToChain::Watch(Box::new(watch)));
     (0..2).for_each(|_| world.block());
     assert!(world.chain.transaction(outpoint.txid).unwrap().is_none());
@@ -494,6 +504,7 @@ fn a_channel_of_a_batch_that_only_a_lost_state_finished_is_kept() {
             is_trusted: false,
             depth: 3,
             scid: None,
+            splices: None,
         };
         world.hosts[US].service().send(ToChain::Watch(Box::new(watch)));
     }

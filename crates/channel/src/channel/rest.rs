@@ -128,7 +128,12 @@ impl Channel {
         let is_open = self.is_ready() && !self.is_closed() && !self.is_shutting_down();
         let has_htlcs = !self.incoming.is_empty() || !self.outgoing.is_empty();
         let is_in_step = self.local.feerate == self.remote.feerate && !self.awaits_revocation();
-        is_open && self.scid.is_some() && !self.stopped && !has_htlcs && is_in_step
+        is_open
+            && self.scid.is_some()
+            && !self.stopped
+            && !has_htlcs
+            && is_in_step
+            && !self.is_splicing()
     }
 
     /// Frees a kilobyte, which its next payment works out again.

@@ -1,6 +1,6 @@
 //! What a confirmed close proves about a state that may be old.
 
-use bitcoin::Amount;
+use bitcoin::{Amount, Transaction};
 use picket_channel::commitment::ANCHOR;
 use picket_channel::{Channel, Direction, Height, HtlcId};
 
@@ -34,6 +34,14 @@ pub(super) fn could_agree(channel: &Channel) -> bool {
 }
 
 impl Enforcer {
+    /// Whether `tx`, which passes for a close by agreement, may be a splice that a lost state signed.
+    pub fn may_be_lost_splice(&self, tx: &Transaction) -> bool {
+        self.channel.terms().commitment_number(tx).is_none()
+            && !self.channel.is_shutting_down()
+            && tx.is_explicitly_rbf()
+            && tx.output.iter().any(|output| output.script_pubkey.is_p2wsh())
+    }
+
     /// The evidence of `trail` at `height`.
     pub fn evidence(&mut self, trail: &Trail, height: Height) -> Evidence {
         self.recognise(trail);

@@ -7,7 +7,7 @@ mod settlement;
 
 use std::collections::{HashMap, HashSet};
 
-use bitcoin::{Amount, FeeRate, OutPoint, Script, Sequence, Transaction};
+use bitcoin::{Amount, FeeRate, OutPoint, Script, Sequence, Transaction, Txid};
 use picket_channel::commitment::{ANCHOR, anchor_script, has_signed};
 use picket_channel::{
     Channel, CommitmentNumber, Direction, Failure, FailureCode, Height, HtlcId, Keys,
@@ -37,7 +37,10 @@ pub struct Plan {
 
 /// A closed channel, with the keys derived for its closing transaction. It holds nothing durable.
 pub struct Enforcer {
+    /// As it stands on the funding that is [followed](Enforcer::follow).
     channel: Channel,
+    /// As its shard has it, if that funding is a candidate.
+    unspliced: Option<Box<Channel>>,
     keys: Keys,
     lookups: Lookups,
     layout: Option<Layout>,
@@ -47,17 +50,46 @@ pub struct Enforcer {
 impl Enforcer {
     /// Takes a channel that is closed.
     pub fn new(channel: Channel, keys: Keys) -> Enforcer {
-        Enforcer { channel, keys, lookups: Lookups::default(), layout: None, commitment: None }
+        let (unspliced, lookups, layout, commitment) = Default::default();
+        Enforcer { channel, unspliced, keys, lookups, layout, commitment }
     }
 
-    /// The channel.
+    /// The channel, as it stands on the funding that was last followed or planned for.
     pub fn channel(&self) -> &Channel {
         &self.channel
     }
 
     /// Takes a later copy of the channel, which may know more preimages.
     pub fn update(&mut self, channel: Channel) {
-        self.channel = channel;
+        let followed = self.channel.funding().outpoint;
+        (self.channel, self.unspliced) = (channel, None);
+        self.stand_on(followed);
+    }
+
+    /// From now on commitments spend `funding` if that is a candidate's, and otherwise the one in force.
+    pub fn follow(&mut self, funding: OutPoint) {
+        let before = self.channel.funding().outpoint;
+        self.stand_on(funding);
+        if self.channel.funding().outpoint != before {
+            (self.layout, self.commitment) = (None, None);
+        }
+    }
+
+    fn stand_on(&mut self, funding: OutPoint) {
+        if self.channel.funding().outpoint == funding {
+            return;
+        }
+        if let Some(unspliced) = self.unspliced.take() {
+            self.channel = *unspliced;
+        }
+        if let Some(spliced) = self.channel.as_spliced(funding.txid) {
+            self.unspliced = Some(Box::new(std::mem::replace(&mut self.channel, spliced)));
+        }
+    }
+
+    /// The channel as its shard has it, which knows every funding.
+    pub fn logged(&self) -> &Channel {
+        self.unspliced.as_deref().unwrap_or(&self.channel)
     }
 
     /// A revoked commitment that was planned for, if it has HTLC outputs that only history can
@@ -95,10 +127,23 @@ impl Enforcer {
         &self.commitment.get_or_insert_with(sign).signed
     }
 
+    /// The ids of that commitment on the funding in force and on each candidate.
+    pub fn commitments(&mut self) -> Vec<Txid> {
+        let (followed, logged) = (self.channel.funding().outpoint, self.logged());
+        let fundings = logged.candidates().iter().map(|it| &it.funding).chain([logged.funding()]);
+        let ids = Vec::from_iter(fundings.map(|it| it.outpoint)).into_iter().map(|funding| {
+            self.follow(funding);
+            self.commitment().compute_txid()
+        });
+        let ids = ids.collect();
+        self.follow(followed);
+        ids
+    }
+
     /// The number of `tx`, if it is a commitment of our own that the channel has not reached. Only this
     /// node can have signed it, from a later state.
     pub fn later_commitment(&self, tx: &Transaction) -> Option<CommitmentNumber> {
-        let (channel, terms) = (&self.channel, self.channel.terms());
+        let (channel, terms) = (self.logged(), self.channel.terms());
         let number = terms.commitment_number(tx).filter(|it| *it > channel.local_number())?;
         Input::delayed((terms, channel.funding_of(tx)), &self.keys.channel(channel.key()), tx, tx)
             .first()
@@ -107,7 +152,7 @@ impl Enforcer {
 
     /// Whether `tx` has our signature for the funding output. A source can call anything its spend.
     pub fn has_signed(&self, tx: &Transaction) -> bool {
-        let funding = self.channel.funding_of(tx);
+        let funding = self.logged().funding_of(tx);
         has_signed(tx, funding.outpoint, funding.capacity, &funding.local_key.key())
     }
 
@@ -251,6 +296,7 @@ impl Enforcer {
     }
 
     fn recognise(&mut self, trail: &Trail) {
+        self.follow(self.logged().funding_of(&trail.tx).outpoint);
         if self.layout.as_ref().is_none_or(|layout| layout.txid != trail.txid) {
             let retired = self.lookups.retired();
             self.layout = Some(Layout::recognise(&self.channel, &self.keys, trail, &retired));

@@ -96,7 +96,7 @@ impl Part {
             links.iter().map(|it| (it.channel.key(), !it.certainty.is_sure())).collect(),
         );
         directory.retain_outdated(&mut links);
-        links.into_iter().map(|link| Watch::of(&link.channel)).collect()
+        links.into_iter().map(|link| Watch::lasting(&link.channel)).collect()
     }
 
     /// Gives `peer` and its channels, which must all be indexed, to `other`. Returns their keys.

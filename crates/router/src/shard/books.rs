@@ -15,6 +15,7 @@ use crate::{Link, Replica};
 pub struct Stock {
     /// Each channel's present and first worth.
     channels: Vec<(ChannelKey, Msat, Msat)>,
+    spliced: Vec<(ChannelKey, bitcoin::SignedAmount)>,
     /// The incoming HTLCs that have no outcome yet, with the amounts that they forward.
     open: Vec<(Source, Msat)>,
     /// The sources of forwards that are undecided here, with their amounts.
@@ -29,8 +30,9 @@ impl Stock {
         let open: HashMap<_, _> =
             stocks.iter().flat_map(|stock| stock.open.iter().copied()).collect();
         let mut all = Holdings::default();
-        for Stock { channels, undecided, paid, .. } in stocks {
+        for Stock { channels, spliced, undecided, paid, .. } in stocks {
             all.channels.extend(channels);
+            all.spliced.extend(spliced);
             all.to_collect += paid.iter().filter_map(|source| open.get(source).copied()).sum();
             all.to_pay
                 .extend(undecided.into_iter().filter(|(source, _)| !open.contains_key(source)));
@@ -64,6 +66,7 @@ impl Shard {
         for link in self.state.links() {
             let (key, channel) = (link.channel.key(), &link.channel);
             stock.channels.push((key, channel.worth(), channel.first_worth()));
+            stock.spliced.extend(channel.last_splice().map(|_| (key, channel.spliced())));
             stock.open.extend(channel.incoming().filter_map(|htlc| match htlc.route()? {
                 Route::Forward { amount, .. } => {
                     Some((Source { channel: key, htlc: htlc.id }, *amount))

@@ -2,7 +2,7 @@
 
 use lightning::types::features::InitFeatures;
 use picket_channel::{Channel, ChannelKey, Msat, Outcome};
-use picket_onchain::{Finding, ToChain, View};
+use picket_onchain::{Finding, ToChain, View, Watch};
 
 use super::Shard;
 use super::expiries::is_abandoned;
@@ -121,14 +121,29 @@ impl Shard {
                 self.change(Item::Swept(key));
                 self.remove_if_finished(key);
             }
+            Finding::Spliced(confirmed) => self.splice_confirmed(key, confirmed),
+            Finding::Witnessed(txid, Some(all)) => self.witness_splice(key, txid, all),
+            Finding::Witnessed(txid, None) => {
+                let reason = "one of its coins has been spent";
+                self.decide(key, |channel, _, fx| channel.refuse_splice(txid, reason, fx));
+            }
             Finding::Funded(funding) => self.funded(key, funding),
             Finding::Paid(at) => self.resume_with(key, at, Msat::ZERO),
         }
     }
 
+    /// Tells the chain service of the channel's splices, as they are now.
+    pub(super) fn watch_again(&mut self, key: ChannelKey) {
+        let watch = self.channel(key).map(|channel| ToChain::Watch(Box::new(Watch::of(channel))));
+        self.turn.output.chain.extend(watch);
+    }
+
     /// Gives the chain service the latest state of the channel, if it is closed.
     pub(super) fn enforce(&mut self, key: ChannelKey) {
         let closed = self.channel(key).filter(|channel| channel.is_closed()).cloned();
+        if closed.as_ref().is_some_and(Channel::is_splicing) {
+            self.watch_again(key);
+        }
         self.turn.output.chain.extend(closed.map(|channel| ToChain::Enforce(Box::new(channel))));
         self.announce_close(key);
     }

@@ -437,9 +437,12 @@ impl Shard {
             }
             Notice::CooperativeClose(_) | Notice::ForceClosed => self.enforce(key),
             Notice::Settled(_) | Notice::Removed(_) => {}
-            Notice::Candidates => {}
+            Notice::Candidates => self.watch_again(key),
             Notice::Spliced => self.spliced(key),
-            Notice::SpliceFailed(reason) => tracing::warn!(?key, reason, "a splice has failed"),
+            Notice::SpliceFailed(reason) => {
+                tracing::warn!(?key, reason, "a splice has failed");
+                self.watch_again(key);
+            }
         }
     }
 

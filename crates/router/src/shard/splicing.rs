@@ -48,7 +48,9 @@ impl Shard {
             Some(_) if self.is_unfunded(key) => "the channel's funding is not in the chain",
             Some(_) => {
                 self.take_in_unread(key);
-                return self.decide(key, |it, env, fx| it.splice(env, order, fx)).unwrap_or(Ok(()));
+                let ordered = self.decide(key, |it, env, fx| it.splice(env, order, fx));
+                self.watch_again(key);
+                return ordered.unwrap_or(Ok(()));
             }
         };
         Err(Unfit(refusal.into()))

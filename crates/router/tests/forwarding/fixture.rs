@@ -125,6 +125,8 @@ pub struct Fixture {
     settings: Arc<Settings>,
     directory: Arc<Directory>,
     mail: VecDeque<(ShardId, Mail)>,
+    /// What this instance's chain service has been told of each channel's splices.
+    told: chain::Told,
     connections: u64,
     /// With its onion's session key.
     last_payment: Option<(NewHtlc, SecretKey)>,
@@ -195,6 +197,7 @@ impl Fixture {
             last_payment: None,
             directory,
             mail: VecDeque::new(),
+            told: Default::default(),
             connections: 0,
             now: Now { unix_ms: 1_800_000_000_000, ..Now::default() },
             clock: Clock::default(),
@@ -228,17 +231,19 @@ impl Fixture {
     }
 
     fn start_from_log(&mut self, tip: Height) {
-        let mut standby = picket_router::Replica::new(2);
+        let (mut standby, mut told) = (picket_router::Replica::new(2), chain::Told::default());
         for (count, item) in self.items().into_iter().enumerate() {
             standby.apply(item);
             if count % 5 == 0 {
-                standby.prepare(|_, _| ());
+                standby.prepare(|key, watch| told.note(key, watch));
             }
         }
         self.mail.clear();
         (self.now.online, self.clock) = Default::default();
         let shares;
-        (self.directory, shares) = standby.resume(|_, _| (), &mut self.rng);
+        (self.directory, shares) =
+            standby.resume(|key, watch| told.note(key, watch), &mut self.rng);
+        self.told = told;
         self.shards =
             shares.into_iter().map(|s| s.start(self.settings.clone(), view(tip, true))).collect();
     }
@@ -435,6 +440,7 @@ impl Fixture {
                 *confirmed += 1;
             }
         }
+        self.told.check(&self.shards[shard], output.chain);
         self.mail.extend(output.mail);
         self.events.extend(output.events);
         crate::books::check(self);

@@ -36,6 +36,7 @@ fn safe_of_hub() -> (Safe, ChannelList) {
         (Safe::of(&config.path, &folder.path().join("recovery.key")), ChannelList::default());
     for it in proved.channels.into_iter().map(|it| it.channel) {
         let listed = Listed {
+            spliced: Vec::new(),
             peer: it.peer(),
             since: it.scid().unwrap().block(),
             terms: it.terms().clone(),

@@ -1,0 +1,210 @@
+//! The wallet's part in splices, and their broadcast.
+//!
+//! None of it is logged here. A channel logs its order and its candidates, and its shard tells each
+//! successor of them before that can spend a coin.
+
+use std::collections::{HashMap, HashSet};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use bitcoin::{Amount, BlockHash, FeeRate, OutPoint, ScriptBuf, TxOut, Txid, Witness};
+use picket_channel::{ChannelKey, Coin, Contribution, Feerate, Height, Side, Splice, SpliceOrder};
+use picket_onchain::Finding;
+
+use super::Running;
+use crate::Handle;
+use crate::closes::Review;
+
+/// Time for a shard to take a plan up.
+const PLAN_LEASE: Duration = Duration::from_secs(60);
+
+/// The highest dust limit that a peer may have.
+const LEAST_CHANGE: Amount = Amount::from_sat(5_000);
+
+/// How the operator wants a channel's size changed.
+#[derive(Clone, Debug)]
+pub enum Resize {
+    /// Our balance gains so much, and the wallet pays the fee on top.
+    In(Amount),
+    /// So much goes to that script, or else to the wallet. Our balance pays the fee on top.
+    Out(Amount, Option<ScriptBuf>),
+}
+
+#[derive(Default)]
+pub(super) struct Splicing {
+    /// The plans that no shard has yet shown to have logged.
+    plans: HashMap<ChannelKey, (Contribution, Instant)>,
+    /// The tip at which each was last broadcast.
+    sent: HashMap<Txid, BlockHash>,
+}
+
+impl Handle {
+    /// Chooses our part of a splice, for the channel's shard to order. Its coins are kept for a minute,
+    /// and then for as long as the channel needs them. Nothing is spent until the shard has logged the
+    /// order, so that is where the caller's consent must be taken.
+    pub fn plan_splice(
+        &self,
+        key: ChannelKey,
+        resize: Resize,
+        rate: Option<FeeRate>,
+    ) -> Result<SpliceOrder> {
+        self.await_first_reading();
+        self.on_service(move |service| service.plan_splice(key, resize, rate))
+    }
+}
+
+impl Running {
+    /// Our parts of the splices that may yet confirm.
+    pub(super) fn contributions(&self) -> Vec<(ChannelKey, &Contribution)> {
+        let plans = self.splicing.plans.iter().filter(|(_, (_, at))| at.elapsed() < PLAN_LEASE);
+        let mut all = Vec::from_iter(plans.map(|(key, (plan, _))| (*key, plan)));
+        let state = self.journal.state();
+        for (key, splices) in self.fundings.splicing() {
+            // They are free once a block has spent the funding, in whatever way.
+            let is_mined = |it: &Splice| state.splices.place(key, it.txid()).is_some();
+            if !state.trails.contains_key(&key) && !splices.candidates.iter().any(is_mined) {
+                let pending = splices.all().filter(|it| !is_mined(it)).map(|it| &it.ours);
+                all.extend(pending.chain(&splices.ordered).map(|it| (key, it)));
+            }
+        }
+        all
+    }
+
+    fn plan_splice(
+        &mut self,
+        key: ChannelKey,
+        resize: Resize,
+        rate: Option<FeeRate>,
+    ) -> Result<SpliceOrder> {
+        let rate = self.checked_rate(rate)?;
+        ensure!(self.fundings.contains(key) && !self.closes.has(key), "the channel is not open");
+        let feerate = Feerate(rate.to_sat_per_kwu().try_into()?);
+        let change = self.wallet.payout_script();
+        let (Resize::In(value) | Resize::Out(value, _)) = resize;
+        ensure!(value > Amount::ZERO, "there is nothing to splice");
+        ensure!(value <= Amount::MAX_MONEY, "that is more than all bitcoin");
+        let order = match resize {
+            Resize::In(_) => self.pay_in(key, value, feerate, change)?,
+            Resize::Out(_, to) => {
+                let script_pubkey = to.unwrap_or(change);
+                self.journal.state().outside.check_payee(&script_pubkey)?;
+                SpliceOrder {
+                    feerate,
+                    coins: Vec::new(),
+                    outputs: vec![TxOut { value, script_pubkey }],
+                }
+            }
+        };
+        // A peer can join two splices in one transaction, and let one output stand for both.
+        let others = self.contributions().into_iter().filter(|(other, _)| *other != key);
+        let mut promised = others.flat_map(|(_, it)| &it.outputs);
+        ensure!(
+            !promised.any(|it| order.outputs.contains(it)),
+            "another splice pays the same amount to the same address; change either"
+        );
+        let (coins, outputs) = (order.coins.clone(), order.outputs.clone());
+        let plan = Contribution { coins, outputs, ..Contribution::default() };
+        let before = self.splicing.plans.insert(key, (plan, Instant::now()));
+        if !order.coins.is_empty()
+            && let Err(why) = self.check_reserve_after_splices()
+        {
+            self.splicing.plans.remove(&key);
+            self.splicing.plans.extend(before.map(|it| (key, it)));
+            return Err(why);
+        }
+        self.refresh_balance();
+        Ok(order)
+    }
+
+    /// An order that adds `value`, and whatever is too little for change. It may use the coins of the
+    /// channel's other candidates, as only one can confirm.
+    fn pay_in(
+        &mut self,
+        key: ChannelKey,
+        value: Amount,
+        feerate: Feerate,
+        change: ScriptBuf,
+    ) -> Result<SpliceOrder> {
+        let mut order = SpliceOrder { feerate, coins: Vec::new(), outputs: Vec::new() };
+        let own = self.contributions().into_iter().filter(|(of, _)| *of == key);
+        let own = HashSet::from_iter(own.flat_map(|(_, it)| &it.coins).map(Coin::outpoint));
+        let taken = &self.reserved() | &(&self.leased() - &own);
+        // It stands for all that a splice has beside a payment, and overpays a little.
+        let stand_in = [TxOut { value: value + order.fee(), script_pubkey: change.clone() }];
+        let rate = FeeRate::from_sat_per_kwu(feerate.0.into());
+        let payment = self.payment(Some(key), &stand_in, rate)?;
+        let free = self.wallet.coins().iter().filter(|coin| !taken.contains(&coin.outpoint));
+        let (chosen, ..) = payment.plan(free.collect())?;
+        let state = self.journal.state();
+        let parents = state.wallet_transactions().map(|tx| (tx.compute_txid(), tx));
+        let parents = HashMap::<_, _>::from_iter(parents);
+        for OutPoint { txid, vout } in chosen.iter().map(|coin| coin.outpoint) {
+            let parent = *parents.get(&txid).context("the wallet lacks a coin's transaction")?;
+            order.coins.push(Coin { parent: parent.clone(), vout });
+        }
+        let spare = chosen.iter().map(|coin| coin.value).sum::<Amount>() - value;
+        order.outputs.push(TxOut { value: Amount::ZERO, script_pubkey: change });
+        match spare.checked_sub(order.fee()).filter(|left| *left >= LEAST_CHANGE) {
+            Some(left) => order.outputs[0].value = left,
+            None => order.outputs.clear(),
+        }
+        Ok(order)
+    }
+
+    /// The newest fundings in a lead whose work is real. Our commitments must spend those.
+    pub(super) fn spliced_in_proven_lead(&self, tip: Height) -> HashMap<ChannelKey, OutPoint> {
+        let sifted = self.follower.proven_lead(tip).into_iter().flat_map(|lead| &lead.sifted);
+        sifted.flat_map(|it| it.splices.iter().copied()).collect()
+    }
+
+    /// Signs for our coins where that is awaited, and broadcasts what both sides have signed.
+    pub(super) fn advance_splices(&mut self, tip: BlockHash, review: &mut Review) {
+        let before = std::mem::take(&mut self.splicing.sent);
+        let mut sent = HashMap::new();
+        for (key, splices) in self.fundings.splicing() {
+            let logged = splices.candidates.iter().map(|it| &it.ours).chain(&splices.ordered);
+            if let Some((plan, _)) = self.splicing.plans.get(&key)
+                && logged.into_iter().any(|it| it.coins == plan.coins && it.outputs == plan.outputs)
+            {
+                self.splicing.plans.remove(&key);
+            }
+            if let Some(splice) = splices.candidates.last().filter(|_| splices.awaits_wallet) {
+                let finding = Finding::Witnessed(splice.txid(), self.witnesses(splice));
+                self.journal.node.report(key, finding);
+            }
+            let state = self.journal.state();
+            let is_mined = |it: &Splice| state.splices.place(key, it.txid()).is_some();
+            if state.trails.contains_key(&key) || splices.candidates.iter().any(is_mined) {
+                continue;
+            }
+            // A closed channel's commitment spends the funding in force, and must not wait for a rival.
+            let candidates = splices.candidates.iter().filter(|_| !self.closes.has(key));
+            let newest = candidates.rev().find_map(|it| Some((it, it.signed()?)));
+            let last = splices.last.iter().filter(|it| !is_mined(it));
+            for (splice, tx) in last.filter_map(|it| Some((it, it.signed()?))).chain(newest) {
+                let (txid, spent) = (splice.txid(), splice.spends.outpoint);
+                review.watched.insert(spent);
+                review.unconfirmed.push(spent);
+                if before.get(&txid) != Some(&tip)
+                    || review.resends
+                    || review.vacated.contains(&spent)
+                {
+                    review.broadcasts.push(vec![tx]);
+                }
+                sent.insert(txid, tip);
+            }
+        }
+        self.splicing.sent = sent;
+    }
+
+    /// Only for the inputs that the channel added from our order. The peer can name any other coin.
+    fn witnesses(&self, splice: &Splice) -> Option<Vec<Witness>> {
+        let reserved = self.reserved();
+        let sign = |index: usize| {
+            let spent = splice.transaction.input[index].previous_output;
+            let coin = self.wallet.coins().iter().find(|it| it.outpoint == spent)?;
+            (!reserved.contains(&spent)).then(|| coin.witness_in(&splice.transaction, index))
+        };
+        splice.inputs_of(Side::Local).map(sign).collect()
+    }
+}

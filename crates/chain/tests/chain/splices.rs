@@ -1,0 +1,359 @@
+//! Channels with several fundings. [`World::mine`] checks the books at every block.
+
+use bitcoin::{Amount, FeeRate, OutPoint, Script, Transaction, TxIn, TxOut};
+use picket_chain::Resize;
+use picket_channel::{Channel, Outcome, Splice};
+use picket_history::Kind;
+use picket_onchain::{CloseKind, Standing};
+
+use crate::closes::USUAL_FEES;
+use crate::forger::Forger;
+use crate::host::KEY;
+use crate::liars::with_forgers;
+use crate::world::{CAPACITY, PEER, US, World, eventually, with_and_without_takeovers};
+
+const AMOUNT: Amount = Amount::from_sat(1_000_000);
+const IN: Resize = Resize::In(AMOUNT);
+const OUT: Resize = Resize::Out(AMOUNT, None);
+/// Enough for two splices, a forced close and its claims.
+const FEES: u64 = 2 * USUAL_FEES;
+
+fn order(world: &mut World, host: usize, resize: Resize, sat_per_vb: u64) {
+    let rate = FeeRate::from_sat_per_vb(sat_per_vb);
+    let order = world.hosts[host].service().plan_splice(KEY, resize, rate).unwrap();
+    world.hosts[host].act(|channel, env, effects| channel.splice(env, order, effects).unwrap());
+}
+
+/// Returns once the splice is in the mempool.
+fn splice(world: &mut World, host: usize, resize: Resize, sat_per_vb: u64) -> Splice {
+    let known = world.channel(US).candidates().len();
+    order(world, host, resize, sat_per_vb);
+    let splice = eventually("both signatures", || {
+        world.exchange();
+        world.hosts.iter_mut().for_each(|host| host.pump());
+        let signed =
+            |host| world.channel(host).candidates().get(known).filter(|it| it.signed().is_some());
+        signed(PEER).and(signed(US)).cloned()
+    });
+    world.exchange();
+    world.until("the splice", |world| world.chain.transaction(splice.txid()).unwrap().is_some());
+    splice
+}
+
+fn lock(world: &mut World, splice: &Splice) {
+    world.mine(splice.depth);
+    world.exchange();
+    assert_eq!(
+        [US, PEER].map(|host| world.channel(host).funding().outpoint),
+        [splice.funding.outpoint; 2]
+    );
+    world.funding = splice.funding.outpoint;
+}
+
+fn booked(world: &World, kind: Kind) -> i64 {
+    let lines = world.hosts[US].books().lines;
+    lines.iter().filter(|it| it.kind == kind).map(|it| it.change_msat).sum::<i64>() / 1000
+}
+
+/// What `channel` of the peer's would broadcast.
+fn commitment(world: &World, mut channel: Channel) -> Transaction {
+    channel.force_close(&mut Default::default());
+    channel.local_commitment(&world.hosts[PEER].keys).unwrap().signed
+}
+
+#[test]
+fn splices_by_either_side_close_nothing_and_keep_the_books_whole() {
+    with_and_without_takeovers(|mut world| {
+        let mut fees = booked(&world, Kind::OpenFee);
+        for (host, resize) in [(US, IN), (PEER, OUT), (US, OUT), (PEER, IN)] {
+            let splice = splice(&mut world, host, resize, 2);
+            world.pay(PEER, 10_000);
+            world.mine(1);
+            world.pay(PEER, 10_000);
+            lock(&mut world, &splice);
+            fees -= if host == US { splice.fee.to_sat() as i64 } else { 0 };
+            assert_eq!(booked(&world, Kind::OpenFee), fees);
+        }
+        world.hosts[US].take_over_from_a_checkpoint();
+        world.mine(300);
+        assert_eq!(world.hosts[US].standing, Standing::Sound);
+        world.hosts[US].act(|channel, env, effects| channel.shutdown(env, effects));
+        world.exchange();
+        world.confirm(world.funding);
+        world.audit(CloseKind::Cooperative, 80_000, FEES);
+    });
+}
+
+#[test]
+fn a_splice_out_to_another_wallet_is_a_withdrawal() {
+    let mut world = World::open(false);
+    let splice = splice(&mut world, US, Resize::Out(AMOUNT, Some(Script::new().to_p2wsh())), 2);
+    lock(&mut world, &splice);
+    assert_eq!(booked(&world, Kind::Withdrawal), -1_000_000);
+}
+
+#[test]
+fn the_coins_of_a_splice_are_kept_through_a_takeover_and_it_leaves_the_reserve() {
+    let mut world = World::open(false);
+    let withdraw = |world: &World| {
+        let us = world.hosts[US].service();
+        us.withdraw(&us.new_address().unwrap(), Amount::from_sat(50_000), None)
+    };
+    let all = world.hosts[US].wallet() - Amount::from_sat(5_000);
+    let refusal = world.hosts[US].service().plan_splice(KEY, Resize::In(all), None).unwrap_err();
+    assert!(refusal.to_string().contains("must keep"), "{refusal}");
+
+    order(&mut world, US, IN, 2);
+    for _ in 0..2 {
+        assert!(withdraw(&world).is_err(), "the wallet has one coin");
+        world.hosts[US].take_over();
+        world.mine(0);
+    }
+    world.hosts[US].force_close();
+    world.deposit(US, 500_000);
+    world.confirm(world.funding);
+    world.block();
+    assert_eq!(world.hosts[US].service().funds().leased, Amount::ZERO);
+    withdraw(&world).unwrap();
+}
+
+#[test]
+fn a_candidate_that_was_replaced_may_confirm_even_after_its_rival_did() {
+    with_and_without_takeovers(|mut world| {
+        let first = splice(&mut world, US, IN, 2);
+        let second = splice(&mut world, US, Resize::In(AMOUNT * 2), 8);
+        world.mine(1);
+        assert_eq!(world.spender(world.funding).unwrap().tx.compute_txid(), second.txid());
+        world.chain.reorg(1, vec![first.signed().unwrap()]).unwrap();
+        lock(&mut world, &first);
+        world.hosts[PEER].force_close();
+        world.confirm(world.funding);
+        world.audit(CloseKind::RemoteForce, 0, FEES);
+    });
+}
+
+#[test]
+fn a_splice_in_force_that_leaves_the_chain_stops_the_channel_and_is_sent_again() {
+    with_and_without_takeovers(|mut world| {
+        let splice = splice(&mut world, US, IN, 2);
+        lock(&mut world, &splice);
+        world.hosts[PEER].crash();
+        world.chain.reorg(splice.depth, Vec::new()).unwrap();
+        world.chain.clear_mempool().unwrap();
+        world.mine(0);
+        world.until("its absence", |world| world.hosts[US].standing == Standing::Missing);
+        world.confirm(splice.spends.outpoint);
+        world.mine(splice.depth);
+        world.until("its return", |world| world.hosts[US].standing == Standing::Moved);
+        assert!(!world.channel(US).is_closed());
+    });
+}
+
+#[test]
+fn our_forced_close_spends_whichever_funding_the_chain_has() {
+    for does_splice_confirm in [false, true] {
+        with_and_without_takeovers(|mut world| {
+            let splice = splice(&mut world, PEER, IN, 2);
+            let payment = world.lock_in(PEER, 50_000, 100);
+            world.hosts[PEER].crash();
+            world.reveal(&payment);
+            world.chain.clear_mempool().unwrap();
+            world.hosts[US].force_close();
+            world.until_closing();
+            if does_splice_confirm {
+                world.chain.mine_with(vec![splice.signed().unwrap()]).unwrap();
+                world.funding = splice.funding.outpoint;
+            } else {
+                world.settle();
+                world.chain.clear_mempool().unwrap();
+            }
+            world.mine(0);
+            let close = world.confirm(world.funding);
+            assert!(world.channel(US).terms().commitment_number(&close).is_some());
+            world.confirm(World::output(&close, 50_000));
+            world.audit(CloseKind::LocalForce, 50_000, FEES);
+        });
+    }
+}
+
+#[test]
+fn a_cheat_is_punished_on_the_old_funding_a_candidate_and_the_new_one() {
+    #[derive(Clone, Copy, PartialEq)]
+    enum On {
+        Old,
+        Candidate,
+        New,
+        Undone,
+    }
+    for on in [On::Old, On::Candidate, On::New, On::Undone] {
+        with_and_without_takeovers(|mut world| {
+            let splice = splice(&mut world, US, IN, 2);
+            let payment = world.lock_in(PEER, 50_000, 500);
+            let old = world.channel(PEER).clone();
+            let is_on_new = matches!(on, On::Candidate | On::New);
+            let stale = if is_on_new { old.as_spliced(splice.txid()).unwrap() } else { old };
+            let revoked = commitment(&world, stale.clone());
+            world.reveal(&payment);
+            world.exchange();
+            if matches!(on, On::New | On::Undone) {
+                lock(&mut world, &splice);
+            }
+            world.hosts[PEER].crash();
+            let cheat = vec![revoked.clone()];
+            match on {
+                On::Old | On::New => world.chain.mine_with(cheat),
+                On::Candidate => {
+                    world.chain.mine_with([vec![splice.signed().unwrap()], cheat].concat())
+                }
+                On::Undone => world.chain.reorg(splice.depth, cheat),
+            }
+            .unwrap();
+            world.mine(0);
+            for sat in [50_000, CAPACITY / 2 - 50_000] {
+                world.confirm(World::output(&revoked, sat));
+            }
+            world.mine(1);
+            assert_eq!(world.hosts[US].closes()[&KEY].progress.kind, Some(CloseKind::Breach));
+            let gain = CAPACITY as i64 / 2 - 50_000;
+            assert!((gain - 2_000..=gain).contains(&booked(&world, Kind::Penalty)));
+        });
+    }
+}
+
+#[test]
+fn one_source_is_enough_to_punish_a_cheat_on_a_candidate_but_not_to_lock_one() {
+    let mut world = World::open(false);
+    let hiders: [_; 2] = with_forgers(&mut world, 1);
+    let splice = splice(&mut world, US, IN, 2);
+    let revoked = commitment(&world, world.channel(PEER).as_spliced(splice.txid()).unwrap());
+    world.pay(PEER, 10_000);
+    world.hosts[PEER].crash();
+    hiders.iter().for_each(|it| it.freeze(&world));
+    world.chain.mine(splice.depth).unwrap();
+    world.until("the alert", |world| !world.hosts[US].service().source_faults().is_empty());
+    world.hosts[US].service().wait_for_review();
+    world.hosts[US].pump();
+    world.hosts[US].act(|channel, env, effects| channel.sign(env, effects));
+    assert!(!world.channel(US).is_closed() && world.hosts[US].outbox.is_empty());
+
+    world.chain.mine_with(vec![revoked.clone()]).unwrap();
+    let theirs: OutPoint = World::output(&revoked, CAPACITY / 2);
+    world.until("the penalty", |world| world.spender(theirs).is_some());
+    hiders.iter().for_each(Forger::mend);
+    world.mine(1);
+    assert!(world.is_mined(theirs));
+}
+
+#[test]
+fn a_splice_that_an_old_state_lacks_fails_no_htlc_and_is_never_forgotten() {
+    let mut world = World::open(false);
+    let payment = world.lock_in(US, 50_000, 500);
+    let old = world.channel(US).clone();
+    splice(&mut world, PEER, IN, 2);
+    world.hosts.iter_mut().for_each(|host| host.crash());
+    world.hosts[US].channel = Some(old);
+    world.hosts[US].take_over();
+    world.mine(1);
+    world.until_closing();
+    world.mine(300);
+    assert_eq!((world.outcome(&payment), world.hosts[US].is_resolved), (None::<&Outcome>, false));
+}
+
+#[test]
+fn a_splice_that_is_too_dear_to_replace_is_raised_through_our_commitment_on_it() {
+    for does_rival_confirm in [false, true] {
+        let mut world = World::open(false);
+        let anyone = Script::from_bytes(&[0x51]);
+        let splice = splice(&mut world, PEER, Resize::Out(AMOUNT, Some(anyone.to_p2wsh())), 2);
+        let payment = world.lock_in(PEER, 200_000, 60);
+        let theirs = commitment(&world, world.channel(PEER).clone());
+        world.hosts[PEER].crash();
+        let previous_output = World::output(&splice.transaction, AMOUNT.to_sat());
+        let witness = [anyone.as_bytes()][..].into();
+        let junk = TxOut { value: Amount::from_sat(330), script_pubkey: anyone.to_p2wsh() };
+        let (input, output) =
+            (vec![TxIn { previous_output, witness, ..TxIn::default() }], vec![junk; 2_000]);
+        let pin = Transaction { input, output, ..splice.transaction.clone() };
+        world.chain.broadcast(vec![pin]).unwrap().remove(0).unwrap();
+        world.set_fees(1, 20, 20);
+        world.deposit(US, 1_000_000);
+        world.mine(1);
+        world.reveal(&payment);
+        world.hosts[US].force_close();
+        world.until("our commitment", |world| world.spender(splice.funding.outpoint).is_some());
+        if does_rival_confirm {
+            world.settle();
+            world.chain.mine_with(vec![theirs.clone()]).unwrap();
+            world.confirm_by([World::output(&theirs, 200_000)], payment.expiry);
+            world.block();
+            world.block();
+            let balance = world.hosts[US].service().with_state(|state| state.balance());
+            assert_eq!(balance.reserved, Amount::ZERO);
+        } else {
+            world.confirm_by([splice.funding.outpoint], world.height().plus(3));
+            let close = world.spender(splice.funding.outpoint).unwrap().tx;
+            world.confirm_by([World::output(&close, 200_000)], payment.expiry);
+        }
+    }
+}
+
+#[test]
+fn a_close_in_doubt_is_withheld_on_every_funding() {
+    let mut world = World::open(false);
+    let splice = splice(&mut world, PEER, IN, 2);
+    world.lock_in(US, 200_000, 60);
+    world.hosts[PEER].crash();
+    world.hosts[US].crash();
+    world.hosts[US].channel.as_mut().unwrap().force_close(&mut Default::default());
+    world.hosts[US].is_in_doubt = true;
+    world.hosts[US].take_over();
+    for _ in 0..3 {
+        world.block();
+    }
+    assert!(world.is_mined(world.funding) && world.spender(splice.funding.outpoint).is_none());
+    world.hosts[US].service().send(picket_onchain::ToChain::Release(KEY));
+    world.confirm(splice.funding.outpoint);
+}
+
+#[test]
+fn our_forced_close_follows_a_splice_that_the_only_source_which_answers_has() {
+    let mut world = World::open(false);
+    let [silent] = with_forgers(&mut world, 1);
+    let splice = splice(&mut world, PEER, IN, 2);
+    world.hosts[PEER].crash();
+    silent.lies.lock().is_silent = true;
+    world.chain.mine(1).unwrap();
+    world.hosts[US].force_close();
+    world.until("our commitment", |world| world.spender(splice.funding.outpoint).is_some());
+}
+
+#[test]
+fn a_splice_is_aborted_if_its_coin_has_gone_before_the_wallet_signs() {
+    let mut world = World::open(false);
+    let order = world.hosts[US].service().plan_splice(KEY, IN, None).unwrap();
+    // A plan that was never ordered does not outlast its instance.
+    world.hosts[US].take_over();
+    world.mine(0);
+    let us = world.hosts[US].service();
+    us.withdraw(&us.new_address().unwrap(), AMOUNT, None).unwrap();
+    world.hosts[US].act(|channel, env, effects| channel.splice(env, order, effects).unwrap());
+    eventually("its end", || {
+        world.exchange();
+        world.hosts.iter_mut().for_each(|host| host.pump());
+        [US, PEER].iter().all(|host| !world.channel(*host).is_splicing()).then_some(())
+    });
+    world.pay(US, 10_000);
+}
+
+#[test]
+fn a_splice_that_no_mempool_takes_raises_the_alert() {
+    let mut world = World::open(false);
+    splice(&mut world, PEER, IN, 2);
+    world.set_fees(20, 20, 20);
+    world.chain.clear_mempool().unwrap();
+    world.block();
+    eventually("the alert", || {
+        world.block();
+        (world.hosts[US].service().needs().refused == 1).then_some(())
+    });
+}

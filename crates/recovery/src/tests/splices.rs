@@ -1,0 +1,68 @@
+//! Channels that were spliced, before or after the list was copied.
+
+use super::*;
+
+/// A spend of `funding` that shows its script.
+fn spending(funding: &Funding, sequence: u32, output: Vec<TxOut>) -> Transaction {
+    let mut tx = spend(funding.outpoint, output);
+    tx.input[0].sequence = Sequence(sequence);
+    tx.input[0].witness =
+        [&[][..], &[0x30; 71], &[0x30; 71], funding.script().as_bytes()][..].into();
+    tx
+}
+
+/// A splice that takes some out to a script hash. The peer's key is made from `seed`.
+fn splice(old: &Funding, seed: u8) -> (Transaction, Funding) {
+    let remote_key = Keys::from_seed(&[seed; 32]).channel(KEY).public_keys().0;
+    let new = Funding { capacity: old.capacity - Amount::from_sat(101_000), remote_key, ..*old };
+    let tx =
+        spending(old, 0xffff_fffd, vec![paying(100_000, Script::from_bytes(b"out")), new.output()]);
+    let outpoint = OutPoint::new(tx.compute_txid(), 1);
+    (tx, Funding { outpoint, ..new })
+}
+
+fn assert_swept(list: &ChannelList, mut sweeper: Sweeper, last: &Funding) {
+    let ours = paying(500_000, &to_remote_script(&list.channels[&KEY].terms.local.keys.payment));
+    mine(&mut sweeper, 20, vec![spending(last, 0x8000_0000, vec![ours])]);
+    let sweeps = sweeper.sweeps(Height(50), CHEAP);
+    mine(&mut sweeper, 51, sweeps);
+    assert!(sweeper.progress().swept.to_sat() > 499_000 && sweeper.is_done(Height(56)));
+    assert_eq!(sweeper.unmined_channels().chain(sweeper.unsure_channels()).count(), 0);
+}
+
+#[test]
+fn a_list_from_before_the_splices_still_finds_the_close() {
+    // The peer keeps its key, or changes it each time.
+    for (seeds, is_sure) in [([2, 2], true), ([3, 4], false)] {
+        let ((list, funding), keys, to) = (one_channel(), keys(), to());
+        let (first, middle) = splice(&list.channels[&KEY].funding, seeds[0]);
+        let (second, last) = splice(&middle, seeds[1]);
+        let withdrawn = spend(first_output(&second), vec![paying(1, Script::new())]);
+        let mut sweeper = Sweeper::new(&list, &keys, &to);
+        mine(&mut sweeper, 1, vec![funding, first, second, withdrawn]);
+        assert_eq!(sweeper.is_done(Height(19)), !is_sure);
+        let words = crate::command::last_words(&list, &sweeper, &Default::default(), true);
+        assert_eq!(words.contains("may have been spliced"), !is_sure, "{words}");
+        assert_swept(&list, sweeper, &last);
+    }
+}
+
+#[test]
+fn a_listed_splice_is_awaited_without_the_blocks_before_it_and_its_rival_is_not() {
+    let ((mut list, _), keys, to) = (one_channel(), keys(), to());
+    let (_, middle) = splice(&list.channels[&KEY].funding, 3);
+    let [(tx, last), (_, rival)] = [4, 5].map(|seed| splice(&middle, seed));
+    let folder = tempfile::tempdir().unwrap();
+    let paths = [vec![last, rival], Vec::new()].map(|spliced| {
+        let path = folder.path().join(spliced.len().to_string());
+        list.channels.get_mut(&KEY).unwrap().spliced = spliced;
+        list.save(&path, "cluster").unwrap();
+        path
+    });
+    let (list, damaged) = ChannelList::from_copies(&paths, "cluster", &keys).unwrap();
+    assert!(damaged.is_empty());
+    let mut sweeper = Sweeper::new(&list, &keys, &to);
+    mine(&mut sweeper, 9, vec![tx]);
+    assert_eq!(Vec::from_iter(sweeper.open_channels()), [KEY]);
+    assert_swept(&list, sweeper, &last);
+}
