@@ -50,6 +50,7 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [marks-and-room](marks-and-room.md) | Checksummed marks, old heads, and the three tiers of a full store |
 | [takeover](takeover.md) † | Where a takeover's time goes |
 | [health](health.md) | Health judged by progress, logging that cannot block, and uplink outages |
+| [one-judge](one-judge.md) | One verdict for each host; leaving a grey host in half a second |
 | [health-by-progress](health-by-progress.md) | Handing over when connections stall: a first version that was taken out, and a second that moves on trial |
 | [history](history.md) † | The ledger and penalty data outside the store |
 | [age](age.md) | History that does not slow with age |

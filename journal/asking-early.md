@@ -28,4 +28,8 @@ So a pause of 100 to 200 ms at the entry now costs a move, where it cost none. O
 ## A planned stop
 
 An active that was stopped handed over first, and its relay then waited for the address to leave. So the successor checked its connections through a host that was losing the address.
-It now bars its own host, waits until packets arrive elsewhere, and hands over. It does not wait if no other host can take them, as when all are stopped together.
+It now bars its own host, waits until packets arrive elsewhere, and hands over 1.5 s later. It does not wait if no other host can take them, as when all are stopped together.
+
+We first handed over as soon as the move was proved. In one run of `reboots`, on a machine whose host withheld a third of its time, the two reboots of an active then added 0.43 / 1.30 s and 0.13 / 0.88 s
+to payments, at p50 / p99. That of a standby, which moved nothing, read 0.05 / 0.56. The likely cause is that the lab's router drops packets for about 50 ms as it switches, and a
+successor that inherits those losses has no round trip to time them by. Hence the 1.5 s.

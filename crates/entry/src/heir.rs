@@ -7,11 +7,12 @@
 use std::time::Duration;
 
 use picket_log::Time;
+use picket_succession::timers::LOOK_EVERY;
 
-use crate::{GREET_EVERY, HOSTS};
+use crate::HOSTS;
 
 /// A host that has died names nobody any more.
-const NAMED_FOR: Duration = GREET_EVERY.saturating_mul(3);
+const NAMED_FOR: Duration = LOOK_EVERY.saturating_mul(3);
 
 /// One relay's claim to the address.
 #[derive(Default)]

@@ -3,11 +3,11 @@
 //! Silence is counted in greetings and not in time, so an instance's own pause blames no relay.
 
 use picket_log::Time;
-use serde::{Deserialize, Serialize};
+use picket_succession::Flow;
 
 use crate::Answer;
+use crate::messages::Placement;
 use crate::permit::Reading;
-use crate::uplink::Uplink;
 
 /// One greeting in so many is padded,
 const PADDED_EVERY: u64 = 8;
@@ -15,23 +15,12 @@ const PADDED_EVERY: u64 = 8;
 const NARROW_AFTER: u64 = 80;
 /// A burst of packets may make answers late for so many greetings.
 const BURST: u64 = 40;
-
-/// Why packets should not enter at a host.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Defect {
-    /// Its relay has not answered for a lease, or keeps taking longer.
-    Silent,
-    /// Only small datagrams reach its relay, or come back.
-    Narrow,
-    /// It reaches no peer, though another host does.
-    NoUplink,
-    /// Its service is about to stop.
-    Stopping,
-    /// Packets, or the large ones, were lately lost between it and most of its peers.
-    Stalled,
-    /// Its dials reach no peer, though callers get through, as from a proxy.
-    CallersOnly,
-}
+/// Lost greetings are counted among so many.
+const COUNTED: u64 = 48;
+/// A longer run of them counts for no more, since it may be a pause or a restart.
+const ONE_RUN: u64 = 3;
+/// Where a fifth is lost, this many copies leave under 1%.
+const COPIES: usize = 3;
 
 #[derive(Default)]
 pub(crate) struct Link {
@@ -42,8 +31,9 @@ pub(crate) struct Link {
     /// How many greetings had been sent when the last answer came, and the last that was in time.
     heard: u64,
     timely: u64,
-    pub has_stalled: bool,
-    pub uplink: Uplink,
+    /// A bit for each of the latest greetings, which is set if it was lost.
+    lost: u64,
+    pub flow: Flow,
 }
 
 impl Link {
@@ -56,6 +46,10 @@ impl Link {
             Reading { relay: answer.relay, theirs: Time { ns: answer.clock_ns }, ours: now };
         self.clock = Some(clock.or_earlier(self.clock, now.since(Time { ns: answer.sent_ns })));
         self.small_answers = if answer.is_padded { 0 } else { self.small_answers + 1 };
+        let last = self.answer.as_ref().map_or(answer.number, |last| last.number);
+        if let Some(skipped) = answer.number.checked_sub(last + 1).map(|it| it.min(ONE_RUN)) {
+            self.lost = (self.lost << skipped | ((1 << skipped) - 1)) << 1;
+        }
         self.answer = Some(answer);
         true
     }
@@ -90,9 +84,26 @@ impl Link {
         sent.saturating_sub(self.answer.as_ref().map_or(0, |answer| answer.number))
     }
 
+    /// How many of the latest greetings were lost. A link that has long been silent is dead, not lossy.
+    pub fn lost(&self, sent: u64) -> u8 {
+        let counted = (self.lost << (64 - COUNTED)).count_ones() as u8;
+        match sent - self.heard {
+            ..=ONE_RUN => counted,
+            silent if silent <= COUNTED => counted + ONE_RUN as u8,
+            _ => 0,
+        }
+    }
+
     pub fn is_narrow(&self) -> bool {
         self.small_answers >= NARROW_AFTER
     }
+}
+
+/// How often each packet is sent over a link that has `lost` so many greetings. Copies would choke a
+/// link that is only full, so they last just until the routed address has left.
+pub(crate) fn copies(lost: u8, placement: Option<Placement>) -> usize {
+    let is_left = placement.is_some_and(|it| it.is_moving);
+    if is_left && u64::from(lost) > ONE_RUN { COPIES } else { 1 }
 }
 
 pub(crate) fn is_padded(greeting: u64) -> bool {

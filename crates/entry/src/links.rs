@@ -1,24 +1,22 @@
 //! An instance's side: it greets the relays and, once active, chooses among them.
 
 use std::array::from_fn;
+use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use picket_log::{Epoch, Gate, GateState, Loan, Time};
+use picket_succession::Relays;
+use picket_succession::timers::LOOK_EVERY;
 use serde::{Deserialize, Serialize};
 
 use crate::anycast::{self, Anycast};
 use crate::link::{self, Link};
 use crate::messages::Placement;
 use crate::routed::Routed;
-use crate::{Answer, Defect, Greeting, HOSTS, Permit, Proof, Sender};
+use crate::{Answer, Defect, Greeting, HOSTS, Permit, Proof};
 
-/// How often each relay is greeted.
-pub const GREET_EVERY: Duration = Duration::from_millis(25);
 /// One greeting in so many may ask for a knock, and each does during a move.
 const KNOCK_EVERY: u64 = 2;
-/// A fixed path is kept for this long after its uplink was found to be out. That takes 3 s, and it
-/// leaves 4 s of the promised ten for dialling.
-const CUT_OUTLASTED: Duration = Duration::from_secs(3);
 
 /// How packets find a host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,6 +31,19 @@ pub enum Layout {
     Fixed,
     /// One address is at all sound hosts. There is one path, with a lane for each host.
     Anycast,
+}
+
+/// Who is at the other end of a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sender {
+    /// Anyone. Its packets may have come by a way that no channel peer has.
+    Stranger,
+    /// A channel peer that called, or the proxy that it called.
+    Caller,
+    /// One that called while a translated address was on the move, and so perhaps called another.
+    EarlyCaller,
+    /// A channel peer that the node dialled.
+    Dialled,
 }
 
 /// What [`Links`] start with.
@@ -98,6 +109,7 @@ pub struct Links {
     /// Whether the relays should be greeted ahead of that.
     has_news: bool,
     lease: Lease,
+    judged: picket_succession::Placement,
     /// Whether this instance is about to end with its host's service.
     is_stopping: bool,
     tenure: Option<Tenure>,
@@ -116,8 +128,18 @@ struct Tenure {
 impl Links {
     /// The links of a standby.
     pub fn new(options: Options) -> Self {
-        let (links, number, greet_at, has_news, lease, is_stopping) = Default::default();
-        Self { options, links, number, greet_at, has_news, lease, is_stopping, tenure: None }
+        let (links, number, greet_at, has_news, lease, judged, is_stopping) = Default::default();
+        Self {
+            options,
+            links,
+            number,
+            greet_at,
+            has_news,
+            lease,
+            judged,
+            is_stopping,
+            tenure: None,
+        }
     }
 
     /// The instance has won `epoch`.
@@ -204,20 +226,47 @@ impl Links {
             && self.routed().is_some_and(|it| it.may_have_spoken_early(now))
     }
 
-    /// A peer has acknowledged something new that left through `host`. Its other packets prove
-    /// nothing of the way out. Says whether this ends an outage of its uplink.
-    pub fn handle_receipt(&mut self, now: Time, host: usize, sender: Sender) -> bool {
-        let uplink = &mut self.links[host].uplink;
-        let was_out = uplink.is_out(now, Duration::ZERO);
-        uplink.handle_receipt(now, sender);
-        was_out && !uplink.is_out(now, Duration::ZERO)
+    /// A peer has acknowledged something new that left through `host`.
+    pub fn handle_receipt(&mut self, now: Time, host: usize, sender: Sender) {
+        if sender != Sender::Stranger {
+            self.links[host].flow.handle_receipt(now, sender == Sender::Dialled);
+        }
     }
 
-    /// Says which hosts reach no peer by their own tests, while another does.
-    pub fn handle_uplinks(&mut self, now: Time, lacking: [bool; HOSTS]) {
-        for (link, is_lacking) in self.links.iter_mut().zip(lacking) {
-            link.uplink.handle_tests(now, is_lacking);
+    /// A segment for a channel `peer` has had to leave through `host` again.
+    pub fn handle_loss(&mut self, now: Time, host: usize, peer: SocketAddrV4) {
+        self.links[host].flow.handle_loss(now, peer);
+    }
+
+    /// What the judge must know.
+    pub fn measures(&self, now: Time) -> Relays {
+        let mut lost =
+            self.links.each_ref().map(|it| it.answer.as_ref().map_or([0; HOSTS], |it| it.lost));
+        lost[self.options.own] = self.lost();
+        Relays {
+            are_fixed: self.options.layout == Layout::Fixed,
+            is_moving: self.routed().is_some_and(|it| it.is_unsettled(now)),
+            lacking: from_fn(|host| self.relays_defect(host).is_some()),
+            flows: self.links.each_ref().map(|link| link.flow.clone()),
+            lost,
         }
+    }
+
+    fn lost(&self) -> [u8; HOSTS] {
+        self.links.each_ref().map(|link| link.lost(self.number))
+    }
+
+    /// How often each packet goes to the relay of `host`.
+    pub fn copies(&self, host: usize) -> usize {
+        link::copies(
+            self.links[host].lost(self.number),
+            self.tenure.as_ref().and_then(|it| it.placement),
+        )
+    }
+
+    /// Takes in what the judge has decided.
+    pub fn handle_placement(&mut self, placement: picket_succession::Placement) {
+        self.judged = placement;
     }
 
     /// Says what this standby's store shows.
@@ -225,15 +274,10 @@ impl Links {
         self.lease = lease;
     }
 
-    /// Says at which hosts most connections have lately passed no large packets.
-    pub fn handle_stalls(&mut self, stalled: [bool; HOSTS]) {
-        self.links.iter_mut().zip(stalled).for_each(|(link, has)| link.has_stalled = has);
-    }
-
     /// Has the routed address move to `host`, unless that could not serve. An anycast one is only
     /// there for half a minute, or until it is [spread](Self::spread).
     pub fn move_to(&mut self, now: Time, host: usize) -> Result<(), Defect> {
-        self.defect(now, host).map_or(Ok(()), Err)?;
+        self.defect(host).map_or(Ok(()), Err)?;
         self.tenure.iter_mut().flat_map(|it| &mut it.routed).for_each(|it| it.want(now, host));
         self.tenure.iter_mut().for_each(|it| it.anycast.single_out(now, Some(host)));
         self.decide(now);
@@ -245,12 +289,14 @@ impl Links {
         self.tenure.iter_mut().for_each(|it| it.anycast.single_out(now, None));
     }
 
-    /// Has packets enter elsewhere, ahead of a stop. Says whether it is still worth waiting for that.
+    /// Has packets enter elsewhere, ahead of a stop. Says whether it is still worth waiting for that,
+    /// or for the packets that the move has lost to go again.
     pub fn prepare_to_stop(&mut self, now: Time) -> bool {
         self.is_stopping = true;
         self.decide(now);
         let own = Some(self.options.own);
-        self.routed().is_some_and(|it| it.present() == own && it.wanted != own)
+        self.routed()
+            .is_some_and(|it| it.wanted != own && (it.present() == own || it.has_just_moved(now)))
     }
 
     /// The host through which a packet of `path` leaves, and its permit, if the gate lets it go.
@@ -270,7 +316,7 @@ impl Links {
     /// Stalled peers wait for our retransmissions. Without knocks, only their answers prove a move.
     fn must_speak_first(&self) -> bool {
         let unproven = self.routed().filter(|it| !it.passes_knocks() && it.moving_since.is_some());
-        unproven.and_then(|it| it.carrier).is_some_and(|host| self.links[host].has_stalled)
+        unproven.and_then(|it| it.carrier).is_some_and(|host| self.judged.stalled[host])
             || unproven.is_some_and(Routed::is_asked_back)
     }
 
@@ -287,7 +333,7 @@ impl Links {
         self.decide(now);
         let is_due = now >= self.greet_at;
         if is_due {
-            (self.number, self.greet_at) = (self.number + 1, now + GREET_EVERY);
+            (self.number, self.greet_at) = (self.number + 1, now + LOOK_EVERY);
         }
         (std::mem::take(&mut self.has_news) || is_due)
             .then(|| from_fn(|host| self.greeting(now, host)))
@@ -316,12 +362,13 @@ impl Links {
                 Lease::RenewedBy(holder) => self.is_silent(holder),
                 Lease::Beyond => true,
             },
-            names_heir: self.heir(now) == Some(host),
+            names_heir: self.heir() == Some(host),
+            lost: self.lost(),
         }
     }
 
     /// See [`crate::heir`]. A holder that still renews may be serving where it cannot be heard.
-    fn heir(&self, now: Time) -> Option<usize> {
+    fn heir(&self) -> Option<usize> {
         let wanted = self.placement()?.asking.iter().position(|&asks| asks)?;
         let first = match (&self.tenure, self.lease) {
             (Some(tenure), _) if tenure.gate.state() == GateState::Open => self.options.own,
@@ -331,13 +378,13 @@ impl Links {
         };
         let is_missed = matches!(self.options.layout, Layout::Routed { .. })
             && self.links[wanted].is_missed(self.number, greetings_in(self.options.lease));
-        self.fit(now, first).find(|&host| is_missed && host != wanted)
+        self.fit(first).find(|&host| is_missed && host != wanted)
     }
 
     /// The hosts at which packets may enter, from `first` on.
-    fn fit(&self, now: Time, first: usize) -> impl Iterator<Item = usize> {
+    fn fit(&self, first: usize) -> impl Iterator<Item = usize> {
         let hosts = (0..HOSTS).map(move |step| (first + step) % HOSTS);
-        hosts.filter(move |&host| self.defect(now, host).is_none())
+        hosts.filter(move |&host| self.defect(host).is_none())
     }
 
     /// Our own, or else the latest that a relay knows.
@@ -349,16 +396,15 @@ impl Links {
     }
 
     fn decide(&mut self, now: Time) {
-        let fit = Vec::from_iter(self.fit(now, self.options.own));
+        let fit = Vec::from_iter(self.fit(self.options.own));
         let answering = (0..HOSTS).filter(|&host| !self.is_silent(host)).count();
         let has_heard_all = answering == HOSTS || self.number > greetings_in(self.options.lease);
         let known = self.placement().or(has_heard_all.then(Placement::default));
         let asking = known.map(|it| it.asking);
         let claims = |it: &Answer| it.claims && it.placement.map(|it| it.asking) == asking;
         let heir = fit.iter().copied().find(|&host| self.links[host].says(claims));
-        let kept = from_fn(|host| !self.is_lost(now, host));
+        let kept = from_fn(|host| !self.is_lost(host));
         let answers = from_fn(|host| !self.is_silent(host));
-        let stalled = self.links.each_ref().map(|link| link.has_stalled);
 
         let Some(tenure) = &mut self.tenure else { return };
         if !tenure.is_leaving && tenure.gate.is_leaving() {
@@ -376,7 +422,7 @@ impl Links {
             let routed =
                 tenure.routed.get_or_insert_with(|| Routed::inherit(now, known, is_translated));
             heir.into_iter().for_each(|host| routed.want(now, host));
-            routed.decide(now, &fit, stalled);
+            routed.decide(now, &fit, self.judged.stalled);
             placement.asking = from_fn(|host| routed.wanted == Some(host));
             (placement.carrier, placement.is_moving) =
                 (routed.carrier, routed.moving_since.is_some());
@@ -397,51 +443,30 @@ impl Links {
         self.links[host].is_silent(self.number, greetings_in(self.options.lease))
     }
 
-    /// Stalls may be no fault of the host's, so they count only while another could do better.
-    fn defect(&self, now: Time, host: usize) -> Option<Defect> {
-        let is_sound =
-            |it: usize| !self.links[it].has_stalled && self.sure_defect(now, it).is_none();
-        let is_avoided = self.links[host].has_stalled && (0..HOSTS).any(is_sound);
-        let lacks_dials = self.options.layout == Layout::Fixed && !self.takes_dials(now, host);
-        let lesser = [(is_avoided, Defect::Stalled), (lacks_dials, Defect::CallersOnly)];
-        self.sure_defect(now, host).or(first(lesser))
+    fn defect(&self, host: usize) -> Option<Defect> {
+        self.relays_defect(host).or(self.judged.barred[host])
     }
 
-    fn sure_defect(&self, now: Time, host: usize) -> Option<Defect> {
+    fn relays_defect(&self, host: usize) -> Option<Defect> {
         let link = &self.links[host];
         let is_stopping =
             link.says(|it| it.is_stopping) || self.is_stopping && host == self.options.own;
-        first([
-            (self.is_silent(host), Defect::Silent),
-            (link.is_narrow(), Defect::Narrow),
-            (link.uplink.is_out(now, Duration::ZERO), Defect::NoUplink),
-            (is_stopping, Defect::Stopping),
-        ])
+        (self.is_silent(host).then_some(Defect::Silent))
+            .or(link.is_narrow().then_some(Defect::Narrow))
+            .or(is_stopping.then_some(Defect::Stopping))
     }
 
-    /// A proxy cuts the connections of a host that withdraws, so a pause, a restart or a brief cut
-    /// loses no path.
-    fn is_lost(&self, now: Time, host: usize) -> bool {
-        let (link, patience) = (&self.links[host], self.options.lost_after);
-        link.unanswered(self.number) > greetings_in(patience)
-            || link.uplink.is_out(now, CUT_OUTLASTED)
-            || matches!(self.defect(now, host), Some(Defect::Narrow | Defect::Stalled))
+    /// A proxy cuts the connections of a host that withdraws, so a pause or a restart loses no path.
+    fn is_lost(&self, host: usize) -> bool {
+        self.links[host].unanswered(self.number) > greetings_in(self.options.lost_after)
+            || self.judged.barred[host] == Some(Defect::NoUplink)
+            || matches!(self.defect(host), Some(Defect::Narrow | Defect::Stalled))
     }
 
     /// Whether peers should be dialled on `path`, and stay so.
-    pub fn takes_dials(&self, now: Time, path: usize) -> bool {
+    pub fn takes_dials(&self, path: usize) -> bool {
         self.options.layout != Layout::Fixed
-            || !self.links[path].uplink.fails_dials(now, CUT_OUTLASTED)
-    }
-
-    /// Whether output that no peer has had yet is likely to get out soon. A successor would lack it,
-    /// and reset those connections.
-    pub fn is_mending(&self, now: Time) -> bool {
-        let is_waited_for = |link: &Link| {
-            link.uplink.fails_dials(now, Duration::ZERO)
-                && !link.uplink.fails_dials(now, CUT_OUTLASTED)
-        };
-        self.routed().map_or(self.links.iter().any(is_waited_for), |it| it.is_unsettled(now))
+            || !matches!(self.judged.barred[path], Some(Defect::NoUplink | Defect::CallersOnly))
     }
 
     /// The host through which the packets of `path` pass both ways, or those of an anycast lane leave.
@@ -449,7 +474,7 @@ impl Links {
         let serves =
             |&host: &usize| !self.is_silent(host) && self.links[host].says(|it| it.is_served);
         if self.options.layout == Layout::Fixed {
-            return Some(path).filter(serves).filter(|_| !self.is_lost(now, path));
+            return Some(path).filter(serves).filter(|_| !self.is_lost(path));
         }
         if self.options.layout == Layout::Anycast {
             let asking = self.tenure.as_ref()?.placement?.asking;
@@ -481,7 +506,7 @@ impl Links {
         let carries =
             |host| is_proven(host) && (0..HOSTS).any(|path| self.carrier(now, path) == Some(host));
         View {
-            defects: from_fn(|host| self.defect(now, host)),
+            defects: from_fn(|host| self.defect(host)),
             asking: self.placement().unwrap_or_default().asking,
             carrying: from_fn(carries),
             moving_for: self.routed().and_then(|it| it.moving_since).map(|since| now.since(since)),
@@ -491,10 +516,6 @@ impl Links {
     }
 }
 
-fn first(defects: impl IntoIterator<Item = (bool, Defect)>) -> Option<Defect> {
-    defects.into_iter().find_map(|(has, defect)| has.then_some(defect))
-}
-
 fn greetings_in(span: Duration) -> u64 {
-    span.as_millis().div_ceil(GREET_EVERY.as_millis()) as u64
+    span.as_millis().div_ceil(LOOK_EVERY.as_millis()) as u64
 }

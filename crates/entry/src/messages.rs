@@ -42,6 +42,9 @@ pub struct Greeting {
     /// Whether the sender names this relay as the routed address's [heir](crate::heir).
     #[serde(deserialize_with = "default_if_missing")]
     pub(crate) names_heir: bool,
+    /// How many of the sender's latest greetings to each relay were lost.
+    #[serde(deserialize_with = "default_if_missing")]
+    pub(crate) lost: [u8; HOSTS],
 }
 
 /// A relay's answer to a [`Greeting`].
@@ -61,6 +64,9 @@ pub struct Answer {
     /// Whether it asks for the routed address as the heir of that placement.
     #[serde(deserialize_with = "default_if_missing")]
     pub(crate) claims: bool,
+    /// As in the last greeting from the relay's own host.
+    #[serde(deserialize_with = "default_if_missing")]
+    pub(crate) lost: [u8; HOSTS],
 }
 
 /// An earlier release's message ends before the field.

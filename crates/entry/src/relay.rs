@@ -45,6 +45,9 @@ pub struct Relay {
     is_stopping: bool,
     /// The last word of this host's instance.
     expects_no_takeover: bool,
+    lost: [u8; HOSTS],
+    /// How often each packet goes to the active.
+    copies: usize,
 }
 
 impl Relay {
@@ -63,6 +66,8 @@ impl Relay {
             claim: Claim::default(),
             is_stopping,
             expects_no_takeover,
+            lost: [0; HOSTS],
+            copies: 1,
         }
     }
 
@@ -82,6 +87,7 @@ impl Relay {
         if is_active {
             self.active = Some((sender, now));
             self.placement = greeting.placement.or(self.placement);
+            self.copies = crate::link::copies(greeting.lost[self.own], self.placement);
         } else if !self.has_heard_active(now, HEARSAY_AFTER) {
             let known = self.placement.into_iter().chain(greeting.placement);
             self.placement = known.max_by_key(|it| it.version);
@@ -94,7 +100,7 @@ impl Relay {
             self.claim.handle_greeting(now, host, greeting.names_heir && !asking[self.own], asking);
         }
         if host == self.own {
-            self.expects_no_takeover = greeting.expects_no_takeover;
+            (self.expects_no_takeover, self.lost) = (greeting.expects_no_takeover, greeting.lost);
         }
         Answer {
             number: greeting.number,
@@ -106,6 +112,7 @@ impl Relay {
             is_recalled: self.fence.is_recalled(sender),
             is_stopping: self.is_stopping,
             placement: self.placement,
+            lost: self.lost,
             claims: self.claim.stands(now, self.cut_off_after),
         }
     }
@@ -132,6 +139,11 @@ impl Relay {
     /// The instance that peers' packets go to.
     pub fn serves(&self) -> Option<HolderId> {
         self.active.map(|(holder, _)| holder)
+    }
+
+    /// How often each of them goes there.
+    pub fn copies(&self) -> usize {
+        self.copies
     }
 
     /// It outlasts an active, so that a takeover moves nothing.

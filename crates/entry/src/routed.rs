@@ -6,27 +6,13 @@
 use std::time::Duration;
 
 use picket_log::Time;
+use picket_succession::timers::{
+    FIRST_PATIENCE, GONE, LONGEST_PATIENCE, PRESUMED, PRESUMED_AT_FIRST, PROMISED, QUIET,
+    SETTLED_AFTER,
+};
 
 use crate::messages::Placement;
 use crate::{HOSTS, Proof};
-
-/// A host that has not got the address by then gives way to the next. Each has twice as long as the
-/// last, so that a network of any slowness gets there.
-const FIRST_PATIENCE: Duration = Duration::from_secs(20);
-const LONGEST_PATIENCE: Duration = Duration::from_secs(320);
-/// A move that takes longer breaks the promise that forwarding resumes.
-const SLOW: Duration = Duration::from_secs(10);
-/// With no packet for this long, the other hosts knock,
-const QUIET: Duration = Duration::from_secs(1);
-/// and after this long the address is gone, if knocks pass or peers are known to owe answers.
-const GONE: Duration = Duration::from_secs(3);
-/// What has waited for a move has reached the farthest peer by then, and been answered.
-const SETTLED_AFTER: Duration = Duration::from_millis(1_500);
-/// Where knocks do not pass and no peer speaks, the node must speak first. It does so this long after
-/// asking for an address that has never been seen,
-const PRESUMED_AT_FIRST: Duration = Duration::from_secs(3);
-/// and otherwise once the peers' connections are past saving.
-const PRESUMED: Duration = Duration::from_secs(60);
 
 pub(crate) struct Routed {
     is_translated: bool,
@@ -110,7 +96,8 @@ impl Routed {
             Some(_) => {}
         }
         if present == self.wanted {
-            self.slow_moves += u64::from(self.moving_since.is_some_and(|since| now > since + SLOW));
+            self.slow_moves +=
+                u64::from(self.moving_since.is_some_and(|since| now > since + PROMISED));
             self.moved = self.moving_since.map(|_| now).or(self.moved);
             (self.moving_since, self.patience) = (None, FIRST_PATIENCE);
         } else {
@@ -121,8 +108,12 @@ impl Routed {
     /// Whether a move is under way at its first two hosts, or has only just ended. A successor
     /// would also start the patience afresh.
     pub fn is_unsettled(&self, now: Time) -> bool {
-        self.moving_since.is_some_and(|since| now < since + FIRST_PATIENCE + SLOW)
-            || self.moved.is_some_and(|at| now < at + SETTLED_AFTER)
+        self.moving_since.is_some_and(|since| now < since + FIRST_PATIENCE + PROMISED)
+            || self.has_just_moved(now)
+    }
+
+    pub fn has_just_moved(&self, now: Time) -> bool {
+        self.moved.is_some_and(|at| now < at + SETTLED_AFTER)
     }
 
     /// Whether the last carrier asks for a translated address that it may still have, with no knock to show that.

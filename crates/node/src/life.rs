@@ -130,17 +130,16 @@ fn live(args: Args) -> Result<()> {
     let keeper = channel_list.clone();
     instance.spawn("backup-pruning", move |instance| duties::backup::prune(instance, &keeper));
     instance.spawn("strays", duties::strays::keep);
-    let targets = crate::reach::Targets::default();
     let mut replica = Replica::new(
         (standing.shards(), standing.addresses()),
         instance.history.clone(),
         instance.shared.clone(),
         instance.moving.clone(),
         channel_list,
-        targets.clone(),
+        instance.health.targets.clone(),
         instance.health.unwatched.clone(),
     );
-    duties::reach::start(&instance, targets);
+    duties::reach::start(&instance);
     let log = member.follow(&mut replica)?;
     standing.take_over(&instance, replica, log.clone())?;
     let ended = log.wait_ended();

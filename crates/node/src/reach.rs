@@ -1,4 +1,4 @@
-//! Which peers a host tests its reach on, and what it knows from its tests and the other hosts'.
+//! Which peers a host tests its reach on, and when they answer again after an outage.
 
 use std::cmp::Reverse;
 use std::net::{Ipv6Addr, SocketAddr, UdpSocket};
@@ -8,9 +8,8 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use picket_chain::Landmark;
 use picket_channel::NodeId;
-use picket_log::Time;
 use picket_router::{Directory, Peer};
-use picket_succession::{Other, Seen, weights};
+use picket_succession::weights;
 
 /// Tests overlap, so that an uplink which comes and goes is seen in its first few seconds.
 pub const LANES: u32 = 2;
@@ -114,51 +113,14 @@ pub fn sample<'a>(
     peers.collect()
 }
 
-/// This host's latest tests, and the other two hosts' latest answers.
-pub struct Record {
-    pub tests: picket_succession::Record,
-    /// Each with the time at which it came.
-    others: [(Other, Time); 2],
-    /// For each [`Uplink`].
+/// For each [`Uplink`].
+#[derive(Default)]
+pub struct Outages {
     tests_without_peers: [u32; 2],
     peer_answered: [Option<Instant>; 2],
 }
 
-impl Default for Record {
-    fn default() -> Self {
-        let others = [(); 2].map(|()| (Other::default(), Time::now()));
-        Self {
-            tests: Default::default(),
-            others,
-            tests_without_peers: [0; 2],
-            peer_answered: [None; 2],
-        }
-    }
-}
-
-impl Record {
-    pub fn own(&self) -> Seen {
-        self.tests.seen(Time::now(), false)
-    }
-
-    pub fn others(&self) -> [Other; 2] {
-        self.others.clone().map(|(other, at)| Other { silent_for: Time::now().since(at), ..other })
-    }
-
-    /// Takes in the answer, if there was one, to a question that was `asked` then.
-    pub fn note_other(&mut self, other: usize, asked: Time, seen: Option<Seen>) {
-        let (other, at) = &mut self.others[other];
-        if seen.is_some() {
-            (*at, other.round_trip) = (Time::now(), Time::now().since(asked));
-        }
-        other.seen = seen;
-    }
-
-    /// Whether a peer answered within so short a time.
-    pub fn peer_answered_within(&self, time: Duration) -> bool {
-        self.peer_answered[Uplink::Whole as usize].is_some_and(|at| at.elapsed() <= time)
-    }
-
+impl Outages {
     /// A peer has answered over these `uplinks`. Returns the length of the outage that this ends, if any.
     pub fn note_answer(&mut self, uplinks: &[Uplink]) -> Option<Duration> {
         let outage = |&it: &Uplink| {
@@ -210,7 +172,7 @@ mod tests {
         let (large, small) = (address(1), "[2001:db8::1]:9735".parse().unwrap());
         let shown = |peer| Uplink::shown_by(peer, &[(small, 0.1), (large, 0.9)]);
         let ends_outage = |answering: Option<SocketAddr>, returned| {
-            let mut record = Record::default();
+            let mut record = Outages::default();
             (0..OUTAGE_TESTS).for_each(|_| record.note_test(answering.map_or(&[], shown)));
             record.note_answer(shown(returned)).is_some()
         };

@@ -1,30 +1,37 @@
-//! When the active gives up the lease because another host would serve better. Nothing else does
-//! that, and nothing here does I/O or reads a clock.
+//! The one judge of which hosts are sound, and where the lease and the address belong. Nothing here
+//! does I/O or reads a clock.
 //!
-//! Every host makes a [`Test`] twice a second, and keeps the latest in a [`Record`]. The active
-//! asks the others what they have [`Seen`], and gives it all to [`decide`].
+//! Each instance has a [`Judge`]. It takes in all that is measured, and gives one [`Verdict`] for each
+//! host. [`place`] turns those into a [`Placement`].
 //!
 //! | Rule | File |
 //! |---|---|
-//! | Only to a host that is better on the count at fault, and no worse on the others | `decision.rs` |
+//! | A host is a bad entry only where another is shown to do better | `as_entry.rs` |
+//! | A standby must be better on the count at fault, and no worse on the others | `as_active.rs` |
+//! | The last entry stays, and a fault that follows the lease passes it on ever more slowly | `place.rs` |
 //! | Hosts are compared over the same span of time, and unknown is never better | `seen.rs` |
-//! | Stalled connections move the lease or the entry on trial, and one peer's move nothing | `stalls.rs` |
-//! | A host lacks its uplink if it keeps failing where another succeeds | `uplinks.rs` |
+//! | One peer's loss or stall moves nothing | `loss.rs`, `stalls.rs` |
 //! | A link is thin if a transfer is slow where a round trip is not | `link_trial.rs` |
-//! | A fault that follows the lease passes it on ever more slowly | `hold.rs` |
+//! | Every wait, and how they depend on one another | `timers.rs` |
 
-mod decision;
-mod hold;
+mod as_active;
+mod as_entry;
+mod judge;
 mod link_trial;
-mod record;
+mod loss;
+mod place;
 mod seen;
 mod stalls;
-mod uplinks;
+pub mod timers;
 
-pub use decision::{Complaints, Count, Situation, Yield, decide};
-pub use hold::{hold, long_hold};
+pub use as_active::{Complaints, Count};
+pub use as_entry::{Defect, Relays};
+pub use judge::{Judge, Trial, Verdict};
 pub use link_trial::LinkTrial;
-pub use record::{Record, Test};
-pub use seen::{Other, Seen};
-pub use stalls::{Connection, Entries, Reach, Stalls, weights};
-pub use uplinks::Uplinks;
+pub use loss::{Flow, Hearing};
+pub use place::{Placement, Turn, Yield, place};
+pub use seen::{Seen, Test};
+pub use stalls::{Connection, Stalls, weights};
+
+/// How many hosts there are. A host is named by its index.
+pub const HOSTS: usize = 3;

@@ -1,6 +1,6 @@
 //! Whether the active's link to the other hosts is too thin for its load.
 
-use crate::decision::{LINK_ADVANTAGE, SLOW_MS};
+use crate::as_active::{LINK_ADVANTAGE, SLOW_MS};
 
 /// On a sound link the transfer takes up to so many round trips, with TCP's slow start.
 const ROUND_TRIPS: u32 = 5;

@@ -1,34 +1,81 @@
-//! Dated observations. Hosts share no clock, so a date is an age.
+//! A host's dated tests. Hosts share no clock, so a date is an age.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::decision::{SLOW_MS, lasting};
-use crate::{Reach, Test};
+use crate::Stalls;
+use crate::stalls::{MOST_PEERS, SOME_PEERS};
+use crate::timers::{CONVINCING, TEST_AGE};
 
 /// So many failures among so many tests, and not all in a row, are an uplink that flaps.
 const FLAPPING: (usize, usize) = (4, 10);
-/// With an older test as its latest, nothing is known of a host. It allows for a slow link.
-const TEST_AGE: Duration = Duration::from_secs(6);
-/// A host that has not answered for this long is silent.
-const SILENCE: Duration = Duration::from_secs(3);
-/// Messages that were on their way when an uplink failed have all been read after so many tests.
-const SETTLING_TESTS: usize = 4;
+/// Tests may be left out, so those of a convincing time must also be this many.
+pub(crate) const CONVINCING_TESTS: usize = 4;
 
-/// A host's latest tests.
+/// What a host found at one time, on each count.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Test {
+    /// The share of the tried peers that answered, by weight, if there were any to try.
+    pub peers: Option<f32>,
+    /// The largest share that one of them has.
+    pub heaviest_peer: f32,
+    /// Whether a message came on a live connection meanwhile.
+    pub has_heard: bool,
+    /// Whether a chain source was of use.
+    pub has_source: bool,
+    /// The height of a standby's source, or the block that the active has come to.
+    pub height: Option<u32>,
+    /// The round trip to the nearer of the other hosts, if one answers.
+    pub round_trip_ms: Option<u32>,
+    /// What the active's commits lately took.
+    pub commit_ms: u32,
+    /// The active's connections that get nowhere.
+    pub stalls: Stalls,
+    /// Whether the active's own host drops the packets of its tunnel.
+    pub is_tunnel_blocked: bool,
+}
+
+impl Test {
+    /// Whether most connections are stalled, in a way on which the hosts cannot be compared. Dark
+    /// peers can be tried from each host, unless none has an address.
+    pub fn is_stalled(&self) -> bool {
+        MOST_PEERS < if self.peers.is_some() { self.stalls.narrow } else { self.stalls.any }
+    }
+
+    /// Whether it reached more than `share`, and by more than any one peer could make up.
+    pub(crate) fn reaches_more_than(&self, share: f32) -> bool {
+        self.peers > Some(share + self.heaviest_peer + SOME_PEERS / 2.0)
+    }
+
+    /// A live connection is reach too. It counts for as much as any one peer, so none can be the judge.
+    pub(crate) fn reach(&self) -> Option<f32> {
+        self.peers.map(|share| if self.has_heard { share.max(self.heaviest_peer) } else { share })
+    }
+
+    /// Whether a new connection could be made both to a peer and to the chain.
+    pub(crate) fn connects(&self) -> bool {
+        self.has_source && self.peers != Some(0.0)
+    }
+
+    /// Whether the host could serve at all.
+    pub(crate) fn passes(&self) -> bool {
+        self.has_source && self.reach() != Some(0.0)
+    }
+}
+
+/// A host's latest tests. One that could not be made is left out, and so changes nothing.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Seen {
     /// Whether it is a standby that could take over now.
     pub is_hot: bool,
-    /// Always true. An active of 0.6.0 compares shares of peers only with a host that says so.
-    pub counts_peers: bool,
     /// How long ago each began, the latest first.
     pub tests: Vec<(Duration, Test)>,
-    /// Those of any age that no later test was as good as. Other hosts are not told them.
+    /// What another host's answer took. Its tests may be older by as much.
     #[serde(skip)]
-    pub best: Vec<(Duration, Test)>,
+    pub(crate) round_trip: Option<Duration>,
 }
 
 /// A run of tests, by how long ago its first and its last began.
@@ -52,28 +99,14 @@ impl Seen {
 
     /// Whether most connections have been [stalled](Test::is_stalled) for too long to be chance.
     pub fn is_stalled(&self) -> bool {
-        lasting(self, &Test::is_stalled).is_some()
+        self.lasting(Test::is_stalled).is_some()
     }
 
-    /// The least that any of its tests reached. Connections outlast an outage in the dark.
-    pub fn reach(&self) -> Reach {
-        match self.tests.iter().filter_map(|(_, test)| test.peers).reduce(f32::min) {
-            Some(share) => Reach::Share(share),
-            None if self.tests.iter().any(|(_, test)| test.has_source) => Reach::NobodyToTry,
-            // Without a source, a host reports its tests before it has loaded its peers.
-            None => Reach::Unknown,
-        }
-    }
-
-    /// Whether commits were slow in the last two tests, which calls for a [`LinkTrial`](crate::LinkTrial).
-    pub fn has_slow_commits(&self) -> bool {
-        self.run(|test| test.commit_ms >= SLOW_MS).is_some_and(|run| run.first > run.last)
-    }
-
-    /// Whether peers go on sending although none takes a new connection, as behind firewalls.
-    pub fn shows_peers_closed(&self) -> bool {
+    /// Whether peers go on sending although none takes a new connection, as behind firewalls. The
+    /// first tests may have read what was on its way when an uplink failed.
+    pub(crate) fn shows_peers_closed(&self) -> bool {
         let unanswered = self.tests.iter().take_while(|(_, test)| test.peers == Some(0.0));
-        let count = unanswered.clone().count().saturating_sub(SETTLING_TESTS);
+        let count = unanswered.clone().count().saturating_sub(CONVINCING_TESTS);
         unanswered.take(count).any(|(_, test)| test.has_heard)
     }
 
@@ -87,57 +120,28 @@ impl Seen {
             .then(|| Run { first: self.tests[first].0, last: self.tests[last].0 })
     }
 
-    /// The latest test and those before it, for as long as all are `such`.
+    /// The time for which the latest test and those before it are sure to have been `such`.
     pub(crate) fn run(&self, such: impl Fn(&Test) -> bool) -> Option<Run> {
-        let last = self.tests.first().filter(|(age, _)| *age <= TEST_AGE)?.0;
+        let last = self.tests.first()?.0 + self.round_trip.unwrap_or_default();
         let first = self.tests.iter().take_while(|(_, test)| such(test)).last()?.0;
-        Some(Run { first, last })
+        (last <= TEST_AGE).then_some(Run { first, last })
+    }
+
+    /// The same, if it is too long to be chance.
+    pub(crate) fn lasting(&self, such: impl Fn(&Test) -> bool) -> Option<Run> {
+        let count = self.tests.iter().take_while(|(_, test)| such(test)).count();
+        self.run(such).filter(|run| count >= CONVINCING_TESTS && run.overlap(*run) >= CONVINCING)
+    }
+
+    /// The latest test, unless it is too old.
+    pub(crate) fn latest(&self) -> Option<Test> {
+        self.run(|_| true).map(|_| self.tests[0].1)
     }
 
     /// The latest tests: the fewest that cover `span`, or else all.
-    pub(crate) fn latest(&self, span: Duration) -> impl Iterator<Item = &Test> {
+    pub(crate) fn over(&self, span: Duration) -> impl Iterator<Item = &Test> {
         let last = self.tests.first().map_or(Duration::ZERO, |(age, _)| *age);
         let within = self.tests.iter().take_while(|(age, _)| age.saturating_sub(last) < span);
         self.tests.iter().take(within.count() + 1).map(|(_, test)| test)
-    }
-}
-
-/// What the active knows of another host.
-#[derive(Clone, Debug, Default)]
-pub struct Other {
-    /// Its latest answer, unless a question has failed since.
-    pub seen: Option<Seen>,
-    /// How long ago that answer came, or this process began.
-    pub silent_for: Duration,
-    /// How long that answer took. It was written at some time in between.
-    pub round_trip: Duration,
-    /// The share of a core that its threads have just got in a trial.
-    pub cpu_share: Option<f64>,
-}
-
-impl Other {
-    pub(crate) fn is_silent(&self) -> bool {
-        self.silent_for >= SILENCE
-    }
-
-    /// Its latest answer, unless it is silent.
-    pub fn answer(&self) -> Option<&Seen> {
-        self.seen.as_ref().filter(|_| !self.is_silent())
-    }
-
-    /// What that answer took.
-    pub fn round_trip_ms(&self) -> Option<u32> {
-        self.answer().map(|_| self.round_trip.as_millis() as u32)
-    }
-
-    /// The time for which its present run of tests is sure to have been `such`.
-    pub(crate) fn run(&self, such: impl Fn(&Test) -> bool) -> Option<Run> {
-        let run = self.answer()?.run(such)?;
-        let last = run.last.saturating_add(self.silent_for + self.round_trip);
-        (last <= TEST_AGE).then(|| Run { first: run.first.saturating_add(self.silent_for), last })
-    }
-
-    pub(crate) fn latest(&self) -> Option<&Test> {
-        self.run(|_| true).and(self.answer()?.tests.first()).map(|(_, test)| test)
     }
 }

@@ -212,6 +212,27 @@ fn a_routed_address_leaves_a_host_whose_path_loses_large_packets() {
     });
 }
 
+/// The hosts' own tests pass all the while, with most of the peers.
+#[test]
+fn a_routed_address_leaves_a_host_that_loses_a_fifth_of_its_packets() {
+    isolated(|| {
+        let scenario = with_layout("entry = 'routed'\nmove_s = 1", Setup::with_peers(8));
+        let entry = || scenario.testbed.entries()[&peer_address(0).ip()];
+        let (grey, direction) = (entry(), Direction::Both);
+        let loss = Action::LosePackets { from: Side::Peers, direction, share: 0.2 };
+        scenario.testbed.inject(&[Fault::new(Target::Host(grey), loss, 600.0)]);
+        scenario.eventually("the address to move", || {
+            for payer in [0, 2, 4, 6] {
+                scenario.send(scenario.payment(payer, payer + 1, 10_000));
+            }
+            std::thread::sleep(Duration::from_millis(500));
+            (entry() != grey).then_some(())
+        });
+        scenario.pay(0, 1, 10_000);
+        scenario.assert_safe();
+    });
+}
+
 /// The peers from the second on go dark to the active, which has an HTLC to send the first of them.
 fn hands_over_for_dark_peers(peers: usize, dark: usize, dialable: bool) {
     let mut setup = Setup::with_peers(peers);

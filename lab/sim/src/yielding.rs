@@ -3,25 +3,20 @@
 use std::time::Duration;
 
 use picket_log::{Cause, GateState, Time};
-use picket_succession::{Other, Record, Situation, Test, Yield, decide, hold};
+use picket_succession::timers::TEST_EVERY;
+use picket_succession::{Judge, Test, Turn, Yield, place};
 
 use crate::Violation;
 use crate::apps::App;
 use crate::process::Role;
-use crate::schedule::ms;
 use crate::world::{HOSTS, World};
-
-const TEST_EVERY: Duration = ms(500);
 
 /// One process's tests.
 #[derive(Default)]
 pub struct Tests {
-    record: Record,
+    judge: Judge,
     pub is_unfit: bool,
     tested: Duration,
-    /// When each of the other hosts last answered.
-    answered: [Option<Duration>; HOSTS - 1],
-    active_since: Option<Duration>,
 }
 
 impl<A: App> World<A> {
@@ -37,17 +32,17 @@ impl<A: App> World<A> {
         let answers = ids.map(|id| {
             let process = self.hosts[id].process.as_ref()?;
             let answers = is_linked(index) && is_linked(id) && now >= process.frozen_until;
-            answers.then(|| process.tests.record.seen(time, process.is_hot()))
+            let mut seen = process.tests.judge.seen(time, id);
+            seen.is_hot = process.is_hot();
+            answers.then_some(seen)
         });
         let cut_off_until = self.hosts.each_ref().map(|host| host.cut_off_until);
         let process = self.hosts[index].process.as_mut().expect("it is alive");
         let tests = &mut process.tests;
-        tests.tested = now;
-        let others = [0, 1].map(|other| {
-            let (seen, answered) = (answers[other].clone(), &mut tests.answered[other]);
-            let answered = *answered.insert(answered.filter(|_| seen.is_none()).unwrap_or(now));
-            Other { seen, silent_for: now - answered, ..Other::default() }
-        });
+        (tests.tested, tests.judge.own) = (now, index);
+        for (id, seen) in ids.into_iter().zip(answers) {
+            tests.judge.handle_answer(time, time, id, seen);
+        }
         let active = match &process.role {
             Role::Active(active) if active.log.gate().state() != GateState::Open => return Ok(()),
             Role::Active(active) => Some(active),
@@ -55,23 +50,19 @@ impl<A: App> World<A> {
         };
         let peers = Some(if now < cut_off_until[index] { 0.0 } else { 1.0 });
         let test = Test { peers, has_source: true, ..Test::default() };
-        let change = tests.record.add(time, test, active.is_some(), false);
-        tests.is_unfit = change.map_or(tests.is_unfit, |is_fit| !is_fit);
+        if let Some(active) = active.filter(|_| tests.judge.turn.is_none()) {
+            let takeovers: Vec<_> = active.holder.takeovers().values().cloned().collect();
+            tests.judge.turn = Some(Turn::new(time, &takeovers));
+        }
+        tests.judge.handle_test(time, time, test);
+        tests.is_unfit = !tests.judge.is_fit(time);
 
-        let Some(active) = active else { return Ok(()) };
-        let takeovers: Vec<_> = active.holder.takeovers().values().cloned().collect();
-        let situation = Situation {
-            own: tests.record.seen(time, false),
-            others,
-            held_for: now - *tests.active_since.get_or_insert(now),
-            hold: hold(&takeovers),
-            ..Situation::default()
-        };
-        let Some(Yield { to, .. }) = decide(&situation) else { return Ok(()) };
+        let placement = place(time, index, tests.judge.turn, &tests.judge.judge(time));
+        let Some((active, Yield { to, .. })) = active.zip(placement.lease) else { return Ok(()) };
         if now >= cut_off_until[index] {
             return Err(Violation::FalseAlarm("a holder that reaches its peers yielded".into()));
         }
-        let to = to.map(|other| format!("host-{}", ids[other]));
+        let to = to.map(|host| format!("host-{host}"));
         active.log.hand_over(Cause::Unreachable, to.as_deref());
         Ok(())
     }

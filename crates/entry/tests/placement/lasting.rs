@@ -2,20 +2,24 @@
 //! the peers' packets are modelled. Set `SEEDS` for a longer search.
 
 use std::array::from_fn;
+use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use picket_entry::{HOSTS, Layout, Proof, Request, Sender};
 use picket_log::Time;
-use picket_succession::{
-    Connection, Entries, Other, Reach, Record, Seen, Situation, Test, Uplinks, decide,
-};
+use picket_succession::timers::HEARING;
+use picket_succession::{Connection, Hearing, Test, Trial};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::zones::{NEVER, ROUTED, TRANSLATED, Zones};
 
-const TICK_MS: u64 = 250;
+const TICK_MS: u64 = 25;
+/// So many peers are tested, and each tick sends a segment to a quarter of them.
+const PEERS: u8 = 16;
+/// TCP sends a lost one again after this long.
+const RESENT_AFTER: Duration = Duration::from_millis(100);
 /// A test that fails is known only after this long, as are a stall and a blocked tunnel.
 const SHOWS_AFTER: Duration = Duration::from_millis(1_250);
 const PROMISED_MS: u64 = 10_000;
@@ -39,6 +43,15 @@ enum Fault {
     FailingMove(usize),
     PowerLoss(usize),
     LostAddress,
+    /// This share of its packets to peers is lost, and as much of theirs.
+    Loses(usize, f64),
+    /// It passes none of those for 300 ms of each second.
+    Blinks(usize),
+    /// The same two, towards the other hosts.
+    LossyLinks(usize, f64),
+    BlinkingLinks(usize),
+    /// All hosts lose every packet of this peer.
+    DeadPeer(u8),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -57,9 +70,10 @@ struct Cluster {
     network: Network,
     zones: Zones,
     faults: Vec<(Fault, Time)>,
-    records: [Record; HOSTS],
-    uplinks: [Uplinks; HOSTS],
-    entries: Entries,
+    /// The lost segments: when each is sent again, through which host, and to which peer.
+    lost: Vec<(Time, usize, u8)>,
+    /// One that is under way, and when it ends.
+    hearing: Option<(Time, [Option<Hearing>; HOSTS])>,
     /// When payments last passed at the routed address.
     passed: Time,
     ticks: u64,
@@ -70,10 +84,9 @@ impl Cluster {
     fn new(network: Network, active: usize) -> Self {
         let mut zones = Zones::cold(network.layout);
         zones.passes_knocks = network.passes_knocks;
-        let (faults, records, uplinks, entries, ticks, handovers) = Default::default();
+        let (faults, lost, hearing, ticks, handovers) = Default::default();
         let passed = zones.now;
-        let mut cluster =
-            Self { network, zones, faults, records, uplinks, entries, passed, ticks, handovers };
+        let mut cluster = Self { network, zones, faults, lost, hearing, passed, ticks, handovers };
         cluster.run(5_000);
         cluster.hand_over(active);
         cluster.run(20_000);
@@ -99,7 +112,7 @@ impl Cluster {
     fn hand_over(&mut self, to: usize) {
         let old = self.zones.active;
         self.zones.start_instance(old);
-        (self.records[old], self.uplinks[old], self.entries) = Default::default();
+        (self.lost, self.hearing) = Default::default();
         self.zones.take_over(to);
         self.handovers += 1;
     }
@@ -114,6 +127,31 @@ impl Cluster {
 
     fn is_up(&self, host: usize) -> bool {
         !self.has(Fault::PowerLoss(host))
+    }
+
+    /// The share of the packets that grey faults lose at this moment, each way, towards the peers and
+    /// towards the other hosts.
+    fn loss(&self, host: usize) -> [f64; 2] {
+        let dark = if self.ticks * TICK_MS % 1_000 < 300 { 1.0 } else { 0.0 };
+        self.faults.iter().fold([0.0; 2], |[peers, links], (fault, _)| match *fault {
+            Fault::Loses(it, share) if it == host => [share.max(peers), links],
+            Fault::Blinks(it) if it == host => [peers.max(dark), links],
+            Fault::LossyLinks(it, share) if it == host => [peers, share.max(links)],
+            Fault::BlinkingLinks(it) if it == host => [peers, links.max(dark)],
+            _ => [peers, links],
+        })
+    }
+
+    /// Whether `host` has a grey fault towards the peers, and towards the other hosts.
+    fn is_grey(&self, host: usize) -> [bool; 2] {
+        let [peers, links] = self.loss(host).map(|share| share > 0.0);
+        [peers || self.has(Fault::Blinks(host)), links || self.has(Fault::BlinkingLinks(host))]
+    }
+
+    /// Whether a packet from `host` to `peer` and its answer both escape them.
+    fn is_lucky(&mut self, host: usize, peer: u8) -> bool {
+        let passes = (1.0 - self.loss(host)[0]).powi(2);
+        !self.has(Fault::DeadPeer(peer)) && (passes == 1.0 || self.zones.rng.random_bool(passes))
     }
 
     fn is_routed(&self) -> bool {
@@ -148,19 +186,35 @@ impl Cluster {
 
     /// Whether every peer has a way that works, and the status names just those.
     fn is_serving(&mut self) -> bool {
-        let (now, carrying) = (self.zones.now, self.zones.view().carrying);
+        let carrying = self.zones.view().carrying;
         if self.is_routed() {
             let entry = self.zones.address_at;
             return entry.is_some_and(|host| self.ways(host, Sender::Dialled).1)
                 && carrying == from_fn(|host| entry == Some(host));
         }
         let is_right = |host: usize| {
-            let is_dialled_from = carrying[host] && self.zones.links().takes_dials(now, host);
+            let is_dialled_from = carrying[host] && self.zones.links().takes_dials(host);
             carrying[host] == (self.zones.requests()[host] != Request::Withdraw)
                 && (!carrying[host] || self.ways(host, Sender::Caller).1)
                 && (!is_dialled_from || self.ways(host, Sender::Dialled).1)
         };
         carrying.contains(&true) && (0..HOSTS).all(is_right)
+    }
+
+    /// Whether neither the lease nor the routed address is at a grey host, where the judge can know of
+    /// a better one. One lossy link alone does not show which end is at fault.
+    fn is_clear(&self) -> bool {
+        let (active, Some(entry)) =
+            (self.zones.active, self.zones.address_at.filter(|_| self.is_routed()))
+        else {
+            return true;
+        };
+        let others_hear =
+            |it: &(Fault, Time)| !matches!(it.0, Fault::Link(..) | Fault::PowerLoss(_));
+        let lossy = (0..HOSTS).filter(|&host| self.is_grey(host)[1]).count();
+        let can_tell = lossy < 2 && self.faults.iter().all(others_hear);
+        !(self.is_grey(entry)[0] && self.network.has_targets
+            || can_tell && (self.is_grey(active)[1] || self.is_grey(entry)[1]))
     }
 
     fn due_ms(&self) -> u64 {
@@ -179,32 +233,71 @@ impl Cluster {
     }
 
     fn tick(&mut self) {
+        let links = [0, 1, 2].map(|host| self.loss(host)[1]);
+        self.zones.loss =
+            from_fn(|from| from_fn(|to| if from == to { 0.0 } else { links[from].max(links[to]) }));
         self.zones.run(TICK_MS);
         self.ticks += 1;
+        let is_due = |every_ms| (self.ticks * TICK_MS).is_multiple_of(every_ms);
+        let [speaks, tests] = [250, 500].map(is_due);
         for host in 0..HOSTS {
             let is_entry = !self.is_routed() || self.zones.address_at == Some(host);
-            if is_entry {
+            if is_entry && speaks {
                 [Sender::Caller, Sender::Dialled].into_iter().for_each(|it| self.speak(host, it));
             }
-            if self.network.has_stranger && (is_entry || self.network.layout == TRANSLATED) {
+            if speaks
+                && self.network.has_stranger
+                && (is_entry || self.network.layout == TRANSLATED)
+            {
                 self.speak(host, Sender::Stranger);
             }
-            if self.ticks.is_multiple_of(2) {
+            if tests && self.is_up(host) {
                 self.test(host);
             }
         }
-        let (now, active) = (self.zones.now, self.zones.active);
-        let seen = from_fn(|it| self.is_up(it).then(|| self.records[it].seen(now, it != active)));
-        let hosts = seen.each_ref().map(Option::as_ref);
-        for (host, uplinks) in self.zones.hosts.iter_mut().zip(&mut self.uplinks) {
-            if let Some((_, links)) = &mut host.instance {
-                links.handle_uplinks(now, uplinks.judge(now, hosts));
+        if self.is_routed() {
+            self.send_segments();
+            self.hold_hearings();
+        }
+        if self.is_routed() && speaks {
+            self.look_for_stalls();
+        }
+        if let Some(to) = self.zones.yields.and_then(|it| it.to) {
+            self.hand_over(to);
+        }
+    }
+
+    fn send_segments(&mut self) {
+        let now = self.zones.now;
+        for (_, host, peer) in Vec::from_iter(self.lost.extract_if(.., |it| it.0 <= now)) {
+            self.zones.links().handle_loss(now, host, SocketAddrV4::new([peer; 4].into(), 9735));
+        }
+        let Some(exit) = self.zones.exit() else { return };
+        let passes = self.zones.address_at == Some(exit) && self.ways(exit, Sender::Dialled).1;
+        for peer in (self.ticks as u8 % 4..PEERS).step_by(4) {
+            if passes && self.is_lucky(exit, peer) {
+                self.zones.links().handle_receipt(now, exit, Sender::Dialled);
+            } else {
+                self.lost.push((now + RESENT_AFTER, exit, peer));
             }
         }
-        if self.is_routed() {
-            self.judge_stalls(hosts.map(|seen| seen.map_or(Reach::Unknown, Seen::reach)));
+    }
+
+    fn hold_hearings(&mut self) {
+        let (now, judge) = (self.zones.now, &mut self.zones.hosts[self.zones.active].judge);
+        if let Some(ended) = self.hearing.take_if(|(end, _)| now >= *end) {
+            judge.hearing = ended;
         }
-        self.give_way(seen);
+        if judge.poll_trial(now) == Some(Trial::Hearing) {
+            let found = from_fn(|host| {
+                let is_cut = self.has(Fault::WayOut(host)) || self.has(Fault::WayIn(host));
+                let peers = 0..if self.network.has_targets { PEERS } else { 0 };
+                let answers =
+                    |peer| (0..2).filter(|_| !is_cut && self.is_lucky(host, peer)).count();
+                Some(Hearing(peers.map(answers).collect())).filter(|_| self.is_up(host))
+            });
+            self.hearing = Some((now + HEARING, found));
+        }
     }
 
     fn test(&mut self, host: usize) {
@@ -216,10 +309,16 @@ impl Cluster {
             is_tunnel_blocked: is_active && self.shows(Fault::DeadTunnel(host)),
             ..Test::default()
         };
-        self.records[host].add(self.zones.now, test, is_active, false);
+        let (now, judge) = (self.zones.now, &mut self.zones.hosts[host].judge);
+        judge.handle_test(now, now, test);
+        let mut seen = judge.seen(now, host);
+        seen.is_hot = !is_active;
+        for other in judge.others() {
+            self.zones.hosts[other].judge.handle_answer(now, now, host, Some(seen.clone()));
+        }
     }
 
-    fn judge_stalls(&mut self, reaches: [Reach; HOSTS]) {
+    fn look_for_stalls(&mut self) {
         let now = self.zones.now;
         if self.is_serving() {
             self.passed = now;
@@ -231,23 +330,7 @@ impl Cluster {
             ..Connection::default()
         };
         let connections = vec![connection; if connection.entry.is_some() { 4 } else { 0 }];
-        let stalled = self.entries.judge(now, &connections, reaches);
-        self.zones.links().handle_stalls(stalled);
-    }
-
-    fn give_way(&mut self, seen: [Option<Seen>; HOSTS]) {
-        let (now, active) = (self.zones.now, self.zones.active);
-        let others = [1, 2].map(|step| (active + step) % HOSTS);
-        let situation = Situation {
-            own: seen[active].clone().unwrap(),
-            others: others.map(|host| Other { seen: seen[host].clone(), ..Other::default() }),
-            is_relayed: true,
-            is_mending: self.zones.links().is_mending(now),
-            ..Situation::default()
-        };
-        if let Some(to) = decide(&situation).and_then(|it| it.to) {
-            self.hand_over(others[to]);
-        }
+        self.zones.hosts[self.zones.active].judge.connections = connections;
     }
 }
 
@@ -276,13 +359,36 @@ fn fault(rng: &mut impl Rng, layout: Layout) -> Fault {
     *all.choose(rng).unwrap()
 }
 
+fn grey_fault(rng: &mut impl Rng) -> Fault {
+    use Fault::*;
+    let (host, share) = (rng.random_range(0..HOSTS), rng.random_range(0.15..0.4));
+    *[Loses(host, share), Blinks(host), LossyLinks(host, share), BlinkingLinks(host)]
+        .choose(rng)
+        .unwrap()
+}
+
+const PLAIN: Network = Network {
+    layout: ROUTED,
+    has_proxy: false,
+    passes_knocks: true,
+    has_targets: true,
+    has_stranger: false,
+};
+
+fn plain(seed: u64) -> Cluster {
+    let mut cluster = Cluster::new(PLAIN, seed as usize % HOSTS);
+    (cluster.zones.rng, cluster.zones.moves, cluster.handovers) =
+        (ChaCha8Rng::seed_from_u64(seed), 0, 0);
+    cluster
+}
+
 /// Payments must resume in time, and then go on with no pause.
 fn survive(cluster: &mut Cluster, fault: Fault) -> Result<(), String> {
     cluster.strike(fault);
     let due_ms = cluster.due_ms();
     cluster.run(due_ms);
     for ms in (due_ms..150_000).step_by(TICK_MS as usize) {
-        if !cluster.is_serving() {
+        if !cluster.is_serving() || !cluster.is_clear() {
             return Err(format!("no service after {ms} ms: {:?}", cluster.zones.view()));
         }
         cluster.tick();
@@ -304,6 +410,91 @@ fn payments_resume_after_any_two_faults_that_never_heal() {
     };
     let failures = Vec::from_iter((0..seeds).filter_map(failure));
     assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn the_lease_and_the_address_leave_a_grey_host_for_good_beside_any_other_fault() {
+    let seeds = std::env::var("SEEDS").map_or(60, |count| count.parse().unwrap());
+    let failure = |seed| {
+        let (mut cluster, rng) = (plain(seed), &mut ChaCha8Rng::seed_from_u64(!seed));
+        let other = if rng.random() { grey_fault(rng) } else { fault(rng, ROUTED) };
+        let mut faults = [grey_fault(rng), other];
+        faults.rotate_left(rng.random_range(0..2));
+        let error = faults.into_iter().try_for_each(|it| survive(&mut cluster, it)).err()?;
+        Some(format!("seed {seed}, {faults:?}: {error}"))
+    };
+    let failures = Vec::from_iter((0..seeds).filter_map(failure));
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+/// Packets enter at host 0, which is active in every third run.
+#[test]
+fn a_grey_host_is_left_on_about_half_a_second_of_evidence() {
+    use Fault::*;
+    for (fault, median_ms, worst_ms) in [
+        (WayOut(0), 500, 500),
+        (Loses(0, 0.2), 600, 1_000),
+        (Blinks(0), 1_200, 1_200),
+        (LossyLinks(0, 0.2), 600, 2_000),
+        (BlinkingLinks(0), 1_400, 1_400),
+    ] {
+        let mut times_ms = Vec::from_iter((0..30).map(|seed| {
+            let mut cluster = plain(seed);
+            cluster.strike(fault);
+            let ticks = (1..400).find(|_| {
+                cluster.tick();
+                cluster.zones.requests()[0] == Request::Withdraw || cluster.handovers > 0
+            });
+            cluster.run(60_000);
+            assert!(cluster.is_clear() && cluster.zones.moves == 1, "{fault:?}, seed {seed}");
+            assert!(cluster.handovers <= 1, "{fault:?}, seed {seed}");
+            ticks.unwrap() * TICK_MS
+        }));
+        times_ms.sort();
+        println!("{fault:?}: {times_ms:?}");
+        assert!(times_ms[15] <= median_ms && times_ms[29] <= worst_ms, "{fault:?}: {times_ms:?}");
+    }
+}
+
+#[test]
+fn neither_one_peer_nor_slight_loss_nor_loss_that_all_hosts_share_moves_anything() {
+    use Fault::*;
+    let all = |fault: fn(usize) -> Fault| Vec::from_iter((0..HOSTS).map(fault));
+    for faults in [
+        vec![DeadPeer(3)],
+        vec![Loses(0, 0.01), LossyLinks(0, 0.005)],
+        all(|host| Loses(host, 0.01)),
+        all(|host| Loses(host, 0.2)),
+        all(Blinks),
+        all(|host| LossyLinks(host, 0.2)),
+        all(BlinkingLinks),
+    ] {
+        for seed in 0..9 {
+            let mut cluster = plain(seed);
+            faults.iter().for_each(|&fault| cluster.strike(fault));
+            cluster.run(120_000);
+            // If all links lose packets, the address is best where it needs none.
+            let has_come =
+                cluster.is_grey(2)[1] && cluster.zones.address_at == Some(seed as usize % HOSTS);
+            assert!(cluster.zones.moves <= has_come.into(), "{faults:?}, seed {seed}");
+            assert_eq!(cluster.handovers, 0, "{faults:?}, seed {seed}");
+        }
+    }
+}
+
+/// As a flood does that is aimed at the address.
+#[test]
+fn loss_that_follows_the_address_moves_it_ever_more_rarely() {
+    let mut cluster = plain(0);
+    let moves = [(); 4].map(|()| {
+        for _ in 0..1_800_000 / 250 {
+            cluster.faults.clear();
+            cluster.strike(Fault::Loses(cluster.zones.address_at.unwrap(), 0.2));
+            cluster.run(250);
+        }
+        std::mem::take(&mut cluster.zones.moves)
+    });
+    assert!(moves[0] <= 20 && moves[3] <= 4, "{moves:?}");
 }
 
 #[test]

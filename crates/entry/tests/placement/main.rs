@@ -80,6 +80,20 @@ fn a_host_that_returns_as_its_heir_asks_lets_the_move_finish_and_a_shorter_pause
 }
 
 #[test]
+fn packets_cross_a_lossy_link_three_times_until_the_address_has_left_it() {
+    let copies =
+        |it: &mut Zones| [it.links().copies(0), it.hosts[0].relay.as_ref().unwrap().copies()];
+    let mut zones = Zones::settled(ROUTED, 1);
+    (zones.loss[0][1], zones.loss[1][0]) = (0.2, 0.2);
+    assert_eq!(copies(&mut zones), [1; 2]);
+    zones.ms_until(|it| it.requests()[1] == Move);
+    zones.run(200);
+    assert_eq!((copies(&mut zones), zones.links().copies(2)), ([3; 2], 1));
+    zones.run(2_000);
+    assert_eq!((copies(&mut zones), zones.exit()), ([1; 2], Some(1)));
+}
+
+#[test]
 fn a_claim_that_no_active_adopts_lapses() {
     let mut zones = Zones::settled(ROUTED, 0);
     zones.lose(0);
@@ -89,7 +103,7 @@ fn a_claim_that_no_active_adopts_lapses() {
 
 #[test]
 fn an_active_that_stops_waits_for_the_address_to_leave_if_it_has_anywhere_to_go() {
-    for (others_stop, expected_ms, exit) in [(false, 1_000, 1), (true, 0, 0)] {
+    for (others_stop, expected_ms, exit) in [(false, 2_500, 1), (true, 0, 0)] {
         let mut zones = Zones::settled(ROUTED, 0);
         for host in zones.hosts[1..].iter_mut().filter(|_| others_stop) {
             host.relay.as_mut().unwrap().prepare_to_stop(zones.now);
@@ -308,8 +322,8 @@ fn behind_a_proxy_a_host_that_reaches_no_peer_keeps_only_the_channel_peers_that_
             zones.links().handle_receipt(now, 0, sender);
             zones.run(500);
         }
-        let (now, defect) = (zones.now, zones.view().defects[0]);
-        assert_eq!((defect, zones.state(0), zones.links().takes_dials(now, 0)), expected);
+        let defect = zones.view().defects[0];
+        assert_eq!((defect, zones.state(0), zones.links().takes_dials(0)), expected);
     }
 }
 
@@ -339,9 +353,8 @@ fn a_brief_cut_from_the_peers_loses_no_fixed_path() {
     let mut zones = Zones::settled(Layout::Fixed, 1);
     zones.set_uplinks([true, false, false]);
     zones.run(2_900);
-    let now = zones.now;
     assert_eq!((zones.state(0), zones.requests()), (Carrying, [Keep; 3]));
-    assert!(zones.links().takes_dials(now, 0) && zones.links().is_mending(now));
+    assert!(zones.links().takes_dials(0) && zones.is_mending());
 }
 
 #[test]
@@ -351,10 +364,7 @@ fn a_move_counts_as_mending_until_what_waited_has_left_or_it_is_slow() {
         zones.hosts.iter_mut().for_each(|host| host.move_ms = move_ms);
         zones.set_uplinks([true, false, false]);
         zones.run(5);
-        let mended_ms = zones.ms_until(|zones| {
-            let now = zones.now;
-            !zones.links().is_mending(now)
-        });
+        let mended_ms = zones.ms_until(|zones| !zones.is_mending());
         assert!(mended_ms.abs_diff(until_ms) <= 100, "{mended_ms}");
     }
 }
@@ -577,7 +587,7 @@ fn a_link_that_drops_large_datagrams_loses_the_address_and_is_not_given_it() {
 fn a_host_whose_connections_stalled_is_no_entry_unless_it_is_the_last() {
     let [mut routed, mut fixed] = [ROUTED, Layout::Fixed].map(|layout| {
         let mut zones = Zones::settled(layout, 0);
-        zones.links().handle_stalls([true, true, false]);
+        zones.stalled = [true, true, false];
         zones.run(2_000);
         zones
     });
@@ -654,7 +664,7 @@ fn without_knocks_a_stall_does_not_silence_a_translated_address() {
         zones.run(5_000);
         assert_eq!(zones.view().carrying, [true, false, false]);
         zones.peers_speak = false;
-        zones.links().handle_stalls(stalled);
+        zones.stalled = stalled;
         zones.run(5_000);
         assert_eq!((zones.address_at, zones.exit()), (Some(host), Some(host)));
         let now = zones.now;

@@ -8,6 +8,9 @@ use picket_entry::{
     Sender, View,
 };
 use picket_log::{Epoch, Gate, Gatekeeper, HolderId, Time};
+use picket_succession::{Defect, Judge, Seen, Test, Turn, Yield, place};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 pub const ROUTED: Layout = Layout::Routed { is_translated: false };
 pub const TRANSLATED: Layout = Layout::Routed { is_translated: true };
@@ -23,6 +26,15 @@ pub struct Zones {
     pub moves: usize,
     /// Whether what one host sends another is lost.
     pub is_cut: [[bool; HOSTS]; HOSTS],
+    /// The share of it that is lost at random.
+    pub loss: [[f64; HOSTS]; HOSTS],
+    pub rng: ChaCha8Rng,
+    /// The hosts whose tests have long failed, if nothing else gives the judge any.
+    lacking: Option<[bool; HOSTS]>,
+    /// Those that count as stalled, whatever the judge finds.
+    pub stalled: [bool; HOSTS],
+    /// What the active has last decided of its lease.
+    pub yields: Option<Yield>,
     pub passes_knocks: bool,
     pub peers_speak: bool,
     /// What standbys see once the active is lost.
@@ -37,6 +49,7 @@ pub struct Zones {
 pub struct Host {
     pub relay: Option<Relay>,
     pub instance: Option<(HolderId, Links)>,
+    pub judge: Judge,
     pub keeper: Option<Gatekeeper>,
     /// How long it must ask before it gets the address.
     pub move_ms: u64,
@@ -59,6 +72,11 @@ impl Zones {
             address_at: None,
             moves: 0,
             is_cut: Default::default(),
+            loss: Default::default(),
+            rng: ChaCha8Rng::seed_from_u64(0),
+            lacking: None,
+            stalled: [false; HOSTS],
+            yields: None,
             passes_knocks: true,
             peers_speak: false,
             without_active: Lease::MayPass,
@@ -92,6 +110,8 @@ impl Zones {
         self.count += 1;
         let (layout, lease) = (self.layout, Duration::from_millis(200));
         let links = Links::new(Options { layout, own, lease, lost_after: CUT_OFF_AFTER });
+        self.hosts[own].judge = Judge::default();
+        self.hosts[own].judge.own = own;
         self.hosts[own].instance = Some((HolderId(self.count.to_be_bytes()), links));
     }
 
@@ -103,6 +123,9 @@ impl Zones {
         (self.active, self.count) = (host, self.count + 1);
         let ((gate, keeper), epoch) = (Gate::detached(), Epoch(self.count));
         self.hosts[host].keeper = Some(keeper);
+        let mut turn = Turn::new(self.now, &[]);
+        turn.is_cheap = true;
+        (self.hosts[host].judge.turn, self.yields) = (Some(turn), None);
         self.links().open(epoch, gate);
     }
 
@@ -113,8 +136,35 @@ impl Zones {
 
     /// Tells the active which hosts' tests fail.
     pub fn set_uplinks(&mut self, lacking: [bool; HOSTS]) {
-        let now = self.now;
-        self.links().handle_uplinks(now, lacking);
+        self.lacking = Some(lacking);
+        self.judge_at(self.active);
+    }
+
+    fn judge_at(&mut self, own: usize) {
+        let (now, Host { judge, instance: Some((_, links)), .. }) =
+            (self.now, &mut self.hosts[own])
+        else {
+            return;
+        };
+        for (host, lacks) in self.lacking.into_iter().flatten().enumerate() {
+            let test = Test { peers: Some(if lacks { 0.0 } else { 1.0 }), ..Test::default() };
+            let mut seen = Seen::default();
+            seen.tests.extend((0..6).map(|index| (Duration::from_millis(500 * index), test)));
+            judge.handle_answer(now, now, host, Some(seen));
+        }
+        judge.relays = Some(links.measures(now));
+        let mut verdicts = judge.judge(now);
+        for (verdict, has_stalled) in verdicts.iter_mut().zip(self.stalled) {
+            verdict.defect = verdict.defect.or(has_stalled.then_some(Defect::Stalled));
+        }
+        let placement = place(now, own, judge.turn, &verdicts);
+        links.handle_placement(placement);
+        self.yields = if own == self.active { placement.lease } else { self.yields };
+    }
+
+    pub fn is_mending(&mut self) -> bool {
+        self.judge_at(self.active);
+        self.hosts[self.active].judge.judge(self.now)[self.active].is_mending
     }
 
     pub fn view(&mut self) -> View {
@@ -156,6 +206,13 @@ impl Zones {
     fn step(&mut self) {
         self.now = self.now + Duration::from_millis(STEP_MS);
         (0..HOSTS).for_each(|host| self.deliver_answers(host));
+        for host in 0..HOSTS {
+            // Standbys are judged less often, to save time.
+            let every_ms = if host == self.active { 25 } else { 250 };
+            if self.now.ns.is_multiple_of(every_ms * 1_000_000) {
+                self.judge_at(host);
+            }
+        }
         (0..HOSTS).for_each(|host| self.greet_from(host));
         for (index, (request, host)) in self.requests().into_iter().zip(&mut self.hosts).enumerate()
         {
@@ -181,10 +238,10 @@ impl Zones {
         });
         let (holder, greetings) = (*holder, links.poll_greetings(now));
         for (to, greeting) in greetings.into_iter().flatten().enumerate() {
-            let is_lost = self.is_cut[from][to] || greeting.is_padded && self.hosts[to].is_narrow;
+            let is_lost = self.is_lost(from, to) || greeting.is_padded && self.hosts[to].is_narrow;
             let Some(relay) = self.hosts[to].relay.as_mut().filter(|_| !is_lost) else { continue };
             let answer = relay.handle_greeting(now, (holder, from), &greeting);
-            if !self.is_cut[to][from] {
+            if !self.is_lost(to, from) {
                 let due = now + Duration::from_millis(self.hosts[to].answer_ms);
                 self.hosts[to].answers.push((due, from, answer));
                 self.deliver_answers(to);
@@ -193,6 +250,11 @@ impl Zones {
                 self.arrive(Proof::Knock);
             }
         }
+    }
+
+    fn is_lost(&mut self, from: usize, to: usize) -> bool {
+        self.is_cut[from][to]
+            || self.loss[from][to] > 0.0 && self.rng.random_bool(self.loss[from][to])
     }
 
     fn deliver_answers(&mut self, from: usize) {

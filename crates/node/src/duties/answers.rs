@@ -12,7 +12,7 @@ use picket_config::Service;
 use picket_mesh::StatusCode;
 use tokio_util::io::ReaderStream;
 
-use super::{conditions, graph, link_trials, succession};
+use super::{conditions, graph, succession, trials};
 use crate::instance::Instance;
 use crate::{errands, health};
 
@@ -35,10 +35,11 @@ pub fn serve(instance: &Arc<Instance>) -> Result<()> {
                 tokio::task::block_in_place(|| super::feed::failures_after(&node, last))
             }),
         )
-        .route("/ballast", get(async || &link_trials::BALLAST[..]))
+        .route("/ballast", get(async || &trials::BALLAST[..]))
+        .route("/hearing", get(async |State(node): Shared| Json(trials::hear(node).await)))
         .route(
             "/link-trial",
-            get(async |State(node): Shared| Json(link_trials::time_ballast(&node).await)),
+            get(async |State(node): Shared| Json(trials::time_ballast(&node).await)),
         )
         .route("/network", get(async |State(node): Shared| Json(node.config.network.name())))
         .route(crate::importing::KEYS_PATH, get(async |State(node): Shared| Json(node.moving.keys)))

@@ -9,36 +9,35 @@ use anyhow::anyhow;
 use picket_chain::Scout;
 use picket_channel::Height;
 use picket_log::{Counters, Gate, GateState, Time};
-use picket_succession::{Other, Seen, Test};
+use picket_succession::timers::{TEST_EVERY, TEST_TAKES};
+use picket_succession::{Stalls, Test};
 use picket_transport::reach::{HEAD_START, Knocks, any_answers};
 
 use super::{sources, succession};
 use crate::instance::Instance;
-use crate::reach::{LANES, Targets, Uplink, sample};
+use crate::reach::{LANES, Uplink, sample};
 
 /// How often each lane makes a test.
-const ROUND: Duration = Duration::from_secs(1);
-/// It ends before TCP would send its first packet again, and before the next round.
-const ANSWER_WITHIN: Duration = Duration::from_millis(950);
+const ROUND: Duration = TEST_EVERY.saturating_mul(LANES);
 
-pub fn start(instance: &Arc<Instance>, targets: Targets) {
+pub fn start(instance: &Arc<Instance>) {
+    succession::start(instance);
     let (origin, config) = (Instant::now(), &instance.config);
     let network = config.network.bitcoin();
-    let scout = Arc::new(Scout::new(&config.chain, network, targets.landmark.clone()));
+    let scout =
+        Arc::new(Scout::new(&config.chain, network, instance.health.targets.landmark.clone()));
     for lane in 0..LANES {
-        let (targets, origin) = (targets.clone(), origin + ROUND * lane / LANES);
-        let scout = scout.clone();
-        instance.spawn("reach", move |instance| keep(instance, &targets, &scout, lane, origin));
+        let (scout, origin) = (scout.clone(), origin + TEST_EVERY * lane);
+        instance.spawn("reach", move |instance| keep(instance, &scout, lane, origin));
     }
     instance.spawn("sources", move |instance| sources::watch(instance, &scout));
-    succession::listen(instance);
 }
 
-fn keep(instance: &Instance, targets: &Targets, scout: &Scout, lane: u32, origin: Instant) {
+fn keep(instance: &Instance, scout: &Scout, lane: u32, origin: Instant) {
     let (mut counted, mut commit_ms) = (Counters::default(), 0);
     for round in 0.. {
         let due = origin + ROUND * round;
-        if due.elapsed() > ROUND / LANES / 2 {
+        if due.elapsed() > TEST_EVERY / 2 {
             continue;
         }
         thread::sleep(due.saturating_duration_since(Instant::now()));
@@ -47,7 +46,7 @@ fn keep(instance: &Instance, targets: &Targets, scout: &Scout, lane: u32, origin
         let gate = active.map(|active| active.journal.log.gate());
         let is_open = || gate.as_ref().is_none_or(|gate| gate.state() == GateState::Open);
         let was_open = is_open();
-        let peers = peers(instance, targets);
+        let peers = peers(instance);
         let tried = peers.as_deref().unwrap_or_default();
         let turn = (round * LANES + lane) as usize;
         let (share, (has_source, height)) = thread::scope(|scope| {
@@ -67,28 +66,25 @@ fn keep(instance: &Instance, targets: &Targets, scout: &Scout, lane: u32, origin
         if is_void || peers.is_none() && has_source {
             continue;
         }
-        let mut record = instance.health.reach.lock();
-        let others = record.others();
+        let is_tunnel_blocked = super::entry::is_tunnel_blocked(instance);
+        let (mut judge, now) = (instance.health.judge.lock(), Time::now());
         let test = Test {
             peers: share,
             heaviest_peer: tried.iter().map(|(_, weight)| *weight).fold(0.0, f32::max),
             has_heard: active.is_some_and(|active| active.workers.last_heard() >= began),
             has_source,
             height: height.map(|height| height.0),
-            round_trip_ms: others.iter().filter_map(Other::round_trip_ms).min(),
+            round_trip_ms: judge.round_trip_ms(now),
             commit_ms,
-            stalls: *instance.health.stalls.lock(),
-            is_tunnel_blocked: super::entry::is_tunnel_blocked(instance),
+            stalls: Stalls::of(&judge.connections),
+            is_tunnel_blocked,
         };
-        let is_blind = others.iter().filter_map(Other::answer).any(Seen::shows_peers_closed);
-        if let Some(is_fit) = record.tests.add(began, test, active.is_some(), is_blind) {
-            tracing::warn!(peers = share, chain = has_source, "what this host reaches has changed");
-            instance.member.set_eligible(is_fit);
-        }
+        judge.handle_test(now, began, test);
     }
 }
 
-fn peers(instance: &Instance, targets: &Targets) -> Option<Vec<(SocketAddr, f32)>> {
+fn peers(instance: &Instance) -> Option<Vec<(SocketAddr, f32)>> {
+    let targets = &instance.health.targets;
     if let Some(active) = instance.active.get().filter(|_| targets.are_due()) {
         let (targets, workers) = (targets.clone(), active.workers.clone());
         // A worker that is slow or stuck must not hold up the test.
@@ -123,7 +119,8 @@ fn test_peers(
     turn: usize,
 ) -> f32 {
     let note = |uplinks| {
-        let outage = instance.health.reach.lock().note_answer(uplinks);
+        instance.health.judge.lock().peer_answered = Time::now();
+        let outage = instance.health.outages.lock().note_answer(uplinks);
         if let Some((active, outage)) = instance.active.get().zip(outage) {
             tracing::info!("peers answer again; reviving their connections");
             active.workers.announce_uplink(outage);
@@ -146,14 +143,12 @@ fn test_peers(
         answers.fold(0.0, |share, index| share + peers[index].1)
     };
     let mut share = answers(&peers[..1], HEAD_START);
-    let record = instance.health.reach.lock();
-    let presumed = record.tests.presumed_share(gate.is_some(), &record.others());
-    drop(record);
+    let presumed = instance.health.judge.lock().presumed_share(Time::now());
     if let Some(presumed) = presumed.filter(|_| share > 0.0) {
         return presumed;
     }
-    share += answers(&peers[1..], ANSWER_WITHIN - HEAD_START);
-    instance.health.reach.lock().note_test(&working);
+    share += answers(&peers[1..], TEST_TAKES - HEAD_START);
+    instance.health.outages.lock().note_test(&working);
     share
 }
 
@@ -162,7 +157,7 @@ fn test_peers(
 fn test_chain(instance: &Instance, scout: &Scout, gate: Option<&Gate>) -> (bool, Option<Height>) {
     let config = &instance.config;
     let addresses = picket_chain::addresses(&config.chain, HEAD_START);
-    let accepts = any_answers(&addresses, gate, ANSWER_WITHIN).unwrap_or(false);
+    let accepts = any_answers(&addresses, gate, TEST_TAKES).unwrap_or(false);
     if let Some(active) = instance.active.get() {
         return (accepts && active.chain.has_good_source(), active.chain.pulse().tip);
     }

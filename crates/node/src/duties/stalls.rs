@@ -8,11 +8,10 @@ use std::time::{Duration, Instant};
 
 use bitcoin::secp256k1::PublicKey;
 use picket_channel::NodeId;
-use picket_log::{GateState, Time};
-use picket_succession::{Connection, Entries, Reach, Stalls};
+use picket_succession::timers::RECOVERY;
+use picket_succession::{Connection, Stalls};
 use picket_transport::{Progress, Stall};
 
-use super::entry::seen_by_host;
 use crate::entry::inner_addresses;
 use crate::instance::Instance;
 use crate::reach::TARGET_PEERS;
@@ -23,8 +22,6 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 /// Choosing them goes through all channels, so a choice lasts so long for each peer, up to a limit.
 const CHOSEN_PER_PEER: Duration = Duration::from_millis(2);
 const LONGEST_CHOSEN: Duration = Duration::from_secs(5);
-/// About the longest that it takes to find a narrow entry and move the address.
-const MOVED_WITHIN: Duration = Duration::from_secs(15);
 /// By then the large pings have shown whether a narrow connection is one of most.
 const SHRUNK_AFTER: Duration = Duration::from_secs(4);
 /// If so, other hosts' paths are tried first.
@@ -43,22 +40,25 @@ struct Chosen {
 /// Runs on a thread of its own.
 pub(super) fn watch(instance: &Arc<Instance>) {
     let (workers, tunnel) = (&instance.active.wait().workers, instance.entry.tunnel.as_ref());
-    let (inner, gate) =
-        (inner_addresses(&instance.config), instance.active.wait().journal.log.gate());
-    let (mut entries, mut chosen, mut last_carrier) = (Entries::default(), Chosen::default(), None);
+    let inner = inner_addresses(&instance.config);
+    let (mut chosen, mut last_carrier) = (Chosen::default(), None);
     let mut mostly_narrow_at = None::<Instant>;
     loop {
         sleep(LOOK_EVERY);
         let routed = tunnel.filter(|_| instance.config.routed_address().is_some());
         let carrier = routed.and_then(|it| it.view().carrying.iter().position(|&carries| carries));
         if std::mem::replace(&mut last_carrier, carrier) != carrier {
-            workers.visit_each(ANSWER_WITHIN, |_, endpoint| endpoint.hurry_stalled(MOVED_WITHIN));
+            workers.visit_each(ANSWER_WITHIN, |_, endpoint| endpoint.hurry_stalled(RECOVERY));
         }
         let connection = |(capacity_sat, progress): (u64, Progress)| {
             let path = inner.iter().position(|&it| Some(it) == progress.inner);
             Connection {
                 capacity_sat,
-                entry: if routed.is_some() { path.and(carrier) } else { path },
+                entry: if routed.is_some() {
+                    path.and(carrier)
+                } else {
+                    path.filter(|_| inner.len() > 1)
+                },
                 is_narrow: progress.stall == Some(Stall::Narrow),
                 is_dark: matches!(progress.stall, Some(Stall::Dark | Stall::DarkAndIdle)),
                 has_address: progress.has_address,
@@ -70,20 +70,13 @@ pub(super) fn watch(instance: &Arc<Instance>) {
         let looked = look(workers, &chosen.peers);
         let connections = Vec::from_iter(looked.into_iter().flatten().map(connection));
         let stalls = Stalls::of(&connections);
-        *instance.health.stalls.lock() = stalls;
         mostly_narrow_at = stalls.are_most_narrow().then(Instant::now).or(mostly_narrow_at);
         if !connections.is_empty() {
             let are_most = mostly_narrow_at.is_some_and(|at| at.elapsed() < SHRUNK_AFTER);
             let after = if are_most { MOST_SHRUNK_AFTER } else { SHRUNK_AFTER };
             workers.visit_each(ANSWER_WITHIN, move |_, endpoint| endpoint.shrink_narrow(after));
         }
-        if let Some(tunnel) = tunnel {
-            // A shut gate darkens every connection, and giving up a fixed entry would end them.
-            let counts_dark = routed.is_some() && gate.state() == GateState::Open;
-            let reaches = seen_by_host(instance)
-                .map(|seen| seen.filter(|_| counts_dark).map_or(Reach::Unknown, |it| it.reach()));
-            tunnel.set_stalled(entries.judge(Time::now(), &connections, reaches));
-        }
+        instance.health.judge.lock().connections = connections;
     }
 }
 

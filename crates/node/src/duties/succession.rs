@@ -1,101 +1,126 @@
-//! The hosts compare their tests, and an active that serves badly hands over. `picket_succession`
-//! decides when, and to whom.
+//! Each instance's judge gets the evidence, and its placement is carried out. The rules are in
+//! `picket_succession`.
 
 use std::sync::Arc;
 use std::thread::sleep;
-use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
-use picket_log::{Cause, GateState, Report, Time};
-use picket_succession::{Complaints, Seen, Situation, Yield, decide, hold, long_hold};
+use picket_config::HostId;
+use picket_entry::Lease;
+use picket_format::Level;
+use picket_log::{Cause, GateState, Offline, Report, Status, Time};
+use picket_succession::timers::{ASK_EVERY, LOOK_EVERY};
+use picket_succession::{Seen, Turn, Yield, place};
 
 use crate::instance::Instance;
 
-const LOOK_EVERY: Duration = Duration::from_millis(25);
-const ASK_EVERY: Duration = Duration::from_millis(400);
-/// An uplink that flaps is taken to be up for this long after a peer has answered.
-const UP_FOR: Duration = Duration::from_millis(200);
-/// A trial takes the standby's cores for a moment, which may be shared with whatever starves us.
-const TRIALS_APART: Duration = Duration::from_secs(10);
-const TRIAL_COUNTS_FOR: Duration = Duration::from_secs(3);
-
 /// What this host tells the others of its tests.
 pub fn seen(instance: &Instance) -> Seen {
-    let is_hot = instance.member.status().is_hot();
-    instance.health.reach.lock().tests.seen(Time::now(), is_hot)
+    let mut seen = instance.health.judge.lock().seen(Time::now(), instance.config.host.index());
+    seen.is_hot = instance.member.status().is_hot();
+    seen
 }
 
 /// What this host tells the others' logs. A new process is not ready before it has made a test.
 pub fn report(instance: &Instance) -> Report {
-    let is_tested = instance.health.reach.lock().tests.latest().is_some();
     let report = instance.member.report();
-    Report { ready: report.ready && is_tested, ..report }
+    Report { ready: report.ready && !seen(instance).tests.is_empty(), ..report }
 }
 
-/// Keeps up with the other hosts' tests.
-pub fn listen(instance: &Arc<Instance>) {
-    for other in 0..2 {
+pub(super) fn start(instance: &Arc<Instance>) {
+    instance.health.judge.lock().own = instance.config.host.index();
+    for (other, host) in instance.config.host.others().into_iter().enumerate() {
         let node = instance.clone();
         instance.runtime.spawn(async move {
             loop {
                 let asked = Time::now();
                 let seen = node.hosts.ask_patiently(other, "/seen").await.ok();
-                node.health.reach.lock().note_other(other, asked, seen);
+                node.health.judge.lock().handle_answer(Time::now(), asked, host.index(), seen);
                 tokio::time::sleep(ASK_EVERY).await;
             }
         });
     }
+    instance.spawn("judge", keep);
 }
 
-/// Runs on a thread of its own.
-pub(super) fn keep(instance: &Arc<Instance>, complaints: &Mutex<Complaints>) {
-    let (active, began) = (instance.active.wait(), Instant::now());
-    let (gate, takeovers) = (active.journal.log.gate(), instance.member.takeovers());
-    let (hold, long_hold) = (hold(&takeovers), long_hold(&takeovers));
-    instance.runtime.spawn(super::link_trials::keep(instance.clone()));
-    let mut trial = None::<(Instant, [Option<f64>; 2])>;
-    let mut parked = None;
+fn keep(instance: &Arc<Instance>) {
+    let (tunnel, mut was_fit, mut has_yielded) = (instance.entry.tunnel.as_ref(), true, false);
     loop {
         sleep(LOOK_EVERY);
-        let complaints = *complaints.lock();
-        if let Some(ours) = complaints.cpu_share
-            && (began.elapsed() >= hold || complaints.are_new(hold))
-            && trial.is_none_or(|(at, _)| at.elapsed() >= TRIALS_APART)
+        let has_arbiters = !instance.config.cluster.arbiters.is_empty();
+        tunnel.inspect(|it| it.set_lease(lease(&instance.member.status(), has_arbiters)));
+        let (relays, active) = (tunnel.map(|it| it.measures()), instance.active.get());
+        let (mut judge, now) = (instance.health.judge.lock(), Time::now());
+        judge.relays = relays;
+        if let Some(log) = active.map(|active| &active.journal.log) {
+            let turn =
+                judge.turn.get_or_insert_with(|| Turn::new(now, &instance.member.takeovers()));
+            turn.is_cheap = tunnel.is_some() && log.level().allows(Level::FOUR);
+            let is_parked = log.gate().state() != GateState::Open;
+            judge.parked_since = is_parked.then(|| judge.parked_since.unwrap_or(now));
+        }
+        let placement = place(now, judge.own, judge.turn, &judge.judge(now));
+        let (is_fit, trial) = (judge.is_fit(now), judge.poll_trial(now));
+        drop(judge);
+
+        tunnel.inspect(|it| it.set_placement(placement));
+        if std::mem::replace(&mut was_fit, is_fit) != is_fit {
+            tracing::warn!(is_fit, "what this host reaches has changed");
+            instance.member.set_eligible(is_fit);
+        }
+        trial.map(|trial| instance.runtime.spawn(super::trials::run(instance.clone(), trial)));
+        if let Some((active, Yield { count, to })) = active.zip(placement.lease)
+            && !std::mem::replace(&mut has_yielded, true)
         {
-            let ask = |other| instance.hosts.ask(other, "/cpu-trial");
-            let theirs = instance.runtime.block_on(async { tokio::join!(ask(0), ask(1)) }).into();
-            tracing::info!(ours, ?theirs, "compared shares of a core with the standbys");
-            trial = Some((Instant::now(), theirs));
-        }
-        let record = instance.health.reach.lock();
-        let (own, mut others) = (record.own(), record.others());
-        let has_no_peers = record.tests.latest().is_some_and(|test| test.peers.is_none());
-        let is_uplink_up = has_no_peers || record.peer_answered_within(UP_FOR);
-        drop(record);
-        if let Some((_, shares)) = trial.filter(|(at, _)| at.elapsed() <= TRIAL_COUNTS_FOR) {
-            [others[0].cpu_share, others[1].cpu_share] = shares;
-        }
-        parked = (gate.state() != GateState::Open).then(|| parked.unwrap_or_else(Instant::now));
-        let link_trial = *instance.health.link_trial.lock();
-        let link_trial = link_trial.filter(|(at, _)| Time::now().since(*at) <= TRIAL_COUNTS_FOR);
-        let now = Situation {
-            own,
-            complaints,
-            others,
-            link_trial: link_trial.map(|(_, trial)| trial),
-            is_relayed: instance.entry.tunnel.is_some(),
-            is_mending: instance.entry.tunnel.as_ref().is_some_and(|tunnel| tunnel.is_mending()),
-            parked_for: parked.map(|since: Instant| since.elapsed()),
-            is_uplink_up,
-            held_for: began.elapsed(),
-            hold,
-            long_hold,
-        };
-        if let Some(Yield { count, to }) = decide(&now) {
-            let to = to.map(|other| instance.config.host.others()[other].to_string());
+            let to = to.map(|host| HostId::ALL[host].to_string());
             let reason = instance.health.latest_trouble();
             tracing::warn!(to, ?count, reason, "handing over to a host that can do better");
-            return active.hand_over(Cause::Unreachable, to);
+            active.hand_over(Cause::Unreachable, to);
+        }
+    }
+}
+
+/// With arbiters, a holder can renew where this host cannot see it.
+fn lease(status: &Status, has_arbiters: bool) -> Lease {
+    let holds = |host: &HostId| status.head.as_ref().is_some_and(|it| it.host == host.to_string());
+    match HostId::ALL.iter().position(holds) {
+        _ if has_arbiters && status.offline == Some(Offline::NoQuorum) => Lease::Beyond,
+        _ if status.misses_holder && (status.has_probed || !has_arbiters) => Lease::MayPass,
+        holder => holder.map_or(Lease::MayPass, Lease::RenewedBy),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use picket_log::{Epoch, Head, HolderId, Sequence};
+
+    use super::*;
+
+    #[test]
+    fn with_arbiters_only_a_probe_shows_that_the_holder_has_stopped_renewing() {
+        let head = Head {
+            level: Level::NEWEST,
+            epoch: Epoch(1),
+            host: HostId::ALL[2].to_string(),
+            holder: HolderId([0; 8]),
+            sequence: Sequence(0),
+            start: Sequence(0),
+            lease_ms: 500,
+            renewed_ms: 0,
+            hash: Default::default(),
+            released: None,
+        };
+        let renewed = Status { head: Some(head), ..Status::default() };
+        let missed = Status { misses_holder: true, ..renewed.clone() };
+        let probed = Status { has_probed: true, ..missed.clone() };
+        let cut_off = Status { offline: Some(Offline::NoQuorum), ..missed.clone() };
+        for (status, without, with) in [
+            (Status::default(), Lease::MayPass, Lease::MayPass),
+            (renewed, Lease::RenewedBy(2), Lease::RenewedBy(2)),
+            (missed, Lease::MayPass, Lease::RenewedBy(2)),
+            (probed, Lease::MayPass, Lease::MayPass),
+            (cut_off, Lease::MayPass, Lease::Beyond),
+        ] {
+            assert_eq!([false, true].map(|it| lease(&status, it)), [without, with], "{status:?}");
         }
     }
 }

@@ -4,12 +4,11 @@ use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
 use picket_api::shared::Outage;
-use picket_log::{GateState, Offline};
+use picket_log::{GateState, Offline, Time};
 use picket_succession::Complaints;
 
-use super::{entry, stalls, succession};
+use super::{entry, stalls};
 use crate::health::{Following, Screen, Space, Stillness, Watch};
 use crate::instance::Instance;
 
@@ -28,9 +27,6 @@ struct Stop {
 
 pub fn keep(instance: &Arc<Instance>, screen: &Screen) {
     let (active, health) = (instance.active.wait(), &instance.health);
-    let complaints = Arc::new(Mutex::new(Complaints::default()));
-    let heard = complaints.clone();
-    instance.spawn("succession", move |instance| succession::keep(instance, &heard));
     instance.spawn("stalls", stalls::watch);
 
     let began = Instant::now();
@@ -57,12 +53,12 @@ pub fn keep(instance: &Arc<Instance>, screen: &Screen) {
         if !is_open || is_full {
             following.excuse();
             health.excuse();
-            *complaints.lock() = Complaints::default();
+            health.judge.lock().complaints = Complaints::default();
             continue;
         }
 
         let (stuck, starved) = (watch.stuck_for(), watch.starved_share());
-        let seen = health.reach.lock().own();
+        let seen = health.judge.lock().seen(Time::now(), instance.config.host.index());
         let (flaps, is_stalled) = (seen.flaps(), seen.is_stalled());
         let (is_behind, is_stuck) = (verdict.should_yield, watch.is_hung());
         let is_calm = verdict.trouble.is_none() && stuck.is_none() && starved.is_none() && !flaps;
@@ -89,7 +85,7 @@ pub fn keep(instance: &Arc<Instance>, screen: &Screen) {
         health.set_trouble(
             verdict.trouble.or(cramped).or(stuck).or(flapping).or(stalled).or(starved),
         );
-        *complaints.lock() = found;
+        health.judge.lock().complaints = found;
 
         let trouble = health.trouble().filter(|_| began.elapsed() >= QUIET_START);
         match (&trouble, std::mem::replace(&mut was_troubled, trouble.is_some())) {

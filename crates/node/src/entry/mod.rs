@@ -112,6 +112,8 @@ impl Entry {
                 "packets, or the large ones, were lately lost between it and most of its peers"
                     .into()
             }
+            (Defect::Lossy, _) => "it lately lost many packets to or from peers".into(),
+            (Defect::LossyLink, _) => "many packets are lost between it and other hosts".into(),
             (Defect::Stopping, _) => "its service is stopping".into(),
         }
     }

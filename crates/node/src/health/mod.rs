@@ -14,8 +14,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use picket_channel::Height;
-use picket_log::Time;
-use picket_succession::{LinkTrial, Stalls};
+use picket_succession::Judge;
 
 pub use self::disks::{Disks, Space};
 pub use self::following::{Following, Screen};
@@ -23,7 +22,7 @@ pub use self::growth::Growth;
 pub use self::threads::{Stillness, Threads};
 use self::work::Work;
 pub use self::workers::{Watch, cpu_trial};
-use crate::reach::Record;
+use crate::reach::{Outages, Targets};
 
 /// A standby tests its chain sources several times a second, and a call to one may take 5 s.
 const PROBE_COUNTS_FOR: Duration = Duration::from_secs(6);
@@ -32,11 +31,9 @@ const VIGIL_COUNTS_FOR: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Health {
-    pub reach: Mutex<Record>,
-    /// The active's latest look at its connections.
-    pub stalls: Mutex<Stalls>,
-    /// The latest that confirmed another, and when it ended.
-    pub link_trial: Mutex<Option<(Time, LinkTrial)>>,
+    pub judge: Mutex<Judge>,
+    pub targets: Targets,
+    pub outages: Mutex<Outages>,
     work: Mutex<Work>,
     /// What a standby's own chain source last said.
     pub source_height: Mutex<Option<Height>>,

@@ -3,9 +3,7 @@
 use std::time::Duration;
 
 use picket_log::{Cause, Epoch, HolderId, Takeover, Time};
-use picket_succession::{
-    Complaints, LinkTrial, Other, Record, Seen, Situation, Test, decide, hold, long_hold,
-};
+use picket_succession::{Complaints, Judge, LinkTrial, Relays, Test, Turn, place};
 
 const STEP_MS: u64 = 50;
 /// All is well for so long before time zero.
@@ -25,6 +23,8 @@ pub struct Fate {
     pub sending_ms: u32,
     pub is_relayed: bool,
     pub is_mending: bool,
+    /// Whether a takeover ends no connection.
+    pub is_cheap: bool,
     pub is_running: bool,
     /// Whether the store stalls, so that an active's tests are void.
     pub is_parked: bool,
@@ -56,6 +56,7 @@ pub const WELL: Fate = Fate {
     sending_ms: 2,
     is_relayed: false,
     is_mending: false,
+    is_cheap: false,
     is_running: true,
     is_parked: false,
     clock_error_ms: 0,
@@ -71,12 +72,10 @@ pub struct At {
 
 #[derive(Default)]
 struct Host {
-    record: Record,
+    judge: Judge,
     /// When each ends, when it began, and what it found.
     under_way: Vec<(u64, u64, Test)>,
     starts_at_ms: u64,
-    /// As the active last heard it, and when.
-    told: (Option<Seen>, u64),
 }
 
 /// The time and the new holder of each yield within `seconds`.
@@ -90,17 +89,17 @@ pub fn yields(seconds: u64, fate: impl Fn(At) -> Fate) -> Vec<(u64, usize)> {
             Some(ms) => fate(At { ms, host, is_active: host == active }),
             None => WELL,
         });
-        let told =
-            hosts.each_ref().map(|host| Other { seen: host.told.0.clone(), ..Other::default() });
-        for (index, (host, fate)) in hosts.iter_mut().zip(fates).enumerate() {
-            if !fate.is_running || now_ms < host.starts_at_ms {
-                (host.record, host.under_way, host.told.0) = Default::default();
-                continue;
+        let (now, mut turn) = (time(now_ms), Turn::new(time(since_ms), &takeovers));
+        turn.is_cheap = fates[active].is_cheap;
+        for (index, fate) in fates.into_iter().enumerate() {
+            let (host, own_ms) = (&mut hosts[index], now_ms + 150 * index as u64);
+            let is_up = fate.is_running && now_ms >= host.starts_at_ms;
+            if !is_up {
+                (host.judge, host.under_way) = Default::default();
             }
-            let own_ms = now_ms + 150 * index as u64;
-            if own_ms.is_multiple_of(500) {
-                let others = [1, 2].map(|step| told[(index + step) % 3].clone());
-                let presumed = host.record.presumed_share(index == active, &others);
+            (host.judge.own, host.judge.turn) = (index, (index == active).then_some(turn));
+            if is_up && own_ms.is_multiple_of(500) {
+                let presumed = host.judge.presumed_share(now);
                 let peers = presumed.filter(|_| fate.does_first_answer).or(fate.test.peers);
                 let test = Test { peers, ..fate.test };
                 let is_quick = test.has_source && test.peers.is_none_or(|it| it == 1.0);
@@ -108,15 +107,25 @@ pub fn yields(seconds: u64, fate: impl Fn(At) -> Fate) -> Vec<(u64, usize)> {
             }
             host.under_way.retain(|_| !(fate.is_parked && index == active));
             for (_, began, test) in host.under_way.extract_if(.., |it| it.0 <= now_ms) {
-                host.record.add(time(began), test, index == active, false);
+                host.judge.handle_test(now, time(began), test);
             }
-            if own_ms.is_multiple_of(400) {
-                let seen = host.record.seen(time(now_ms), index != active);
-                host.told = (Some(seen), now_ms);
+            if !is_up || own_ms.is_multiple_of(400) {
+                let mut seen = host.judge.seen(now, index);
+                seen.is_hot = index != active;
+                for asker in host.judge.others() {
+                    let trip_ms = fates[asker].test.round_trip_ms.unwrap_or(0);
+                    let asked = now - Duration::from_millis(trip_ms.into());
+                    hosts[asker].judge.handle_answer(
+                        now,
+                        asked,
+                        index,
+                        is_up.then(|| seen.clone()),
+                    );
+                }
             }
         }
-        let (own, ids) = (fates[active], [1, 2].map(|step| (active + step) % 3));
-        let (seen, found) = (hosts[active].record.seen(time(now_ms), false), own.complaints);
+        let (own, judge) = (fates[active], &mut hosts[active].judge);
+        let (seen, found) = (judge.seen(now, active), own.complaints);
         let has_stopped = found.is_behind || found.is_stuck || own.test.is_tunnel_blocked;
         if has_stopped || found.cpu_share.is_some() || seen.flaps() || seen.is_stalled() {
             calm_since_ms = now_ms;
@@ -128,35 +137,24 @@ pub fn yields(seconds: u64, fate: impl Fn(At) -> Fate) -> Vec<(u64, usize)> {
             fate.sending_ms + fate.test.round_trip_ms.unwrap_or(1_000)
         };
         open_ms = if own.is_parked { open_ms } else { now_ms + STEP_MS };
-        let is_tried =
-            (own.is_parked || seen.has_slow_commits()) && fates.iter().all(|fate| fate.is_running);
+        let is_slow = seen.tests.iter().take_while(|(_, test)| test.commit_ms >= 300).count() > 1;
+        let is_tried = (own.is_parked || is_slow) && fates.iter().all(|fate| fate.is_running);
         let times = [0, 1, 2].map(|step| [from(step + 1), from(step + 2)]);
         longest_calm_ms = longest_calm_ms.max(now_ms - calm_since_ms);
-        let situation = Situation {
-            own: seen,
-            complaints: Complaints {
-                longest_calm: Duration::from_millis(longest_calm_ms),
-                worked_until: Duration::from_millis(worked_ms),
-                ..found
-            },
-            others: ids.map(|id| Other {
-                seen: hosts[id].told.0.clone(),
-                silent_for: Duration::from_millis(now_ms - hosts[id].told.1),
-                round_trip: Duration::from_millis(own.test.round_trip_ms.unwrap_or(0).into()),
-                cpu_share: Some(fates[id].cpu_share),
-            }),
-            is_uplink_up: own.test.peers != Some(0.0),
-            held_for: Duration::from_millis(now_ms - since_ms),
-            hold: hold(&takeovers),
-            long_hold: long_hold(&takeovers),
-            link_trial: is_tried.then(|| LinkTrial::of(times)),
-            parked_for: own.is_parked.then(|| Duration::from_millis(now_ms - open_ms)),
-            is_relayed: own.is_relayed,
-            is_mending: own.is_mending,
+        judge.complaints = Complaints {
+            longest_calm: Duration::from_millis(longest_calm_ms),
+            worked_until: Duration::from_millis(worked_ms),
+            ..found
         };
-        if let Some(decision) = decide(&situation) {
+        judge.cpu_trial = (now, fates.map(|fate| Some(fate.cpu_share)));
+        judge.link_trial = (now, is_tried.then(|| LinkTrial::of(times)));
+        judge.peer_answered = if own.test.peers == Some(0.0) { Time::default() } else { now };
+        judge.parked_since = own.is_parked.then(|| time(open_ms));
+        judge.relays =
+            own.is_relayed.then(|| Relays { is_moving: own.is_mending, ..Relays::default() });
+        if let Some(decision) = place(now, active, Some(turn), &judge.judge(now)).lease {
             hosts[active].starts_at_ms = now_ms + 500;
-            (active, since_ms) = (decision.to.map_or(active, |to| ids[to]), now_ms);
+            (active, since_ms) = (decision.to.unwrap_or(active), now_ms);
             (calm_since_ms, longest_calm_ms, worked_ms) = (now_ms, 0, 0);
             takeovers.push(takeover(Cause::Unreachable, now_ms + fates[active].clock_error_ms));
             yields.push((now_ms - CALM_MS, active));

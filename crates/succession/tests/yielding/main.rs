@@ -4,7 +4,7 @@ mod cluster;
 mod progress;
 
 use picket_log::{Cause, Time};
-use picket_succession::{Complaints, Record, Stalls, Test, hold};
+use picket_succession::{Complaints, Judge, Stalls, Test, Turn};
 
 use crate::cluster::{At, Fate, WELL, takeover, yields};
 use crate::progress::{cut_from, stalling};
@@ -153,15 +153,19 @@ fn peers_that_take_no_new_connections_neither_forbid_a_handover_nor_cause_one() 
     assert_one(yields(60, dead_source), 1, 0..6_000);
     assert_eq!(yields(60, |at| if at.is_active { testing(closed(at)) } else { GONE }), []);
 
-    let (mut active, mut standby) = (Record::default(), Record::default());
-    let time = |index: u64| Time { ns: index * 500_000_000 };
-    let changes = (0..20).filter_map(|index| {
+    let (mut active, mut standby) = (Judge::default(), Judge::default());
+    (active.turn, standby.own) = (Some(Turn::new(Time::default(), &[])), 1);
+    let mut is_fit = Vec::from_iter((0..20).map(|index| {
+        let now = Time { ns: index * 500_000_000 };
         let test = |is_active| closed(At { ms: 0, host: 0, is_active });
-        assert_eq!(active.add(time(index), test(true), true, false), None);
-        let is_blind = active.seen(time(index), false).shows_peers_closed();
-        standby.add(time(index), test(false), false, is_blind)
-    });
-    assert_eq!(changes.collect::<Vec<_>>(), [false, true]);
+        active.handle_test(now, now, test(true));
+        assert!(active.is_fit(now));
+        standby.handle_answer(now, now, 0, Some(active.seen(now, 0)));
+        standby.handle_test(now, now, test(false));
+        standby.is_fit(now)
+    }));
+    is_fit.dedup();
+    assert_eq!(is_fit, [false, true]);
 }
 
 #[test]
@@ -195,6 +199,14 @@ fn any_fault_that_follows_the_lease_slows_to_one_yield_in_16_minutes_whatever_th
         let gaps_s: Vec<_> = times.windows(2).map(|pair| (pair[1].0 - pair[0].0) / 1_000).collect();
         assert!(gaps_s.len() <= 12 && gaps_s.ends_with(&[960; 5]), "{gaps_s:?}");
     }
+}
+
+#[test]
+fn where_a_takeover_is_cheap_the_back_off_begins_at_five_seconds_and_ends_as_long() {
+    let times =
+        yields(7_200, |at| Fate { is_cheap: true, ..if at.is_active { STUCK } else { WELL } });
+    let gaps_s: Vec<_> = times.windows(2).map(|pair| (pair[1].0 - pair[0].0) / 1_000).collect();
+    assert!(gaps_s[1] == 5 && gaps_s.len() <= 16 && gaps_s.ends_with(&[960; 5]), "{gaps_s:?}");
 }
 
 #[test]
@@ -259,6 +271,7 @@ fn a_quiet_moment_does_not_make_a_fault_that_follows_the_lease_new() {
 
 #[test]
 fn the_lease_is_held_longer_each_time_once_every_host_has_tried() {
+    let hold = |takeovers: &[_]| Turn::new(Time::default(), takeovers).hold();
     let mut takeovers = vec![takeover(Cause::Unreachable, 0); 9];
     let holds_s = [0, 1, 2, 3, 9].map(|count| hold(&takeovers[..count]).as_secs());
     assert_eq!(holds_s, [0, 0, 60, 120, 960]);
@@ -271,12 +284,13 @@ fn the_lease_is_held_longer_each_time_once_every_host_has_tried() {
 #[test]
 fn only_failures_that_keep_coming_back_are_flapping() {
     let flaps = |tests: &str| {
-        let mut record = Record::default();
+        let mut judge = Judge::default();
         for (index, test) in (0..).zip(tests.chars()) {
             let fate = if test == '.' { WELL } else { CUT_OFF };
-            record.add(Time { ns: index * 500_000_000 }, fate.test, true, false);
+            let now = Time { ns: index * 500_000_000 };
+            judge.handle_test(now, now, fate.test);
         }
-        record.seen(Time { ns: 6_000_000_000 }, false).flaps()
+        judge.seen(Time { ns: 6_000_000_000 }, 0).flaps()
     };
     assert!(flaps("....xx..xx"));
     assert!(!flaps("..xxxxx..."));
@@ -392,26 +406,27 @@ fn a_cut_from_one_peer_moves_the_lease() {
 }
 
 /// Hosts 0 and 1 have handed over for a cut, and host 2 is cut off 2 s into its turn.
-fn third_cut_yields(first_lasts_s: u64) -> usize {
+fn third_cut_yields(first_lasts_s: u64, is_cheap: bool) -> usize {
     let fate = |at: At| match (at.ms / 1_000, at.host) {
         (second, 0) if second < first_lasts_s => CUT_OFF,
         (10..14, 1) | (16.., 2) => CUT_OFF,
         _ => WELL,
     };
-    let yields = yields(25, fate);
+    let yields = yields(25, |at| Fate { is_cheap, ..fate(at) });
     assert!(matches!(yields[..], [(_, 1), (_, 2), ..]), "{yields:?}");
     yields.len()
 }
 
 #[test]
 fn a_third_fault_in_the_first_seconds_of_a_turn_waits_for_no_back_off() {
-    assert_eq!(third_cut_yields(14), 3);
+    assert_eq!(third_cut_yields(14, false), 3);
+    assert_eq!(third_cut_yields(4, true), 3);
 }
 
 #[test]
 #[should_panic(expected = "known bug votes-1")]
 fn nor_does_it_if_the_first_two_ended_with_their_turns() {
-    assert_eq!(third_cut_yields(4), 3, "known bug votes-1");
+    assert_eq!(third_cut_yields(4, false), 3, "known bug votes-1");
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use picket_succession::{Connection, Entries, Reach};
+use picket_succession::{Connection, Defect, Relays, Seen};
 
 use super::*;
 
@@ -122,18 +122,31 @@ fn a_handover_waits_for_the_address_to_move_but_not_long_without_a_source() {
     assert_one(moving(NO_SOURCE, 12_000), 1, 7_000..7_100);
 }
 
+/// Which hosts are found stalled at this `second`, if each one's tests have lately found so.
+fn avoided(
+    judge: &mut Judge,
+    second: u64,
+    connections: &[Connection],
+    tests: [Option<Test>; 3],
+) -> [bool; 3] {
+    let now = Time::default() + Duration::from_secs(second);
+    for (host, test) in tests.into_iter().enumerate() {
+        let mut seen = Seen::default();
+        seen.tests.extend(test.map(|test| (Duration::ZERO, test)));
+        judge.handle_answer(now, now, host, Some(seen));
+    }
+    (judge.relays, judge.connections) = (Some(Relays::default()), connections.to_vec());
+    judge.judge(now).map(|verdict| verdict.defect == Some(Defect::Stalled))
+}
+
 /// The seconds at which a routed address moves. Connections recover 10 s after it has left a narrow host.
 fn moves(seconds: u64, is_narrow: [bool; 3]) -> Vec<u64> {
-    let (mut entries, mut host, mut recovery, mut moves) = (Entries::default(), 0, 0, Vec::new());
+    let (mut judge, mut host, mut recovery, mut moves) = (Judge::default(), 0, 0, Vec::new());
     for second in 0..seconds {
         recovery = if is_narrow[host] { second + 10 } else { recovery };
         let mut connections = connections(&[1], if second < recovery { "nn." } else { "..." });
         connections.iter_mut().for_each(|it| it.entry = Some(host));
-        let avoided = entries.judge(
-            Time::default() + Duration::from_secs(second),
-            &connections,
-            [Reach::Unknown; 3],
-        );
+        let avoided = avoided(&mut judge, second, &connections, [None; 3]);
         if avoided[host] {
             host = avoided.iter().position(|is_avoided| !is_avoided).unwrap();
             moves.push(second);
@@ -153,11 +166,9 @@ fn a_routed_address_leaves_narrow_hosts_and_ever_more_rarely_if_all_are() {
 #[test]
 fn of_three_entries_one_is_avoided_only_for_a_fault_of_its_own() {
     let avoided = |capacities_sat: &[u64], states| {
-        let (mut entries, mut connections) =
-            (Entries::default(), connections(capacities_sat, states));
+        let (mut judge, mut connections) = (Judge::default(), connections(capacities_sat, states));
         connections.iter_mut().enumerate().for_each(|(index, it)| it.entry = Some(index / 2));
-        entries.judge(Time::default(), &connections, [Reach::Unknown; 3]);
-        entries.judge(Time::default() + Duration::from_secs(30), &connections, [Reach::Unknown; 3])
+        [0, 30].map(|second| avoided(&mut judge, second, &connections, [None; 3]))[1]
     };
     assert_eq!(avoided(&[1], "..nn.."), [false, true, false]);
     assert_eq!(avoided(&[50, 50, 1, 1], "..nn.."), [false; 3]);
@@ -169,16 +180,10 @@ fn of_three_entries_one_is_avoided_only_for_a_fault_of_its_own() {
 #[test]
 fn a_dark_entry_is_avoided_only_while_another_host_reaches_most_peers() {
     let is_avoided = |states, reaches: [f32; 3]| {
-        let (mut entries, mut connections) = (Entries::default(), connections(&[1], states));
+        let (mut judge, mut connections) = (Judge::default(), connections(&[1], states));
         connections.iter_mut().for_each(|it| it.entry = Some(0));
-        let judge = |s| {
-            entries.judge(
-                Time::default() + Duration::from_secs(s),
-                &connections,
-                reaches.map(Reach::Share),
-            )[0]
-        };
-        [0, 3].map(judge) == [false, true]
+        let tests = reaches.map(|share| Some(reaching(share).test));
+        [0, 3].map(|second| avoided(&mut judge, second, &connections, tests)[0]) == [false, true]
     };
     assert!(is_avoided("dddd.", [0.2, 1.0, 1.0]) && is_avoided("ddddd", [1.0; 3]));
     assert!(!is_avoided("dddd.", [0.2; 3]) && !is_avoided("dddd.", [1.0, 0.2, 0.2]));
@@ -188,12 +193,13 @@ fn a_dark_entry_is_avoided_only_while_another_host_reaches_most_peers() {
 
 #[test]
 fn with_nobody_to_try_dark_peers_give_each_host_one_turn() {
-    let (mut entries, mut connections) = (Entries::default(), connections(&[1], "www"));
+    let (mut judge, mut connections) = (Judge::default(), connections(&[1], "www"));
     let (mut host, mut moves) = (0, Vec::new());
     for second in 0..600 {
         connections.iter_mut().for_each(|it| it.entry = Some(host));
-        let now = Time::default() + Duration::from_secs(second);
-        if entries.judge(now, &connections, [Reach::NobodyToTry; 3])[host] {
+        if avoided(&mut judge, second, &connections, [Some(Test { peers: None, ..WELL.test }); 3])
+            [host]
+        {
             host = (host + 1) % 3;
             moves.push(second);
         }

@@ -11,6 +11,7 @@ use std::sync::{Arc, OnceLock};
 use picket_entry::{Defect, HOSTS, Layout, Lease, Links, Options, PathState, Proof, Sender, View};
 use picket_log::priority::Mutex;
 use picket_log::{Callback, Epoch, Gate, GateState, Time};
+use picket_succession::{Placement, Relays};
 
 use super::aliases::{self, Aliases};
 use super::flows::Flows;
@@ -185,9 +186,9 @@ impl Tunnel {
         self.shared.state.lock().listeners.push(listener);
     }
 
-    /// As [`Links::handle_uplinks`].
-    pub fn set_uplinks(&self, lacking: [bool; HOSTS]) {
-        self.shared.state.lock().links.handle_uplinks(Time::now(), lacking);
+    /// As [`Links::measures`].
+    pub fn measures(&self) -> Relays {
+        self.shared.state.lock().links.measures(Time::now())
     }
 
     /// As [`Links::handle_lease`].
@@ -195,9 +196,9 @@ impl Tunnel {
         self.shared.state.lock().links.handle_lease(lease);
     }
 
-    /// As [`Links::handle_stalls`].
-    pub fn set_stalled(&self, stalled: [bool; HOSTS]) {
-        self.shared.state.lock().links.handle_stalls(stalled);
+    /// As [`Links::handle_placement`].
+    pub fn set_placement(&self, placement: Placement) {
+        self.shared.state.lock().links.handle_placement(placement);
     }
 
     /// As [`Links::move_to`].
@@ -241,11 +242,6 @@ impl Tunnel {
     /// Whether this host drops the packets between the tunnel and its own sockets.
     pub fn is_blocked(&self) -> bool {
         self.shared.state.lock().last_leg.is_dead()
-    }
-
-    /// As [`Links::is_mending`].
-    pub fn is_mending(&self) -> bool {
-        self.shared.state.lock().links.is_mending(Time::now())
     }
 
     /// As [`Links::view`].
@@ -338,6 +334,7 @@ impl Shared {
         packet: &[u8],
     ) -> Option<()> {
         let now = Time::now();
+        let was_cut = state.receipts[host].is_cut(now);
         let is_receipt = state.receipts[host].handle_answer(packet);
         let packet = self.with_alias(state, host, packet)?;
         let (path, segment) = (host % state.paths.len(), packets::ends(&packet, Way::Inbound));
@@ -351,8 +348,10 @@ impl Shared {
             }
             _ => Sender::Stranger,
         };
-        if is_receipt && proof == Some(Proof::Peer) && state.links.handle_receipt(now, host, sender)
-        {
+        if is_receipt && proof == Some(Proof::Peer) {
+            state.links.handle_receipt(now, host, sender);
+        }
+        if was_cut && !state.receipts[host].is_cut(now) {
             state.outbound.iter_mut().for_each(|waiting| waiting.handle_return(host, now));
         }
         state.entered[host] += 1;
@@ -446,8 +445,14 @@ impl Shared {
         };
         let access = state.access[host].as_ref()?;
         if packets::translate(packet, Way::Outbound, access.outer).is_some() {
-            state.receipts[host].handle_sent(packet, now);
-            self.tell(access, &Message::Outbound { permit, packet });
+            if let Some(ends) = state.receipts[host].handle_sent(packet, now)
+                && self.channel_peers.has(state.paths[path % state.paths.len()].inner, ends)
+            {
+                state.links.handle_loss(now, host, ends.1);
+            }
+            for _ in 0..state.links.copies(host) {
+                self.tell(access, &Message::Outbound { permit, packet });
+            }
         }
         Some(())
     }
@@ -525,7 +530,7 @@ impl State {
                 tracing::info!(inner = %path.inner, ?state, after_ms, "a path to peers has changed");
                 (path.state, path.since, has_changed) = (state, now, true);
             }
-            let takes_dials = self.links.takes_dials(now, index);
+            let takes_dials = self.links.takes_dials(index);
             has_changed |= std::mem::replace(&mut path.takes_dials, takes_dials) != takes_dials;
         }
         has_changed

@@ -8,16 +8,17 @@ use std::collections::HashMap;
 use etherparse::TcpHeaderSlice;
 use picket_entry::Layout;
 use picket_log::Time;
+use picket_succession::timers::EXCUSED_FOR;
 
-use super::packets::{self, Ends, Way};
+use super::packets::{self, Ends, Way, is_after};
 use super::waiting::MOST_PACKETS;
 
-/// The segments that have been sent since one was last acknowledged.
+/// The segments that await their acknowledgement.
 pub(super) struct Receipts {
     way: Way,
     counts_keepalives: bool,
-    /// The first of each connection.
-    awaited: HashMap<Ends, Sent>,
+    /// The first and the last of each connection.
+    awaited: HashMap<Ends, [Sent; 2]>,
     /// Each connection's last bare ACK to a peer, which may be a keepalive.
     asked: HashMap<Ends, Asked>,
     /// When the last one that was acknowledged had been sent.
@@ -25,6 +26,7 @@ pub(super) struct Receipts {
     awaited_since: Option<Time>,
 }
 
+#[derive(Clone, Copy)]
 struct Sent {
     sequence: u32,
     at: Time,
@@ -58,27 +60,29 @@ impl Receipts {
         Self { counts_keepalives: layout == Layout::Fixed, ..Self::new(Way::Outbound) }
     }
 
-    pub fn handle_sent(&mut self, packet: &[u8], now: Time) -> Option<()> {
+    /// Returns its connection if `packet` has data that was sent before.
+    pub fn handle_sent(&mut self, packet: &[u8], now: Time) -> Option<Ends> {
         let (ends, tcp) = packets::ends(packet, self.way)?;
         let sent = Sent { sequence: tcp.sequence_number(), at: now, is_call: tcp.syn() };
-        if self.awaited.len() >= MOST_PACKETS {
-            self.awaited.clear();
+        if self.awaited.len().max(self.asked.len()) >= MOST_PACKETS {
+            (self.awaited, self.asked) = Default::default();
         }
-        if tcp.syn() {
-            self.awaited.insert(ends, sent);
-        } else if packets::has_data(packet, &tcp) {
-            self.awaited.entry(ends).or_insert(sent);
-        } else if self.counts_keepalives {
-            if self.asked.len() >= MOST_PACKETS {
-                self.asked.clear();
-            }
-            let acknowledged = tcp.acknowledgment_number();
-            self.asked.insert(ends, Asked { sequence: sent.sequence, acknowledged, at: now });
+        if !tcp.syn() && !packets::has_data(packet, &tcp) {
+            let asked = Asked {
+                sequence: sent.sequence,
+                acknowledged: tcp.acknowledgment_number(),
+                at: now,
+            };
+            self.asked.extend(self.counts_keepalives.then_some((ends, asked)));
+            return None;
         }
-        if !self.awaited.is_empty() {
-            self.awaited_since.get_or_insert(now);
-        }
-        Some(())
+        self.awaited_since.get_or_insert(now);
+        let Some([_, last]) = self.awaited.get_mut(&ends).filter(|_| !tcp.syn()) else {
+            return self.awaited.insert(ends, [sent; 2]).and(None);
+        };
+        let is_new = is_after(sent.sequence, last.sequence);
+        *last = if is_new { sent } else { Sent { at: now, ..*last } };
+        (!is_new).then_some(ends)
     }
 
     /// Says whether `packet`, which goes the other way, is a receipt.
@@ -90,23 +94,34 @@ impl Receipts {
             self.prove(asked.at);
             return self.asked.remove(&ends).is_some();
         }
-        let Some(sent) = self.awaited.get(&ends) else { return false };
-        let is_beyond = tcp.acknowledgment_number().wrapping_sub(sent.sequence).cast_signed() > 0;
+        let Some(&[first, last]) = self.awaited.get(&ends) else { return false };
         // A firewall may send a reset in the peer's name.
-        let is_receipt = tcp.ack() && !tcp.rst() && is_beyond;
-        if is_receipt {
-            self.prove(sent.at);
-        } else if tcp.rst() && !sent.is_call && matches!(self.way, Way::Inbound) {
+        let covers = |it: Sent| {
+            tcp.ack() && !tcp.rst() && is_after(tcp.acknowledgment_number(), it.sequence)
+        };
+        if covers(last) {
+            self.awaited.remove(&ends);
+            self.prove(last.at);
+        } else if covers(first) {
+            self.awaited.insert(ends, [last; 2]);
+            self.prove(first.at);
+        } else if tcp.rst() && !first.is_call && matches!(self.way, Way::Inbound) {
             // Our kernel has no other answer to data for a socket that was closed.
             self.awaited.remove(&ends);
             self.awaited_since.take_if(|_| self.awaited.is_empty());
         }
-        is_receipt
+        covers(first)
     }
 
+    /// A far peer's answer to an earlier segment ends no doubt.
     fn prove(&mut self, sent: Time) {
-        (self.proven, self.awaited_since) = (sent, None);
-        self.awaited.clear();
+        self.proven = self.proven.max(sent);
+        self.awaited_since.take_if(|since| *since <= sent);
+    }
+
+    /// Whether nothing has arrived for so long that both ends have backed off.
+    pub fn is_cut(&self, now: Time) -> bool {
+        self.awaited_since.is_some_and(|since| now >= since + EXCUSED_FOR)
     }
 
     /// From when on nothing is known to have arrived, if a receipt is awaited.
@@ -179,6 +194,30 @@ mod tests {
         assert!(!is_awaited(&[data(1)]));
         assert!(is_awaited(&[data(1), data(2)]));
         assert!(is_awaited(&[packet(from(1, 0).syn(), b"")]));
+    }
+
+    #[test]
+    fn only_data_that_is_sent_again_before_its_acknowledgement_is_a_loss() {
+        let mut receipts = Receipts::new(Way::Outbound);
+        let mut is_loss =
+            |it, data: &[u8]| receipts.handle_sent(&packet(it, data), Time { ns: 1 }).is_some();
+        assert_eq!([0, 0].map(|at| is_loss(to(1, at).syn(), b"")), [false; 2]);
+        assert_eq!(
+            [1, 4, 4, 1, 7].map(|at| is_loss(to(1, at), b"add")),
+            [false, false, true, true, false]
+        );
+        assert!(!is_loss(to(1, 6).ack(7), b"") && !is_loss(to(2, 1), b"add"));
+    }
+
+    #[test]
+    fn a_far_peers_receipt_from_before_a_cut_ends_no_doubt() {
+        let mut receipts = Receipts::new(Way::Outbound);
+        receipts.handle_sent(&packet(to(1, 0), b"add"), Time { ns: 1 });
+        receipts.handle_sent(&packet(to(2, 0), b"add"), Time { ns: 2 });
+        assert!(receipts.handle_answer(&packet(from(2, 3), b"")));
+        receipts.handle_sent(&packet(to(2, 3), b"add"), Time { ns: 3 });
+        assert!(receipts.handle_answer(&packet(from(1, 3), b"")));
+        assert_eq!(receipts.doubted_since(), Some(Time { ns: 2 }));
     }
 
     #[test]

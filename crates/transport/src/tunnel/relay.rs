@@ -211,7 +211,9 @@ impl Shared {
         state.entered = now;
         packets::split(packet, |packet| {
             state.recent.handle_inbound(packet, now);
-            self.tell(state.grants.get(&active), &Message::Inbound { proof, packet });
+            for _ in 0..state.rules.copies() {
+                self.tell(state.grants.get(&active), &Message::Inbound { proof, packet });
+            }
         })
     }
 

@@ -90,7 +90,7 @@ mod tests {
 
     #[test]
     fn older_greetings_and_answers_lack_the_last_fields_and_open() {
-        for (variant, fields, added) in [(0, 7, 2), (0, 8, 1), (1, 16, 1)] {
+        for (variant, fields, added) in [(0, 7, 5), (0, 8, 4), (1, 16, 4)] {
             let old = [vec![variant], vec![0; fields]].concat();
             let message: Message = postcard::from_bytes(&old).unwrap();
             assert_eq!(postcard::to_stdvec(&message).unwrap(), [old, vec![0; added]].concat());

@@ -9,6 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use picket_entry::{Defect, Layout, Options, Request};
 use picket_log::{Epoch, Filter, Gate, Gatekeeper, HolderId, Time};
+use picket_succession::{Judge, Relays, Seen, Test, place};
 use picket_testbed::isolated;
 use picket_transport::tunnel::{
     Access, Key, Relay, RelayOptions, Tunnel, Voucher, inner_addresses,
@@ -74,6 +75,20 @@ impl Instance {
         let key = Key::new(self.holder, &SECRET, &relay.grant(self.holder, 0));
         let access = Access { relay: relay_address(via).into(), outer: ADDRESS, key };
         self.tunnel.set_access(host, Some(access));
+    }
+
+    /// What the judge says of host 0, if its tests have long failed.
+    fn judge_with_no_uplink(&self) -> Option<Defect> {
+        let (mut judge, now) = (Judge::default(), Time::now());
+        for (host, share) in [(0, 0.0), (1, 1.0)] {
+            let (mut seen, test) =
+                (Seen::default(), Test { peers: Some(share), ..Test::default() });
+            seen.tests.extend((0..6).map(|index| (Duration::from_millis(500 * index), test)));
+            judge.handle_answer(now, now, host, Some(seen));
+        }
+        judge.relays = Some(Relays { are_fixed: false, ..self.tunnel.measures() });
+        self.tunnel.set_placement(place(now, 0, None, &judge.judge(now)));
+        self.tunnel.view().defects[0]
     }
 
     /// Makes it a channel peer's.
@@ -230,16 +245,15 @@ fn a_peer_that_missed_an_ack_as_the_dark_began_does_not_sit_out_its_backoff() {
 /// It takes 7 s. Left alone, our kernel would send again after about 6.5 s, and then after 13 s.
 fn send_into_a_cut(active: &Instance, connection: &mut Connection) -> Voucher {
     let voucher = active.vouch_for(connection);
-    active.tunnel.set_uplinks([true, false, false]);
     connection.echoes_a_megabyte();
-    assert_eq!(active.tunnel.view().defects[0], None);
+    assert_eq!(active.judge_with_no_uplink(), None);
 
     let hook = "type filter hook postrouting priority 0";
     nft(&format!("table ip cut {{ chain out {{ {hook}; ip saddr {ADDRESS} drop; }}; }}"));
     assert!(!connection.is_heard_within(Duration::from_secs(7)));
     connection.peers.write_all(&[1]).unwrap();
     connection.ours.read_exact(&mut [0]).unwrap();
-    assert_eq!(active.tunnel.view().defects[0], Some(Defect::NoUplink));
+    assert_eq!(active.judge_with_no_uplink(), Some(Defect::NoUplink));
     voucher
 }
 
@@ -290,9 +304,7 @@ fn a_quiet_caller_that_answers_keepalives_excuses_a_fixed_entry_that_reaches_no_
         active.join(&relay, 0, 0);
         wait_until("it carries", || active.tunnel.view().carrying[0]);
         let connection = Connection::to(inner[0], plug_in_peer());
-        let (_voucher, defect) =
-            (active.vouch_for(&connection), || active.tunnel.view().defects[0]);
-        active.tunnel.set_uplinks([true, false, false]);
+        let (_voucher, defect) = (active.vouch_for(&connection), || active.judge_with_no_uplink());
         wait_until("it counts as cut off", || defect() == Some(Defect::NoUplink));
         keep_alive(&connection.ours);
         wait_until("it is excused", || matches!(defect(), None | Some(Defect::CallersOnly)));
@@ -305,9 +317,7 @@ fn such_a_caller_keeps_no_routed_address_there() {
     on_a_host(|| {
         let relay = start_relay(0);
         let (active, connection) = (Instance::behind(&relay, 0), Connection::open());
-        let (_voucher, defect) =
-            (active.vouch_for(&connection), || active.tunnel.view().defects[0]);
-        active.tunnel.set_uplinks([true, false, false]);
+        let (_voucher, defect) = (active.vouch_for(&connection), || active.judge_with_no_uplink());
         wait_until("it counts as cut off", || defect() == Some(Defect::NoUplink));
         keep_alive(&connection.ours);
         sleep(Duration::from_millis(2_500));

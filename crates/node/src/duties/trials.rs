@@ -1,0 +1,82 @@
+//! What all hosts measure at once, when the active's judge asks for it.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use picket_log::Time;
+use picket_succession::timers::HEARING;
+use picket_succession::{Hearing, LinkTrial, Trial};
+use picket_transport::reach::Knocks;
+use tokio::join;
+
+use crate::instance::Instance;
+
+/// It takes half a second at 4 Mbit/s. A round trip cannot show a link that is too thin, since a short
+/// queue drops packets and delays none.
+pub static BALLAST: [u8; 1 << 18] = [0; _];
+const GIVEN_UP_AFTER: Duration = Duration::from_secs(1);
+
+/// How many milliseconds the ballast takes to come from each other host.
+pub async fn time_ballast(instance: &Instance) -> [u32; 2] {
+    let time = async |other| {
+        let began = Instant::now();
+        let ballast = instance.hosts.get(other, "/ballast", GIVEN_UP_AFTER).await;
+        ballast.map_or(GIVEN_UP_AFTER, |_| began.elapsed()).as_millis() as u32
+    };
+    join!(time(0), time(1)).into()
+}
+
+/// This host's part in a hearing.
+pub async fn hear(instance: Arc<Instance>) -> Option<Hearing> {
+    let knock = move || {
+        let peers = instance.health.targets.weighted()?;
+        let gate = instance.active.get().map(|active| active.journal.log.gate());
+        let (mut knocks, mut answers) = (Knocks::new(gate.as_ref()).ok()?, vec![0; peers.len()]);
+        peers.iter().chain(&peers).for_each(|(address, _)| knocks.send(*address));
+        let until = Instant::now() + HEARING;
+        while let Some(index) = knocks.next_answer(until) {
+            answers[index % peers.len()] += 1;
+        }
+        Some(Hearing(answers))
+    };
+    tokio::task::spawn_blocking(knock).await.ok()?
+}
+
+pub(super) async fn run(instance: Arc<Instance>, trial: Trial) -> Option<()> {
+    let (hosts, judge) = (&instance.hosts, &instance.health.judge);
+    match trial {
+        Trial::Hearing => {
+            let ask = async |other| {
+                serde_json::from_slice(&hosts.get(other, "/hearing", 2 * HEARING).await?).ok()?
+            };
+            let found = by_host(&instance, join!(hear(instance.clone()), ask(0), ask(1)));
+            tracing::info!(?found, "knocked at the peers from each host");
+            judge.lock().hearing = (Time::now(), found);
+        }
+        Trial::Links => {
+            let time = async || {
+                let ask = |other| hosts.ask_patiently(other, "/link-trial");
+                let (own, next, last) = join!(time_ballast(&instance), ask(0), ask(1));
+                Some(LinkTrial::of([own, next.ok()?, last.ok()?]))
+            };
+            // One may have met a hiccup.
+            let (first, second) = (time().await.filter(LinkTrial::blames_active)?, time().await?);
+            tracing::info!(?first, ?second, "timed the links between the hosts");
+            judge.lock().link_trial = (Time::now(), Some(second));
+        }
+        Trial::Cpu => {
+            let ours = judge.lock().complaints.cpu_share;
+            let ask = |other| hosts.ask(other, "/cpu-trial");
+            let found = by_host(&instance, join!(async { ours }, ask(0), ask(1)));
+            tracing::info!(?found, "compared each host's share of a core");
+            judge.lock().cpu_trial = (Time::now(), found);
+        }
+    }
+    Some(())
+}
+
+fn by_host<T>(instance: &Instance, own_first: (T, T, T)) -> [T; 3] {
+    let mut all: [T; 3] = own_first.into();
+    all.rotate_right(instance.config.host.index());
+    all
+}
