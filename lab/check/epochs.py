@@ -1,6 +1,7 @@
 """Checks that only the holder of the newest epoch speaks."""
 
 from collections import defaultdict
+from itertools import chain, repeat
 from math import inf
 
 from availability import Clock, faults
@@ -94,18 +95,19 @@ def superseded_is_silent(record: Record) -> Result:
     A read is dated by its last packet, so a late one proves nothing. That is any of a slow reader,
     and any behind a floating address, a relay or a proxy, where that packet may be a successor's or
     the proxy's own. The captured packets date those, and name the host that made each. The capture
-    must have every such connection.
+    must have the beginning of every such connection, for which no resumed socket can stand in.
     """
     spans, result, slow = terms(record), Result(), record.slow_peers
-    heard, hidden, senders = [], 0, record.end.get("senders", [])
+    heard, hidden, senders = [], [], record.end.get("senders", [])
     for c in record.wire.connections.values():
         if record.entry is not None and (record.entry != "segment" or c.host not in record.hosts):
-            hidden += c.first < record.end["drained"]
+            hidden += [c.first] if c.first < record.end["drained"] else []
         elif c.peer not in slow:
             heard.append((c.host, c.first, c.last))
-    if hidden:
-        said = f"the capture has only {len(senders)} of {hidden} connections"
-        result.expect(len(senders) >= hidden, said)
+    greetings = chain(sorted(record.end.get("greetings", [])), repeat(inf))
+    for first, greeting in zip(sorted(hidden), greetings, strict=False):
+        said = f"the capture lacks a connection that began by {record.when(first)}"
+        result.expect(greeting <= first + WIRE_S, said)
     heard += [(tx.host, tx.at, tx.at) for tx in record.transactions if tx.host]
     for host, first, last in [*heard, *senders]:
         result.expect(

@@ -84,15 +84,17 @@ class Special(Doctored):
         with patch("doubt.causes", return_value=[(closed, closed + 5)]):
             self.assertFalse(closes.endings(cut)[number].is_right)
 
-    def silence_behind(self, entry: str, senders: list[Json]) -> list[str]:
+    def silence_behind(self, entry: str, senders: list[Json], resumed: int = 0) -> list[str]:
+        """The last `resumed` of `senders` carry on a connection that another began."""
         self.end["senders"] = senders
+        self.end["greetings"] = [first for _, first, _ in senders[: len(senders) - resumed]]
         with patch.object(Record, "entry", entry):
             return epochs.superseded_is_silent(self.doctored()).breaches
 
     def test_late_packets_of_a_host_that_a_relay_hides(self) -> None:
         over, host = min((end, host) for host, own in epochs.terms(TRUE).items() for _, end in own)
         for last, breaches in ((over, 0), (over + 0.1, 1)):
-            found = self.silence_behind("routed", [*CAPTURED[1:], [host, START, last]])
+            found = self.silence_behind("routed", [*CAPTURED, [host, START, last]])
             self.assertEqual(len(found), breaches)
 
     def test_a_greeting_through_a_relay_is_dated_by_its_packet_and_not_by_a_late_read(self) -> None:
@@ -107,7 +109,12 @@ class Special(Doctored):
                 self.assertEqual(len(self.silence_behind(entry, [*CAPTURED, late])), 1)
 
     def test_a_hidden_connection_that_the_capture_lacks(self) -> None:
-        self.assertIn("the capture has only", self.silence_behind("proxy", CAPTURED[1:])[0])
+        self.assertIn("the capture lacks", self.silence_behind("proxy", CAPTURED[1:])[0])
+
+    def test_neither_a_resumed_socket_nor_a_later_connection_stands_in_for_it(self) -> None:
+        first, *others = sorted(CAPTURED, key=lambda span: span[1])
+        self.assertTrue(self.silence_behind("routed", [*others, first], resumed=1))
+        self.assertTrue(self.silence_behind("routed", [*others, others[-1]]))
 
 
 class StandIn(Doctored):

@@ -140,6 +140,11 @@ impl Testbed {
         self.view.senders().into_iter().map(|(host, span)| (address(host), span)).collect()
     }
 
+    /// When each of those connections had its first data. One that is resumed counts once.
+    pub fn greetings(&self) -> Vec<Instant> {
+        self.view.greetings()
+    }
+
     /// One for each machine.
     pub fn members(&self) -> picket_config::Members {
         self.config.member().members()

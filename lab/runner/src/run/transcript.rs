@@ -171,6 +171,7 @@ impl Transcript {
             senders.map(|(host, [first, last])| (host, self.unix(first), self.unix(last)));
         let end = json!({
             "senders": senders.collect::<Vec<_>>(),
+            "greetings": Vec::from_iter(cluster.testbed.greetings().into_iter().map(|at| self.unix(at))),
             "drained": self.unix(clock.0) + record.end,
             "channels": channels.collect::<Vec<_>>(),
             "payments": payments.collect::<Vec<_>>(),

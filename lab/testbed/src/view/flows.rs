@@ -25,6 +25,8 @@ pub(super) struct Emission {
     pub(super) to: SocketAddrV4,
     /// When the host sent its connection's first packet.
     pub(super) connected: Instant,
+    /// Whether it is the first data of its connection. That of a resumed socket is not.
+    pub(super) is_first: bool,
     pub(super) kind: Kind,
 }
 
@@ -38,6 +40,8 @@ pub(super) enum Kind {
 }
 
 struct Flow {
+    /// Whether it has had a SYN, and no data since.
+    is_new: bool,
     connected: Instant,
     first_sequence: u32,
     next_sequence: u32,
@@ -111,7 +115,12 @@ impl Flows {
         }
         let socket = stream.map_or(0, |ports| self.streams.follow(host, ports, &packet));
         let sequence = tcp.sequence_number();
-        let fresh = || Flow { connected: at, first_sequence: sequence, next_sequence: sequence };
+        let fresh = || Flow {
+            is_new: tcp.syn(),
+            connected: at,
+            first_sequence: sequence,
+            next_sequence: sequence,
+        };
         let flow = self.flows.entry((host, source, to, socket)).or_insert_with(fresh);
         let kind = if tcp.syn() {
             if flow.first_sequence != sequence {
@@ -130,7 +139,8 @@ impl Flows {
                 false => Kind::PeerData,
             }
         };
-        Some(Emission { at, host, by, to, connected: flow.connected, kind })
+        let is_first = !tcp.syn() && std::mem::take(&mut flow.is_new);
+        Some(Emission { at, host, by, to, connected: flow.connected, is_first, kind })
     }
 
     /// Names a connection as the log does, if it is one that a successor may resume.
@@ -186,6 +196,7 @@ mod tests {
             tap.settle();
             assert_eq!(tap.drain(|packet| sent.extend(flows.follow(packet))).unwrap(), 0);
             assert!(sent.iter().all(|sent| span.contains(&sent.at) && sent.host == Host::ALL[0]));
+            assert!(sent.iter().all(|sent| sent.is_first == (sent.kind != Kind::Dial)));
             let kinds: Vec<_> = sent.iter().map(|sent| sent.kind).collect();
             let expected = [Kind::PeerData, Kind::ChainCall, Kind::Broadcast];
             assert_eq!(kinds, expected.map(|kind| [Kind::Dial, kind]).concat());

@@ -60,6 +60,8 @@ struct Capture {
     last_left: HashMap<(Host, SocketAddrV4), Instant>,
     /// When each host first and last sent data on each of its connections.
     spoken: HashMap<(Host, SocketAddrV4, Instant), [Instant; 2]>,
+    /// When the first data of each connection left.
+    greetings: Vec<Instant>,
 }
 
 impl Capture {
@@ -71,6 +73,7 @@ impl Capture {
             self.last_left.insert((sent.by, sent.to), sent.at);
             let span = self.spoken.entry((sent.host, sent.to, sent.connected));
             span.or_insert([sent.at; 2])[1] = sent.at;
+            self.greetings.extend(sent.is_first.then_some(sent.at));
         }
         let missed = match dropped {
             Ok(0) => None,
@@ -138,6 +141,7 @@ impl View {
             last_heard: [None; 3],
             last_left: HashMap::new(),
             spoken: HashMap::new(),
+            greetings: Vec::new(),
         };
         let capture = Arc::new(Mutex::new(capture));
         let replica = Replica::new(records, is_picket);
@@ -185,6 +189,10 @@ impl View {
         let mut capture = self.capture.lock();
         capture.catch_up();
         capture.spoken.iter().map(|(&(host, ..), &span)| (host, span)).collect()
+    }
+
+    pub(crate) fn greetings(&self) -> Vec<Instant> {
+        self.capture.lock().greetings.clone()
     }
 
     pub(crate) fn witness(&self, message: SentMessage) {

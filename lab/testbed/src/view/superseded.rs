@@ -69,7 +69,15 @@ mod tests {
         });
         let to = "10.10.0.1:9735".parse().unwrap();
         judge(
-            &Emission { at: ms(at), host, by: host, to, connected: ms(connected), kind },
+            &Emission {
+                at: ms(at),
+                host,
+                by: host,
+                to,
+                connected: ms(connected),
+                is_first: false,
+                kind,
+            },
             &epochs,
             starts,
         )
