@@ -168,19 +168,22 @@ fn so_are_sweeps_of_those_in_turn() {
 
 #[test]
 fn false_billions_that_a_stranger_takes_from_our_delayed_script_crash_nothing() {
-    for balance in [2, 3] {
-        let mut world = World::open(false);
-        let [liar] = with_forgers(&mut world, 0);
-        let ours = world.commitment_of(US).output.remove(balance);
-        let mut txs = false_second_stage(&world, TxOut { value: Amount::MAX_MONEY / 4, ..ours });
+    let mut world = World::open(false);
+    let [liar] = with_forgers(&mut world, 0);
+    (0..3).for_each(|_| _ = world.lock_in(PEER, 10_000, 100));
+    let close = world.commitment_of(US);
+    let delayed = close.output.last().unwrap().clone();
+    let mut txs = vec![close.clone()];
+    for vout in 2..7 {
+        let gift = TxOut { value: Amount::MAX_MONEY, ..delayed.clone() };
+        let giving = spending([OutPoint::new(close.compute_txid(), vout)], vec![gift]);
         let little = vec![TxOut { value: Amount::ONE_SAT, ..TxOut::NULL }];
-        let take = |tx: &Transaction| spending([first_output(tx)], little.clone());
-        txs.extend(Vec::from_iter(txs[1..].iter().map(take)));
-        let tip = liar.invent(&world, 0, 1, txs);
-        world.until("the close", |it| logged_tip(it) == tip && it.channel(US).is_closed());
-        world.hosts[US].service().wait_for_review();
-        assert!(world.hosts[US].service().new_address().is_ok());
+        txs.extend([giving.clone(), spending([first_output(&giving)], little)]);
     }
+    let tip = liar.invent(&world, 0, 1, txs);
+    world.until("the close", |it| logged_tip(it) == tip && it.channel(US).is_closed());
+    world.hosts[US].service().wait_for_review();
+    assert!(world.hosts[US].service().new_address().is_ok());
 }
 
 #[test]
