@@ -14,7 +14,7 @@ That uses a record of format level 3, so it holds from the first active of this 
 From level 4 the shared settings also say which tools the active has. A successor then has new forwards wait 3 s, and offers 90 s. It passes the note on for as long as it waits.
 It also keeps every inherited forward, since a store that was put back may lack a question.
 
-Below level 4 nothing can note that there was no acceptor, so every successor has offers wait. A refused offer can be repeated, and that level lasts only until `picket upgrade finish`.
+Below level 4 nothing can note that there was no acceptor, so every successor has offers wait. A node's first active does not: at first it did, which stopped every test that starts a cluster at level 3. A refused offer can be repeated, and that level lasts only until `picket upgrade finish`.
 The test is `nor_below_the_level_that_notes_an_acceptor`.
 
 | Rejected | Why |

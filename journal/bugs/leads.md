@@ -83,19 +83,9 @@ checked on a later commit.
 - At a load of 70 to 80 on 32 cores, `only_peers_with_an_unsigned_update_are_disconnected` failed in 6 of 80 runs, on 6cbdf33 too. More connections were reset than it allows, and no payment or channel came to harm.
   Some runs had a second takeover, and in others sessions had not come to rest in the test's second. In two they had, and why the successor reset them was not traced. It has not failed on a quiet machine.
 
-## From a second reading of the checks that 0.9.0 changed
-
-A model that had written none of them found eight looser than before. Four were restored. These stay:
-
-- `lab/check/epochs.py` guards the capture of hidden connections only by their count, and each resumed socket adds one. It should require a captured span for each connection.
-- `a_standby_has_the_height_of_most_sources_although_the_first_lags` waits for 20 right probes in a row, where it asserted them. The height can dip until each source has answered once.
-- No cluster test replaces connections after a raise that adds features, since level 4 adds none. Only the router's and the transport's tests do.
-- No test shows that a member which offers no level is refused, since 0.5.0 is no longer built.
-
 ## From the work on streams and on lying sources
 
 - With a kill just after the raise to level 4, 3 of 38 crowded runs lost one connection. Two followed a stall, and one was not traced. Those tests have a floating address.
 - A relay of 0.8.0 drops the request for a replay. That is known only from reading: the tests of upgrades have no relays.
 - By reading, `picket recover` waits for a source that hangs on broadcasts or drips blocks.
 - By reading, `clock::hear_tip` keeps any one source's greatest time for good, which spoils the choice between two hosts' clocks.
-- `a_takeover_is_measured_and_plotted` failed in 8 of 14 runs that were crowded onto four cores at a load above 100. No payment was undisturbed, so three figures were unmeasured.

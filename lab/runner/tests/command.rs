@@ -47,8 +47,10 @@ fn payments_that_no_channel_can_carry_make_a_run_invalid() {
 #[test]
 fn a_takeover_is_measured_and_plotted() {
     let fault = "[[faults]]\nat_s = 4\ntarget = 'active'\naction = 'kill'\nfor_s = 1\n";
+    // On a busy machine no payment ends before the fault, and only later ones are undisturbed.
+    let long = SMALL.replace("_s = 8", "_s = 28");
     let (status, report, page) =
-        run(&format!("{SMALL}takeovers = 0\nprotected_after_s = 60\n{fault}"));
+        run(&format!("{long}takeovers = 0\nprotected_after_s = 60\n{fault}"));
     assert_eq!((status == 0, report["measured"]["takeovers"].as_f64()), (false, Some(1.0)));
     let measured = report["measured"].as_object().unwrap();
     assert_eq!(measured.len(), 31);
