@@ -54,7 +54,7 @@ test:
 	@scripts/stages $(TARGET)/stages test-tools+exporter \
 		"build-test-node build-test-sabotaged build-test-lab build-test-release \
 			build-test-sim+test-sabotaged-sim $(WITH_BUILDS)" \
-		test-python+test-go+test-node+test-vectors test-lab test-full-size $(AFTER_TESTS) list-not-run
+		"test-python test-go test-node+test-vectors" test-lab test-full-size $(AFTER_TESTS) list-not-run
 
 test-python:
 	python3 -m unittest discover lab/check

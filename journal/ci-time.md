@@ -86,4 +86,20 @@ A rolling upgrade starts from 0.8.0 at level 3, so only that program is built.
 
 In that first round both copies of one roll had a payment failed by the node. The machine's disk was full just then, which we take for the cause. The eight later runs passed.
 
-**Not done.** The tests of clusters still get a block every 0.5 s unless they stop it, and `while_at_rest` still waits for silence. `chain::Service` still runs on real time.
+## A second look
+
+The tests of the checker, the exporter and the node now run side by side. By a run of 27:01, in which they took 43, 15 and 24 s, that gains 39 s. The first is on one core, and the machine is otherwise idle.
+
+We expected more from mining on request and from waiting for a committed position, but that run's times say otherwise:
+
+| Where | Time | Why those gain little |
+|---|---|---|
+| Starting a cluster and opening its channels | 2 s or less, the time of the shortest tests | The tests on chain already mine on request |
+| `while_at_rest` | 1.5 s for each call, on 4 of 32 cores | Only tests below level 4 need it |
+| Nine scaled workloads | 1,094 s, on 2 cores each | Their files schedule the faults |
+| Other tests of clusters | About 3,200 s, on 4 cores each | The longest wait for the node's own timers |
+| Full-size tests | 637 s | Their files schedule the load |
+
+So 20 minutes takes more tests at a time, or a second machine for the full-size tests, which would end the run at 16 to 17 minutes.
+
+**Not done.** Tests of clusters get a block every 0.5 s unless they stop it, and `chain::Service` still runs on real time.
