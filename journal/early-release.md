@@ -22,3 +22,19 @@ If any of these fails, the parent waits to reap, as before. A thread that a disk
 
 The simulation needed no change: its sockets end with their process, and its parent already releases 0 to 50 ms later.
 No test of a cluster fails if the release is merely late, since that would be a timed test.
+
+## What makes the rest of a crash's wait
+
+From one run of `crashes.toml` on a loaded machine, with a build that was not optimised.
+
+| Part | Seconds | Why |
+|---|---|---|
+| The epoch | 0.06 to 0.08 | Three recalls on new TLS connections, the release, and the swap |
+| 3,208 sockets | 0.06 to 0.11 | The address is claimed only once all are restored |
+| Evidence | A round trip and a commit | New output waits for it. For the peers 450 ms away, which have 8% of the payments, that is 0.46 to 0.6 |
+
+So the p99 cannot be under about 0.55 while a successor waits for evidence, and [the model](stream-model.md) says that it must.
+
+In that run one handover lost 1.04 s in opening the tunnel. That step makes a device and routes, under a lock that all network namespaces
+share, and other tests were deleting theirs. We did not see the lock itself. A standby could make the device ahead, but adding the
+address takes the same lock.

@@ -139,5 +139,7 @@ Their times say nothing, but their counts show what a starved machine does.
 | `pauses`, which the lab called invalid | The three pauses ended 14, 10 and 920 connections | None ended |
 | `crashes` | Up to 46 ended at a kill | 12 ended at one kill, and 1 at a handover |
 
+`pauses` was invalid for the machine and not for the lab: a later run of the same file and build was valid.
+
 No payment failed. The lab did not call those runs of `crashes` invalid: it starts payments on time, and so does not notice every theft of the
 hosts' time. A slow control run flatters: in `pauses` it made the median read 0.
