@@ -41,8 +41,8 @@ A channel puts a splice in force only when both sides have seen it deep, and nev
 
 ## Tests
 
-`--test chain splices` has both ends on the simulated chain, most of it with a takeover at each block, and checks the books at each.
-`picket-recovery`'s `splices` has old and new lists. The router's fixture requires after every turn that the service has been told of each change.
+`--test chain splices` has both ends on the simulated chain, most of it with a takeover at each block, and checks the books at each. Its random runs passed on 24 seeds.
+`picket-recovery`'s `splices` has old and new lists, and old data. The router's fixture requires after every turn that the service has been told of each change.
 No cluster, other implementation or real bitcoind has run a splice.
 
 ## What is left
@@ -64,6 +64,6 @@ Before the bit is offered:
    our balance is swept, and its HTLCs are not. We cannot close by force there, since the signatures are gone.
 6. **Names.** `Close::funding` is the funding that was spent, and `channels.json` names the first. `ChannelList::copy_from`, the API's lookups by outpoint and
    `Strays` were not reviewed for that. `WalletBalance` shows a splice's coins as leased and no change as unconfirmed, and `picket transactions` lists it only once it has confirmed.
-7. **Tests that are missing:** `Claimer` with old data across a splice; one transaction that splices
-   two channels; splices in `chain/tests/chain/fuzz.rs` and the bidder's random runs; and somebody else trying to lose money with it.
+7. **Tests that are missing:** one transaction that splices two channels; a peer's payment to our wallet within a splice; the keeper's
+   rewriting of `channels.json` after one; splices in the bidder's random runs; and somebody else trying to lose money with it.
 8. **Docs:** on-chain.md, accounting.md and the recovery runbook say nothing of splices.

@@ -21,7 +21,7 @@ pub enum Kind {
     Push,
     /// A cooperative close paid the wallet.
     Close,
-    /// The fee of a closing transaction, with the anchors of a commitment. The funder pays it.
+    /// The fee of a closing transaction, with the anchors of a commitment.
     CloseFee,
     /// A closed channel's outputs came to the wallet.
     Sweep,

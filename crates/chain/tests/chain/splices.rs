@@ -5,11 +5,15 @@ use picket_chain::Resize;
 use picket_channel::{Channel, Outcome, Splice};
 use picket_history::Kind;
 use picket_onchain::{CloseKind, Standing};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::closes::USUAL_FEES;
 use crate::forger::Forger;
 use crate::host::KEY;
 use crate::liars::with_forgers;
+use crate::random::for_each_seed;
 use crate::world::{CAPACITY, PEER, US, World, eventually, with_and_without_takeovers};
 
 const AMOUNT: Amount = Amount::from_sat(1_000_000);
@@ -355,5 +359,52 @@ fn a_splice_that_no_mempool_takes_raises_the_alert() {
     eventually("the alert", || {
         world.block();
         (world.hosts[US].service().needs().refused == 1).then_some(())
+    });
+}
+
+/// A forced close ends each run, before or after its last splice has confirmed or taken force.
+#[test]
+fn random_splices_with_reorganisations_and_takeovers_lose_nothing() {
+    for_each_seed(3, |seed| {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let (mut world, mut gain) = (World::open(false), 0);
+        for rounds_left in (0..rng.random_range(1..4)).rev() {
+            let (host, mut candidates) = (rng.random_range(US..=PEER), Vec::new());
+            for rate in [2, 6].into_iter().take(rng.random_range(1..=2)) {
+                let amount = Amount::from_sat(rng.random_range(50_000..400_000));
+                let resize =
+                    if rng.random() { Resize::In(amount) } else { Resize::Out(amount, None) };
+                candidates.push(splice(&mut world, host, resize, rate));
+                let payer = rng.random_range(US..=PEER);
+                world.pay(payer, 20_000);
+                gain += if payer == PEER { 20_000 } else { -20_000 };
+            }
+            let mut mined = None;
+            for _ in 0..rng.random_range(u32::from(rounds_left > 0)..3) {
+                let splice = candidates.choose(rng).unwrap();
+                let block = vec![splice.signed().unwrap()];
+                match mined.replace(splice) {
+                    None => world.chain.mine_with(block).unwrap(),
+                    Some(_) => world.chain.reorg(1, block).unwrap(),
+                }
+                if rng.random() {
+                    world.hosts[rng.random_range(US..=PEER)].take_over_from_a_checkpoint();
+                }
+                world.mine(0);
+            }
+            if let Some(splice) = mined.filter(|_| rounds_left > 0 || rng.random()) {
+                lock(&mut world, splice);
+            }
+        }
+        let payment = world.lock_in(PEER, 50_000, 200);
+        let (closer, kind) =
+            *[(US, CloseKind::LocalForce), (PEER, CloseKind::RemoteForce)].choose(rng).unwrap();
+        world.hosts[closer].force_close();
+        world.reveal(&payment);
+        while world.outcome(&payment).is_none() {
+            assert!(world.height() < payment.expiry);
+            world.block();
+        }
+        world.audit(kind, gain + 50_000, 2 * FEES);
     });
 }

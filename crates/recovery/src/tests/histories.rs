@@ -88,7 +88,7 @@ impl Pair {
         pair
     }
 
-    fn act(&mut self, end: usize, act: impl FnOnce(&mut Channel, &Env, &mut Effects)) {
+    pub fn act(&mut self, end: usize, act: impl FnOnce(&mut Channel, &Env, &mut Effects)) {
         let ((), effects) = with_env(end, |env, effects| {
             act(&mut self.ends[end], env, effects);
             self.ends[end].sign(env, effects);

@@ -1,6 +1,14 @@
 //! Channels that were spliced, before or after the list was copied.
 
+use std::sync::Arc;
+
+use picket_channel::{Feerate, SpliceOrder};
+use picket_onchain::{Feerates, Market};
+
+use super::copies::{list_of, output};
+use super::histories::{EXPIRY, NOW, PEER, Pair, US, back_up};
 use super::*;
+use crate::claimer::Claimer;
 
 /// A spend of `funding` that shows its script.
 fn spending(funding: &Funding, sequence: u32, output: Vec<TxOut>) -> Transaction {
@@ -65,4 +73,37 @@ fn a_listed_splice_is_awaited_without_the_blocks_before_it_and_its_rival_is_not(
     mine(&mut sweeper, 9, vec![tx]);
     assert_eq!(Vec::from_iter(sweeper.open_channels()), [KEY]);
     assert_swept(&list, sweeper, &last);
+}
+
+#[test]
+fn old_data_claims_an_htlc_and_punishes_a_cheat_on_a_candidate_that_the_list_lacks() {
+    for is_cheat in [false, true] {
+        let mut pairs = [Pair::open(1)];
+        let (list, keys, to) = (list_of(&pairs), keys(), to());
+        let outputs = vec![paying(100_000, Script::from_bytes(b"out"))];
+        let order = SpliceOrder { feerate: Feerate(1_000), coins: Vec::new(), outputs };
+        pairs[0].act(US, |channel, env, effects| channel.splice(env, order, effects).unwrap());
+        pairs[0].rest();
+        pairs[0].offer(US, 1, 70_000);
+        pairs[0].rest();
+        let (splice, mut spliced) = (pairs[0].ends[US].candidates()[0].clone(), pairs[0].clone());
+        spliced.ends[PEER] = spliced.ends[PEER].as_spliced(splice.txid()).unwrap();
+        let close = spliced.commitment(PEER);
+        if is_cheat {
+            pairs[0].settle(PEER, 1);
+            pairs[0].rest();
+        }
+        assert_eq!(Listed::of(&pairs[0].ends[US], None).spliced, [splice.funding]);
+
+        let old = Arc::new(crate::old_data::OldData::of(vec![back_up(&pairs)]));
+        let mut claimer = Claimer::new(&list, &old, &keys, &to, purse());
+        [&splice.signed().unwrap(), &close].into_iter().for_each(|tx| _ = claimer.connect(NOW, tx));
+        let tip = if is_cheat { NOW } else { EXPIRY.plus(1) };
+        let claims = claimer.claims(tip, &Market::logged(Feerates::default()), |_| [].into());
+        let spent =
+            Vec::from_iter(claims.iter().flat_map(|tx| &tx.input).map(|it| it.previous_output));
+        assert!(
+            spent.contains(&output(&close, if is_cheat { 8_000_000 } else { 70_000 }).unwrap())
+        );
+    }
 }
