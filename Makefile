@@ -186,6 +186,7 @@ simulate: tools
 	cargo run --locked --release -p picket-sim -- payments --count 20000
 	cargo run --locked --release -p picket-sim -- lifted --count 20000
 	cargo run --locked --release -p picket-sim -- siblings --count 20000
+	cargo run --locked --release -p picket-sim -- splices --count 20000
 	cargo run --locked --release -p picket-sim -- blinded --count 20000
 	cargo run --locked --release -p picket-sim -- streams --count 20000
 	cargo run --locked --release -p picket-sim -- partial --count 100000

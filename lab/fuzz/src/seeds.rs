@@ -16,9 +16,17 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let addresses = &[0, 15, 1, 192, 0, 2, 1, 38, 7, 5, 4, b'n', b'o', b'd', b'e', 38, 7];
     let seeds: &[(u16, &[&[u8]])] = &[
         (1, &[hash, &[0, 2], b"no"]),
+        (2, &[hash, &[1]]),
         (32, &[chain, hash, &[1; 56], &key.repeat(6), &[1, 0, 0, 1, 3, 0x40, 0x10, 0]]),
         (36, &[hash, key, &[1, 8], long]),
         (38, &[hash, &[0, 2, 0x51, 0]]),
+        (66, &[hash, long, &[0, 60, 2, 0, 0, 0, 1], hash, &[0; 9], &[1], &[0; 13], long]),
+        (67, &[hash, long, long, &[0, 2, 0x51, 0]]),
+        (71, &[hash, hash, &[0, 1, 0, 3, 1, 1, 7], &[0, 64], signature]),
+        (72, &[hash, long, &[0, 8], long, &[2, 0]]),
+        (74, &[hash, &[0, 2], b"no"]),
+        (80, &[hash, long, long, key, &[2, 0]]),
+        (127, &[hash, &[0, 2, 1, 2, 0, 132]]),
         (128, &[hash, long, long, hash, &[0; 4], onion, &[0, 33], key]),
         (130, &[hash, long, hash, attribution]),
         (131, &[hash, long, &[0, 32], hash, attribution]),

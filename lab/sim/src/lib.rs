@@ -48,6 +48,8 @@ pub enum Workload {
     Blinded,
     /// The payments, with siblings and partial checkpoints in some seeds, on connections that successors carry on.
     Streams,
+    /// The payments while both sides splice the channels. In half of the seeds successors carry connections on.
+    Splices,
     /// The counters, with frequent checkpoints that are mostly partial.
     Partial,
     /// The same for the payments, with a second channel to each peer.
@@ -176,6 +178,13 @@ pub fn run(workload: Workload, seeds: Range<u64>) -> Result<Coverage, Failure> {
             [schedule.has_siblings, schedule.keeps_checkpoints] =
                 [(); 2].map(|()| schedule.one_in(2));
             schedule.has_blinded = schedule.has_siblings && schedule.one_in(2);
+            Weather::draw(schedule)
+        })
+        .run(),
+        Workload::Splices => World::<Payments>::in_weather(seed, |schedule| {
+            schedule.has_splices = true;
+            [schedule.logs_streams, schedule.keeps_checkpoints] =
+                [(); 2].map(|()| schedule.one_in(2));
             Weather::draw(schedule)
         })
         .run(),

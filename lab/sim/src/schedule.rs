@@ -64,6 +64,8 @@ pub struct Schedule {
     pub has_siblings: bool,
     /// Whether some forwards go along blinded paths.
     pub has_blinded: bool,
+    /// Whether the channels are spliced, by the node and by its peers.
+    pub has_splices: bool,
     /// Whether connections outlive their instance, from level 4.
     pub logs_streams: bool,
     /// Whether checkpoints are frequent, and mostly partial.
@@ -88,6 +90,7 @@ impl Schedule {
             lifts_limits: false,
             has_siblings: false,
             has_blinded: false,
+            has_splices: false,
             logs_streams: false,
             keeps_checkpoints: false,
             skips_checkpoints: false,

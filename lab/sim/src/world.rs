@@ -99,7 +99,8 @@ impl<A: App> World<A> {
             app: A::new(&mut schedule),
             audit: Audit::new(),
             batch_bytes: *A::BATCH_BYTES.choose(&mut schedule.rng).expect("there are sizes"),
-            upgrade_ends: FAULTS_UNTIL / 6 * (seed % 7) as u32,
+            // Splices need the newest level.
+            upgrade_ends: FAULTS_UNTIL / 6 * if schedule.has_splices { 0 } else { seed % 7 } as u32,
             is_store_restored: false,
             is_doubt_due: false,
             under_way: Vec::new(),

@@ -127,6 +127,16 @@ fn successors_carry_connections_on_in_mid_exchange_and_every_payment_ends_once()
 }
 
 #[test]
+fn splices_take_force_under_payments_and_takeovers_and_every_balance_is_right() {
+    let counts = pass(Workload::Splices, 150).counts;
+    assert!(counts["payments settled"] > 1_000);
+    assert!(counts["splices of the node's mined"] > 100);
+    assert!(counts["splices of a peer's mined"] > 100);
+    assert!(counts["splices mined among several versions"] > 30);
+    assert!(counts["connections carried on"] > 100);
+}
+
+#[test]
 fn no_payment_is_forwarded_twice_among_siblings_or_after_a_limit_refused_it() {
     let counts = pass(Workload::Siblings, 200).counts;
     assert!(counts["forwards over a sibling"] > 300);

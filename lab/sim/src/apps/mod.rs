@@ -7,6 +7,7 @@ mod payment;
 mod payments;
 mod peer;
 mod siblings;
+mod splices;
 mod streams;
 
 pub use self::counters::Counters;

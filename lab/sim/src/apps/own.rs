@@ -68,7 +68,7 @@ impl Own {
     /// Has the node pay `peer`, or make an invoice, or has `peer` pay the last one in two parts.
     pub fn add_load(&mut self, node: &Keys, peer: &mut Peer, schedule: &mut Schedule) {
         let amount = Msat(schedule.rng.random_range(1..5_000_000));
-        let scid = peer.channel.scid().expect("channels are confirmed");
+        let scid = peer.scid().expect("channels are confirmed");
         let path = |node, secret, total| Path {
             hops: vec![Hop { node, scid, amount, expiry: EXPIRY }],
             secret: Some(secret),

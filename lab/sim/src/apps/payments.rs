@@ -22,7 +22,8 @@ use rand::Rng;
 
 use super::own::{self, Calls, Own};
 use super::payment::Payment;
-use super::peer::{Peer, onion};
+use super::peer::{self, Peer, onion};
+use super::splices::{self, Splices};
 use super::streams::{Offered, Streams, terms};
 use super::{App, Input, PEERS, blinded, siblings};
 use crate::audit::Audit;
@@ -47,6 +48,7 @@ pub struct Payments {
     payments: Vec<Payment>,
     by_hash: BTreeMap<[u8; 32], usize>,
     own: Own,
+    splices: Option<Splices>,
 }
 
 pub struct Replica {
@@ -83,6 +85,7 @@ pub struct Node {
     directory: Arc<Directory>,
     peers: Vec<NodeId>,
     calls: Calls,
+    splices: Option<Splices>,
     inherited: Vec<(usize, Resumption)>,
 }
 
@@ -119,13 +122,7 @@ fn env<'a>(settings: &'a Settings, chain: &'a View) -> Env<'a> {
 
 fn connect(shard: &mut Shard, peer: NodeId, link: LinkId) {
     let (connection, address, inbound) = terms(link);
-    shard.handle_connected(
-        peer,
-        connection,
-        address,
-        inbound,
-        picket_router::features(Level::NEWEST),
-    );
+    shard.handle_connected(peer, connection, address, inbound, peer::features());
 }
 
 impl Payments {
@@ -242,6 +239,12 @@ impl Worker {
         }
     }
 
+    fn offer_splicing(&mut self, peer: NodeId, has_splices: bool) {
+        if has_splices {
+            self.shard.handle_offered(peer, splices::features());
+        }
+    }
+
     fn logs_streams(&self) -> bool {
         self.streams.is_some() && self.shard.settings().level.allows(Level::FOUR)
     }
@@ -323,6 +326,7 @@ impl App for Payments {
             payments: Vec::new(),
             by_hash: BTreeMap::new(),
             own: Own::default(),
+            splices: schedule.has_splices.then(Splices::default),
         };
         let (_, mut shards) =
             app.shards(picket_router::Replica::new(1), &app.settings.level, schedule);
@@ -387,10 +391,21 @@ impl App for Payments {
                 (offered.take(peer)?, &mut workers[directory.shard_of_peer(&id)]);
             stream.features().for_each(|it| schedule.coverage.note(it));
             worker.advance(schedule.now);
-            Some((peer, worker.streams.as_mut()?.inherit((peer, id), stream, &mut worker.shard)))
+            let resumption =
+                worker.streams.as_mut()?.inherit((peer, id), stream, &mut worker.shard);
+            worker.offer_splicing(id, self.splices.is_some());
+            Some((peer, resumption))
         };
         let inherited = peers.iter().enumerate().filter_map(inherit).collect();
-        Node { genesis, workers, directory, peers, calls: self.own.calls.clone(), inherited }
+        Node {
+            genesis,
+            workers,
+            directory,
+            peers,
+            calls: self.own.calls.clone(),
+            splices: self.splices.clone(),
+            inherited,
+        }
     }
 
     fn inherited(node: &mut Node) -> Vec<(usize, Resumption)> {
@@ -403,7 +418,10 @@ impl App for Payments {
         worker.streams.iter_mut().for_each(|it| it.handle((index, peer), link, &input));
         worker.wants_turn = true;
         match input {
-            Input::Connected => connect(&mut worker.shard, peer, link),
+            Input::Connected => {
+                connect(&mut worker.shard, peer, link);
+                worker.offer_splicing(peer, node.splices.is_some());
+            }
             Input::Message(bytes) => worker.shard.handle_message(peer, &bytes),
             Input::Disconnected => worker.shard.handle_disconnected(peer, true),
         }
@@ -425,6 +443,7 @@ impl App for Payments {
             if index == HOME && !node.calls.borrow().is_empty() {
                 own::make_calls(&node.calls, &mut worker.shard, io.schedule)?;
             }
+            node.splices.iter().for_each(|it| it.serve_node(&mut worker.shard, io.schedule));
             let mail = worker.finish_turn(io)?;
             worker.wake_at = now + worker.shard.patience();
             if worker.shard.patience().is_zero() {
@@ -479,7 +498,7 @@ impl App for Payments {
         let (preimage, fee) = (Preimage(schedule.rng.random()), POLICY.fee(amount));
         let hash: PaymentHash = preimage.hash();
         let payee = &self.peers[to];
-        let scid = payee.channel.scid().filter(|_| is_routable).unwrap_or(ShortChannelId(1));
+        let scid = payee.scid().filter(|_| is_routable).unwrap_or(ShortChannelId(1));
         let delta = POLICY.expiry_delta.into();
         let first_hop = (self.settings.keys.node_id(), fee, delta);
         let payee = payee.keys.node_id();
@@ -515,7 +534,11 @@ impl App for Payments {
         if schedule.one_in(2) {
             self.own.add_load(&self.settings.keys, payer, schedule);
         }
-        payer.sign(&env(&self.settings, &self.chain), &mut effects);
+        let env = env(&self.settings, &self.chain);
+        if let Some(splices) = &self.splices {
+            splices.add_load(&mut payer.channel, &env, &mut effects, schedule);
+        }
+        payer.sign(&env, &mut effects);
         (from, effects.messages)
     }
 
@@ -538,6 +561,10 @@ impl App for Payments {
                 Input::Message(bytes) => peer.handle(&node_env, bytes, &mut effects)?,
                 Input::Disconnected => peer.channel.disconnected(),
             }
+            if let Some(splices) = &self.splices {
+                let env = Env { keys: &peer.keys, ..node_env };
+                splices.serve_peer(&mut peer.channel, &env, &mut effects, schedule);
+            }
             self.react(index, &mut effects, schedule)?;
             self.peers[index].sign(&env(&self.settings, &self.chain), &mut effects);
             self.react(index, &mut effects, schedule)?;
@@ -555,8 +582,9 @@ impl App for Payments {
         let mut node_total = 0;
         for peer in &self.peers {
             let link = committed.links().find(|link| link.channel.id() == peer.channel.id());
-            let ours = link.ok_or("the log lacks a channel")?.channel.balances();
-            let theirs = peer.channel.balances();
+            let ends = [&link.ok_or("the log lacks a channel")?.channel, &peer.channel];
+            self.splices.iter().try_for_each(|it| it.check_finished(ends))?;
+            let [ours, theirs] = ends.map(|it| it.balances());
             if (ours.local, ours.remote, ours.pending) != (theirs.remote, theirs.local, Msat(0)) {
                 return Err(format!("the node has {ours:?}, and its peer {theirs:?}"));
             }
@@ -567,6 +595,7 @@ impl App for Payments {
         let [received, sent] = self.own.totals(committed.own(), ended)?;
         let seconds = (self.peers.len() - PEERS) as u64;
         let due = PEERS as u64 * PUSHED.0 + seconds * siblings::PUSHED.0 + fees + received - sent;
+        let due = due.strict_add_signed(self.splices.as_ref().map_or(0, Splices::gained_msat));
         (node_total == due)
             .then_some(())
             .ok_or(format!("the node has {node_total} msat, not {due}"))

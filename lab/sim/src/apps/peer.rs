@@ -7,12 +7,13 @@ use bitcoin::secp256k1::{Secp256k1, SecretKey};
 use lightning::ln::channelmanager::RecipientOnionFields;
 use lightning::ln::onion_utils::create_payment_onion;
 use lightning::routing::router::{Path, RouteHop};
-use lightning::types::features::{ChannelFeatures, NodeFeatures};
+use lightning::types::features::{ChannelFeatures, InitFeatures, NodeFeatures};
 use lightning::util::ser::Writeable;
 use picket_channel::{
     Channel, DecodeError, Effects, Env, Keys, Msat, NewHtlc, NodeId, Onion, PaymentHash,
     ShortChannelId,
 };
+use picket_format::Level;
 
 pub struct Peer {
     pub keys: Keys,
@@ -21,7 +22,17 @@ pub struct Peer {
     pub waiting: VecDeque<NewHtlc>,
 }
 
+/// What each peer offers.
+pub fn features() -> InitFeatures {
+    picket_router::features(Level::NEWEST) | super::splices::features()
+}
+
 impl Peer {
+    /// A short id that the node knows. It may not have heard yet that the last splice has taken force.
+    pub fn scid(&self) -> Option<ShortChannelId> {
+        self.channel.replaced().last().map(|it| it.scid).or(self.channel.scid())
+    }
+
     pub fn handle(&mut self, env: &Env, bytes: &[u8], effects: &mut Effects) -> Result<(), String> {
         let env = Env { keys: &self.keys, ..*env };
         match picket_channel::decode(bytes) {
@@ -39,7 +50,7 @@ impl Peer {
     /// Offers what waits, and signs what is owed.
     pub fn sign(&mut self, env: &Env, effects: &mut Effects) {
         let env = Env { keys: &self.keys, ..*env };
-        while let Some(htlc) = self.waiting.pop_front_if(|_| self.channel.can_sign()) {
+        while let Some(htlc) = self.waiting.pop_front_if(|_| self.channel.can_offer()) {
             self.channel.offer(&env, htlc).expect("channels are far larger than all payments");
         }
         self.channel.sign(&env, effects);

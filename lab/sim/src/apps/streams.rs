@@ -84,7 +84,7 @@ impl Streams {
             resumption.trim(resumption.output_from + last + 1);
         }
         let notes = Vec::from_iter(notes.into_iter().map(Into::into));
-        let features = picket_router::features(picket_format::Level::NEWEST);
+        let features = super::peer::features();
         shard.handle_resumed(id, terms(resumption.link), features, (&memo, &notes));
         self.0.insert(peer, Live { id, now: Some(resumption.clone()), has_moved: false });
         resumption
