@@ -55,6 +55,11 @@ impl Channel {
                 self.session.batch = Some(batch);
                 return Ok(());
             }
+            batch
+                .parts
+                .iter()
+                .flat_map(|it| it.funding_txid)
+                .try_for_each(|it| self.check_known(it))?;
             // Those for other fundings were sent before the peer read our `splice_locked`.
             return self.on_signed(
                 env,

@@ -210,6 +210,21 @@ fn a_peer_that_stalls_in_quiescence_loses_its_connection_after_a_minute() {
 }
 
 #[test]
+fn forwards_to_a_peer_that_stalls_in_quiescence_are_failed_and_then_refused_at_once() {
+    let mut node = Fixture::new().with_splicing();
+    node.peers[RECEIVER].is_reckless = true;
+    let stfu = Stfu { channel_id: node.channel(RECEIVER).id().into(), initiator: true };
+    node.send_raw(RECEIVER, encode(&stfu));
+    node.settle();
+    node.pay(Payment::new(2));
+    node.wait(91);
+    assert_eq!(node.refusals().len(), 1);
+    node.pay(Payment::new(4));
+    node.settle();
+    assert_eq!((node.refusals().len(), node.is_connected(RECEIVER)), (2, true));
+}
+
+#[test]
 fn a_spliced_channel_is_announced_under_its_new_short_id() {
     let mut node = announced().with_splicing();
     node.splice_by_peer(RECEIVER);

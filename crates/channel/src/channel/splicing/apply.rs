@@ -41,6 +41,7 @@ impl Channel {
             splices.resume();
         }
         let candidates = mem::take(&mut splices.candidates);
+        let rivals = candidates.iter().map(Splice::txid).filter(|it| *it != txid).collect();
         let mut last = candidates.into_iter().find(|it| it.txid() == txid).expect(OUT_OF_ORDER);
         let CommitmentSignatures { signature, htlc_signatures } =
             last.commitment.take().expect(OUT_OF_ORDER);
@@ -52,7 +53,7 @@ impl Channel {
         let mut replaced = splices.past.take().map(|past| past.replaced).unwrap_or_default();
         replaced.push(Replaced { funding: last.spends, scid: old, until });
         let change = change.checked_add(last.ours.change).unwrap_or(SignedAmount::MAX);
-        splices.past = Some(Past { change, replaced, last });
+        splices.past = Some(Past { change, replaced, last, rivals });
         (splices.confirmed, splices.locked, splices.peer_locked) = (None, None, None);
         splices.built.clear();
     }

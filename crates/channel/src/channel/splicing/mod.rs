@@ -68,6 +68,8 @@ struct Past {
     /// All, as a pending forward may name the channel by any of their short ids.
     replaced: Vec<Replaced>,
     last: Splice,
+    /// The other versions of that one.
+    rivals: Vec<Txid>,
 }
 
 const LOUD: Quiet = Quiet { is_held: false, sent: None, heard: None };

@@ -178,6 +178,11 @@ impl Channel {
         true
     }
 
+    /// For how many seconds a splice has paused the channel on this connection.
+    pub fn paused_s(&self) -> u32 {
+        self.session.paused_ticks.into()
+    }
+
     /// Whether a lone `commitment_signed` may be for a transaction that we have aborted.
     pub(in crate::channel) fn is_aborting(&self) -> bool {
         self.splices().talk == Talk::Aborting

@@ -1,5 +1,6 @@
 //! What `channel_reestablish` says of splices, and what is sent again for them.
 
+use bitcoin::Txid;
 use lightning::ln::msgs::{
     ChannelReestablish, FundingLocked, FundingLockedFlags, NextFunding, NextFundingFlag,
 };
@@ -46,17 +47,22 @@ impl Channel {
         Some(locked)
     }
 
-    /// A splice leaves the commitments' numbers as they are, so they do not show that one was lost.
+    /// A splice leaves the commitments' numbers as they are. So the only sign that our state has lost
+    /// one is that the peer names a funding that we do not know.
+    pub(in crate::channel) fn check_known(&self, txid: Txid) -> Result<(), Violation> {
+        let splices = self.splices();
+        let is_known = self.known_fundings().any(|it| it.outpoint.txid == txid)
+            || splices.built.iter().any(|it| it.0 == txid)
+            || splices.past.iter().any(|it| it.rivals.contains(&txid));
+        let claim = || format!("the peer claims that the channel was spliced by {txid}");
+        is_known.then_some(()).ok_or_else(|| Violation::ClaimedBehind(claim()))
+    }
+
     pub(in crate::channel) fn compare_splices(
         &self,
         theirs: &ChannelReestablish,
     ) -> Result<(), Violation> {
-        if let Some(FundingLocked { txid, .. }) = theirs.my_current_funding_locked
-            && !self.known_fundings().any(|it| it.outpoint.txid == txid)
-        {
-            let claim = format!("the peer claims that the channel was spliced by {txid}");
-            return Err(Violation::ClaimedBehind(claim));
-        }
+        theirs.my_current_funding_locked.iter().try_for_each(|it| self.check_known(it.txid))?;
         if let (Some(ours), Some(theirs)) = (self.next_funding(), &theirs.next_funding) {
             require!(ours.txid == theirs.txid, "the two sides are signing different splices");
         }

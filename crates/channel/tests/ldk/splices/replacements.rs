@@ -193,3 +193,15 @@ fn a_peer_that_names_a_splice_that_we_lack_stops_the_channel() {
     theirs.my_current_funding_locked = Some(FundingLocked { txid, retransmit_flags: 0 });
     assert!(matches!(pair.give(1, &encode(&*theirs)), Err(Violation::ClaimedBehind(_))));
 }
+
+#[test]
+fn a_state_that_has_lost_a_pending_splice_revokes_nothing() {
+    let mut pair = Pair::new();
+    let old = pair.channel(1).clone();
+    pair.splice(0, 100_000, 1_000);
+    pair.end(1).channel = old;
+    pair.offer(0, Msat(9_000_000)).unwrap();
+    let sent = Vec::from_iter(pair.end(0).outbox.drain(..));
+    let outcome = sent.iter().try_for_each(|message| pair.give(1, message));
+    assert!(matches!(outcome, Err(Violation::ClaimedBehind(_))), "{outcome:?}");
+}
