@@ -1,6 +1,6 @@
 # Splicing
 
-The channel's side of the protocol is built. **The node offers no feature bit and no command**, so none of it runs yet. [What is left](#what-is-left) is at the end.
+The protocol is built, in the channel and the router, and so is [the chain's side](splices-on-chain.md). **The node offers no feature bit and no command**, so none of it runs yet. [What is left](#what-is-left) is at the end.
 
 ## Problem
 
@@ -50,7 +50,7 @@ The stored base holds the funding in force, and `ChannelField::Splices` all else
 | We do not splice in so much that a peer that funded the channel falls under the new reserve | LDK force-closes on any HTLC that finds it so |
 | Every replaced funding is kept, at about 120 bytes | A pending forward may name its channel by any old short id |
 | A closed channel's funding never changes. `as_spliced` gives a copy on a candidate | A reorganisation needs nothing undone, and the code that enforces a close sees one funding |
-| A `my_current_funding_locked` that we do not know stops the channel | A splice leaves the commitments' numbers alone, so nothing else shows that an old store has lost one |
+| A funding that we do not know, in `my_current_funding_locked` or in a batch, stops the channel | A splice leaves the commitments' numbers alone, so nothing else shows that an old store has lost one |
 
 Departures from BOLT 2:
 
@@ -66,12 +66,39 @@ Departures from BOLT 2:
   Now each built transaction is remembered until that commitment is revoked, and is refused with any other balance.
 - **Aborting a replacement when an earlier version confirmed closed the channel** (seed 39 of the random test). The peer had signed first, so it had to keep the replacement and missed our signatures for it.
   Now a built replacement is signed before the lock. A peer that aborts so gets a warning, until our chain has caught up.
+- **Forwards stayed in line after an order was withdrawn** (seed 1405 of the simulation, in its peer, and then in a test of the router). The pause ended with no message, so nothing gave the channel another turn.
 
 ## Tests
 
-`cargo test --release -p picket-channel --test ldk splices`. With LDK: in and out, begun by either side, on a channel funded by either, with a new connection and a reload at every message, and with a successor at every message.
-LDK 0.2.9 has no replacements, so those, bad contributions and random runs are between two of our own channels. libbitcoinconsensus checks the splices and the commitments. Speed was not measured.
+| Command | What it runs |
+|---|---|
+| `cargo test --release -p picket-channel --test ldk splices` | With LDK: in and out, begun by either side, on a channel funded by either, with a new connection and a reload at every message, and with a successor at every message. LDK 0.2.9 has no replacements, so those, bad contributions and random runs are between two of our own channels. libbitcoinconsensus checks the splices and commitments |
+| `cargo test --release -p picket-router --test forwarding splicing` | Forwards through both kinds of takeover at every message, old short ids, the new announcement, and a peer that stalls |
+| `cargo run --release -p picket-sim -- splices` | Both sides splice and replace under payments and failing hosts |
+
+`lab/interop/splicing.py` was run once, on a cluster whose `features.rs` had the two bits added. Core Lightning 26.12.1 spliced out and in, on a channel that it had funded and on one of ours.
+Each splice had an HTLC each way, and payments, a crash of the active and a restart of the peer before it confirmed. Each was locked and announced, and the books added up.
+
+Speed was not measured. While a splice is pending, each signature is made and checked once for each funding, and no standby helps to check a batch.
 
 ## What is left
 
-The chain's side, the wallet, the books, recovery, the API and the lab.
+[The chain's side](splices-on-chain.md#what-is-left) has its own list, with the command, and with a way to lose an HTLC that must be closed first. Beside that:
+
+1. **Offer the bits,** last of all: quiescence and `splicing_production` in `features.rs`, at level 4 or, once that is released, a later one. Then drop the tests' own offers
+   (`with_splicing`, the simulation's `offer_splicing`), turn `splicing_is_not_offered_…` round, and test `Shard::will_splice`, which is never true today.
+   A new bit renews every connection.
+2. **The API, `picket channels` and the page** show no candidate, and the reserves of `Terms` in place of `Channel::reserve`. So does `lnd/pathfinding.rs`, and `admission/burn.rs`.
+   `Notice::SpliceFailed` is only logged, and the command needs it.
+3. **A peer's splice is not screened.** `channels.min_capacity_sat` and `max_capacity_sat` hold, but the acceptor is not asked, and nothing refuses one on a channel that is on probation,
+   or whose funding has left the chain. Neither side's splice is checked against the ceiling or the wallet's reserve here.
+4. **Terms that came from the first capacity stay:** `max_in_flight`, the slots and the contest delay. A channel that has grown tenfold keeps its short delay, and no message can change that. Decide whether to bound its growth.
+5. **A peer that never signs after we have** keeps the channel paused for good. Forwards are refused after 70 s on each connection and deadlines close it, but nothing alerts, and an idle one stays open.
+   The same goes for a peer that aborts after our signature and then signs for fewer fundings.
+6. **Doubt.** An old store that has lost a splice stops the channel when the peer names it, in `channel_reestablish` or a batch. Before that, agreement on the numbers lifts the doubt, and we may sign
+   for too few fundings, which makes the peer close. The models of doubt know no splices.
+7. **Old short ids never expire,** and `Link::peer_update` keeps the old one until the peer sends another. A payer that uses the new one before the peer's `splice_locked` has come is refused.
+8. **A stream's output** holds the whole of each `tx_add_input`, up to 64 KB a coin. Large splices were not tried against its limits.
+9. **Not run:** ldk-node, Eclair, a replacement by another implementation, a zero-conf or imported channel, taproot coins, the lab's peers, the independent check, and `finds/run PROGRAMS splicing`.
+   Nobody else has tried to lose money with it.
+10. **Docs:** channels.md, the README, the changelog and the known issues still say that there is no splicing. The tables above belong in a page of the internals then.

@@ -65,7 +65,7 @@ impl Shard {
     pub(super) fn offer_and_sign(&mut self, key: ChannelKey) {
         let Some(channel) = self.channel(key) else { return };
         let (could_sign, owed) = (channel.can_sign(), channel.unsigned_updates());
-        let has_forwards = self.has_forwards(channel);
+        let (has_forwards, was_pausing) = (self.has_forwards(channel), channel.is_pausing());
         let mut round = has_forwards.then(|| self.admit(key, Admission::begin_round)).flatten();
         let signing = self.decide(key, |channel, env, effects| {
             round.iter_mut().for_each(|round| round.offer(channel, env));
@@ -85,7 +85,10 @@ impl Shard {
             self.scheduler.signed(key, Signed { updates, htlcs: link.htlcs(), is_cramped });
             self.note_burn(key);
         }
-        self.scheduler.untouch(key);
+        // If that has ended a pause, the forwards that waited have had no round yet.
+        if !was_pausing || self.channel(key).is_none_or(Channel::is_pausing) {
+            self.scheduler.untouch(key);
+        }
         self.move_or_refuse(key, offers.refused);
     }
 

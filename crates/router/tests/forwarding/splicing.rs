@@ -225,6 +225,23 @@ fn forwards_to_a_peer_that_stalls_in_quiescence_are_failed_and_then_refused_at_o
 }
 
 #[test]
+fn a_forward_goes_on_at_once_when_the_order_that_held_it_up_is_withdrawn() {
+    let mut node = Fixture::new().with_splicing();
+    node.splice_by_peer(RECEIVER);
+    node.settle();
+    let (key, txid) = (node.key(RECEIVER), node.channel(RECEIVER).candidates()[0].txid());
+    let replacement = SpliceOrder { feerate: Feerate(2_000), ..splice_out() };
+    node.turn(RECEIVER, |shard| shard.splice(key, replacement).unwrap());
+    node.hang_up(RECEIVER);
+    node.pay_two();
+    node.settle();
+    node.turn(RECEIVER, |shard| shard.splice_confirmed(key, Some((txid, new_scid(RECEIVER)))));
+    node.connect(RECEIVER);
+    node.settle();
+    assert_each_ended_once(&node);
+}
+
+#[test]
 fn a_spliced_channel_is_announced_under_its_new_short_id() {
     let mut node = announced().with_splicing();
     node.splice_by_peer(RECEIVER);

@@ -50,6 +50,10 @@ impl Peer {
     /// Offers what waits, and signs what is owed.
     pub fn sign(&mut self, env: &Env, effects: &mut Effects) {
         let env = Env { keys: &self.keys, ..*env };
+        // That can end the pause, with no message to bring another turn.
+        if self.channel.is_pausing() {
+            self.channel.sign(&env, effects);
+        }
         while let Some(htlc) = self.waiting.pop_front_if(|_| self.channel.can_offer()) {
             self.channel.offer(&env, htlc).expect("channels are far larger than all payments");
         }
