@@ -60,6 +60,8 @@ struct Kept {
     found_for_name: usize,
     /// Whole rounds of its addresses that have failed, and connections that did not last.
     failures: i32,
+    /// Counted apart, or one mishap after many would cost the longest wait.
+    refusals: i32,
     /// Whether large packets have been lost on the way to or from it.
     is_narrow: bool,
     slot: Option<Slot>,
@@ -69,8 +71,8 @@ struct Kept {
 impl Kept {
     /// The first address is the last that worked.
     fn start_afresh(&mut self) {
-        (self.rotation, self.place_in_name, self.found_for_name, self.failures) =
-            Default::default();
+        (self.rotation, self.place_in_name, self.found_for_name) = Default::default();
+        (self.failures, self.refusals) = (0, 0);
     }
 
     fn next_address(&mut self) {
@@ -174,7 +176,6 @@ impl DialPlan {
 
     pub fn retry(&mut self, peer: PublicKey, outcome: Outcome, now: Instant) {
         let Some(kept) = self.peers.get_mut(&peer) else { return };
-        let mut ceiling = SLOWEST_RETRY;
         match outcome {
             Outcome::Unanswered => {
                 kept.next_address();
@@ -183,12 +184,18 @@ impl DialPlan {
                     return self.dial_at(peer, now);
                 }
             }
-            Outcome::Refused if kept.failures < REFUSED_RETRIES => ceiling = REFUSED_RETRY,
             Outcome::Lasted(time) if time >= STABLE_AFTER => kept.start_afresh(),
             Outcome::Refused | Outcome::Lasted(_) => {}
         }
-        let wait_s = FIRST_RETRY.as_secs_f64() * RETRY_GROWTH.powi(kept.failures);
-        kept.failures = kept.failures.saturating_add(1);
+        let (count, ceiling) = match outcome {
+            Outcome::Refused if kept.refusals < REFUSED_RETRIES => {
+                (&mut kept.refusals, REFUSED_RETRY)
+            }
+            Outcome::Refused => (&mut kept.refusals, SLOWEST_RETRY),
+            _ => (&mut kept.failures, SLOWEST_RETRY),
+        };
+        let wait_s = FIRST_RETRY.as_secs_f64() * RETRY_GROWTH.powi(*count);
+        *count = count.saturating_add(1);
         // The jitter also parts two nodes that keep dialling each other at the same moment.
         let wait_s = wait_s.min(ceiling.as_secs_f64()) * rand::random_range(0.5..1.0);
         self.dial_at(peer, now + Duration::from_secs_f64(wait_s));
@@ -266,6 +273,16 @@ mod tests {
                 false => plan.start_afresh(now),
             }
             assert_eq!(plan.take_due(now + SLOWEST_RETRY).unwrap().1.to_string(), "192.0.2.1:9735");
+        }
+    }
+
+    #[test]
+    fn one_mishap_after_many_refusals_costs_no_long_wait() {
+        for mishap in [Outcome::Unanswered, Outcome::Lasted(Duration::ZERO)] {
+            let (mut plan, peer, now) = keeping(&["192.0.2.1:9735"]);
+            (0..40).for_each(|_| plan.retry(peer, Outcome::Refused, now));
+            plan.retry(peer, mishap, now);
+            assert!(plan.next_due().unwrap() <= now + FIRST_RETRY);
         }
     }
 
