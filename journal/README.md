@@ -106,6 +106,8 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [zones](zones.md) | Takeovers in a routed network, by relays and a tunnel |
 | [zones-entry](zones-entry.md) | Where packets enter, and how permits are recalled |
 | [asking-early](asking-early.md) | Moving the routed address before the epoch, and before a planned stop |
+| [anycast](anycast.md) | The address at all hosts: which sends, and when the router has noticed a loss |
+| [stuck-address](stuck-address.md) | Dialling from the host's own address, without harming a move that is only slow |
 | [peer-addresses](peer-addresses.md) | Keeping the address that worked; names and a proxy |
 
 ### Speed

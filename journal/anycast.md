@@ -33,7 +33,21 @@ Without that wait, a host that is dark for a part of each second would add and d
 
 ## Measurements
 
-MEASURED
+One machine of 32 AMD EPYC cores ran three workloads side by side, each on 10 or 11 cores, at `cca74708`. Its host withheld about 4% of the time. Times are in seconds, at p50 / p99.
+
+`anycast.toml`, whose router takes 0.3 s. Each row has the worst of its faults. No connection ended, and no payment failed.
+
+| | Run 1 | Run 2 | Run 3 | Target |
+|---|---|---|---|---|
+| The active's host is lost: payments | 0.17 / 0.90 | 0.20 / 1.27 | 0.23 / 0.92 | 0.5 / 1.4 |
+| The sample of channels | 0.63 / 1.36 | 0.60 / 1.46 | **0.70** / 1.36 | 0.65 / 1.6 |
+| A standby's host: payments | 0 / 0.43 | 0.04 / 0.74 | 0 / 0.42 | |
+| The sample of channels | 0.31 / 0.90 | 0.15 / 0.97 | 0.18 / 0.93 | |
+
+**What stands in the way** of the third run is the takeover, and no longer the network. In the first two, the sockets were restored at 0.28 to 0.31 and the route was dropped at 0.30 to 0.32.
+Half of the sessions were then probed at 0.40 to 0.44 and heard at 0.62 to 0.77, since idle ones are probed at a steady rate. Most of the sample is idle.
+
+In one run of `grey.toml` with this entry, on a crowded machine, each grey host withdrew, and no connection ended.
 
 ## What went wrong
 

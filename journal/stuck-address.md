@@ -20,7 +20,30 @@ A peer that sent no `init` until it had ours would never connect this way. BOLT 
 
 ## Measurements
 
-MEASURED
+One machine of 32 AMD EPYC cores ran three workloads side by side, each on 10 or 11 cores, at `cca74708`. Its host withheld about 4% of the time. Times are in seconds, at p50 / p99.
+The variants were switched in one build, and ran in turn. No payment failed in any run.
+
+| `stuck-address.toml` | First forward | The sample of channels |
+|---|---|---|
+| As built, three runs | 3.95, 3.94, 3.93 | 21.8 / 26.9, 21.9 / 26.8, 22.0 / 27.4 |
+| All peers with HTLCs from 3 s, one run | 3.98 | 21.9 / **49.8** |
+| Target | 5 | 28 / 32 |
+
+The sample waits for the routers, which refuse a second connection until their timeout of 25 s.
+
+| `zones-slow-move.toml`, where the move takes 8 s | The sample of channels | Connections ended |
+|---|---|---|
+| No such dials | 9.97 / 11.5, 10.24 / 11.6, 9.97 / 11.2 | 0, 0, 0 |
+| As built | 10.38 / 11.9, 10.31 / 12.0, 10.71 / 13.1 | 12, 6, 8 |
+| All peers with HTLCs from 3 s | 9.92 / 11.5, 9.99 / 11.2 | **238, 237** |
+| Target | 9 / 11 | 65 |
+
+**The two do conflict.** Seeking all peers with HTLCs ends 7% of the connections for a move that was only slow, and forwards no sooner if it is stuck. So the first stage is bounded.
+
+**Every variant misses that file's times,** and as built it was 0.1 to 0.7 s slower at p50 than its neighbour with no such dials. That is not traced. The unbounded variant dials far more and shows no such cost,
+but it ran last, beside less other work. A first forward after 4 s in place of none is worth that much.
+
+The 49.8 was not traced either. By reading, one dial that failed otherwise after forty refusals inherited their count, and so waited up to 30 s. Refusals are now counted apart. The figures predate that.
 
 ## What is left
 
