@@ -224,10 +224,12 @@ impl Shared {
     }
 
     /// Says whether more are left.
-    fn replay_some(&self, State { replay, grants, .. }: &mut State) -> bool {
+    fn replay_some(&self, State { replay, grants, rules, .. }: &mut State) -> bool {
         let Some((successor, left)) = replay else { return false };
         for packet in left.drain(..left.len().min(PACKETS_PER_TURN)) {
-            self.tell(grants.get(successor), &Message::Replayed { packet: &packet });
+            for _ in 0..rules.copies() {
+                self.tell(grants.get(successor), &Message::Replayed { packet: &packet });
+            }
         }
         !left.is_empty()
     }
