@@ -27,6 +27,8 @@ Only the last row was built.
 
 A hearing knocks twice at each peer, so it needs no baseline: a peer that is away answers neither knock, and loss shows as peers that answer one. Without the demand that the witness be clean,
 two hosts that both lose a fifth each way would differ enough in about one hearing of ten, by arithmetic.
+A witness that was allowed one lost knock was still lucky about once in a thousand hearings, and the simulation moved the address under shared loss. It must now lose none if the third host shows loss.
+That leaves about one hearing in ten thousand, at one every 5 s.
 
 ## Finding loss between hosts
 

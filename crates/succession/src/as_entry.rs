@@ -10,7 +10,7 @@ use crate::judge::lately;
 use crate::seen::CONVINCING_TESTS;
 use crate::stalls::{MOST_PEERS, SOME_PEERS, share};
 use crate::timers::*;
-use crate::{Connection, Flow, HOSTS, Judge, Seen, Stalls, Verdict};
+use crate::{Connection, Flow, HOSTS, Hearing, Judge, Seen, Stalls, Verdict};
 
 /// A link is clean up to so many lost greetings, and lossy from so many on.
 const CLEAN: u8 = 1;
@@ -197,12 +197,7 @@ impl Judge {
         let (entry, loses) = (&mut self.entries.hosts[host], !are_fixed && flows[host].loses(now));
         entry.lossy_link.note(now, has_lossy_link, WELL_FOR);
         entry.losing.note(now, loses, LOSS_RETURNS);
-        let is_blamed = lately(now, &self.hearing).is_some_and(|hearing| {
-            let is_witness = |it: &crate::Hearing| {
-                hearing[host].as_ref().is_some_and(|accused| it.tells_against(accused))
-            };
-            hearing.iter().flatten().any(is_witness)
-        });
+        let is_blamed = lately(now, &self.hearing).is_some_and(|it| Hearing::blames(it, host));
         if loses && is_blamed && entry.losing.0.is_some_and(|(since, _)| now >= since + LOSING) {
             self.entries.avoid(now, host, Defect::Lossy, LOSSY_HOLD);
         }

@@ -9,6 +9,7 @@ use std::net::SocketAddrV4;
 use picket_log::Time;
 use serde::{Deserialize, Serialize};
 
+use crate::HOSTS;
 use crate::timers::LOSS_RETURNS;
 
 const OUTCOMES_KEPT: usize = 64;
@@ -56,11 +57,24 @@ impl Flow {
 pub struct Hearing(pub Vec<usize>);
 
 impl Hearing {
-    /// Whether this host lost next to none, and got more answers than the `accused` by more than any
-    /// one peer could give. A peer that is away answers neither knock, and so shows no loss.
-    pub(crate) fn tells_against(&self, accused: &Self) -> bool {
-        let [ours, theirs] = [self, accused].map(|it| it.0.iter().sum::<usize>());
-        let lost = self.0.iter().filter(|&&answers| answers == 1).count();
-        2 * ONE_IN * lost <= ours && ours > theirs + 2.max(ours / ONE_IN)
+    /// Whether another host got more answers than `host`, by more than any one peer could give. It must
+    /// have lost none, unless no third host shows loss either: with shared loss, one is lucky now and then.
+    pub(crate) fn blames(found: &[Option<Self>; HOSTS], host: usize) -> bool {
+        let Some(accused) = &found[host] else { return false };
+        let mut others = (0..HOSTS).filter(|&it| it != host).filter_map(|it| found[it].as_ref());
+        let are_clean = others.clone().all(|it| 2 * ONE_IN * it.lost() <= it.answers());
+        others.any(|it| {
+            (are_clean || it.lost() == 0)
+                && it.answers() > accused.answers() + 2.max(it.answers() / ONE_IN)
+        })
+    }
+
+    fn answers(&self) -> usize {
+        self.0.iter().sum()
+    }
+
+    /// A peer that is away answers neither knock, and so shows no loss.
+    fn lost(&self) -> usize {
+        self.0.iter().filter(|&&answers| answers == 1).count()
     }
 }
