@@ -50,21 +50,31 @@ Where all links between hosts lose a fifth, the address may move once, to the ac
 ## Results
 
 `grey.toml` at full size, one run each. Cells are the added wait in seconds, at p50 / p99. The limits are 0.3 / 3.5 for payments and 2 / 3.5 for the sample of channels.
-Neither machine was quiet, so **these guide and are no figures.** The first had 16 cores, of whose time its host withheld a third. The second was barely optimised, at a load average of 100 to 200.
+No machine was quiet, so **these guide and are no figures.** The first had 16 cores, of whose time its host withheld a third. The others were barely optimised, at a load average of 100 to 200.
 
 | The host | Build | Payments | Channels |
 |---|---|---|---|
 | Loses a fifth, to peers | Without copies | 0.06 / 1.57 | 1.50 / 2.36 |
 | | With | 0.06 / 1.75 | 1.45 / 2.16 |
+| | And a hearing of 200 ms, not 250 | 0.00 / 1.79 | 1.52 / 2.26 |
 | Loses a fifth, to the cluster | Without copies | 0.21 / **5.43** | **2.42** / 3.07 |
 | | With | 0.07 / 2.72 | 1.50 / **3.58** |
+| | And the shorter hearing | 0.00 / 3.49 | 1.85 / **4.49** |
 | Can only listen | Without copies | 0.15 / 2.27 | 1.95 / 2.53 |
 | | With | 0.00 / 2.04 | **2.10** / 2.55 |
+| | And the shorter hearing | 0.00 / 2.00 | 1.97 / 2.45 |
 
-In both, no connection ended, and no payment failed or waited 10 s. The address was requested after 0.42 to 0.61 s in the first. A third run, on a machine whose host withheld 60%, collapsed with or without faults, and says nothing.
+In all three, no connection ended, and no payment failed or waited 10 s. The address was requested after 0.42 to 0.66 s. A fourth run, on a machine whose host withheld about 60%, fell behind before its first fault. Its control run had a takeover, and the lab counted 18,932 payments as lost, probably because they were still open when the drain ended. That was not traced.
 
 **Copies.** When the active's host had the address and lossy links, the lease left in 0.7 s. But the successor then checked and served every connection across that link, for as long as the move took.
-So each packet now crosses a lossy link three times during a move. That is the only change between the two builds that these faults meet.
+So each packet now crosses a lossy link three times during a move. The last build also repeats what a relay gives a successor, with no gain seen.
+
+**No run passed all limits.** What stands in the way is the tail of the second fault, in which the slowest payments are between exchanges and the slowest channels all wait alike. In the last run the epoch came at 0.86 s, half of the sessions were probed only
+at 1.33 s, where a sound link takes 0.15 s, and the address moved at 1.70 s. A likely cause, which was not traced: a segment that is lost just after the takeover waits for a restored socket's first timeout, which knows no round trip.
+
+In the simulation, with 30 seeds each, the address or the lease leaves after 0.40 s for a host that can only listen, 0.43 to 0.68 s for a fifth lost to peers, and 0.23 to 0.98 s for a fifth lost to the cluster.
+
+A trial with the real 0.8.0 on one and on two hosts, behind a routed address, froze each host while it had the lease and the address. A payment passed after 1.26 to 1.51 s each time. No test keeps that. A host of 0.8.0 takes no part in a hearing, and so is blamed only by the slower rules.
 
 ## What is left
 
