@@ -63,6 +63,13 @@ impl Offer {
         *self = Self::new(self.features.clone() | features, self.chain_hash);
     }
 
+    /// Whether it has a feature that an earlier `init` of ours lacked, and that the peer has too.
+    pub fn has_news(&self, init: &[u8], of_peer: &InitFeatures) -> bool {
+        let earlier = features_of(init).unwrap_or_else(InitFeatures::empty);
+        let is_news = |bit| has(&self.features, bit) && !has(&earlier, bit) && has(of_peer, bit);
+        (0..8 * self.features.le_flags().len()).step_by(2).any(is_news)
+    }
+
     /// Whether it has all that an earlier `init` of ours promised.
     pub fn honours(&self, init: &[u8]) -> bool {
         split(init).and_then(|(_, body)| parse(body)).is_ok_and(|earlier: PeerInit| {
@@ -75,6 +82,11 @@ impl Offer {
 /// The features in an `init` of ours.
 pub fn features_of(init: &[u8]) -> Option<InitFeatures> {
     split(init).and_then(|(_, body)| parse(body)).ok().map(|init: PeerInit| init.features)
+}
+
+/// Whether the feature whose even bit this is, is required or optional.
+fn has(features: &InitFeatures, bit: usize) -> bool {
+    features.le_flags().get(bit / 8).is_some_and(|byte| byte >> (bit % 8) & 0b11 != 0)
 }
 
 pub fn ping() -> Vec<u8> {
@@ -96,8 +108,7 @@ pub fn accept_init(message: &[u8], offer: &Offer) -> Result<InitFeatures, Ended>
     if init.features.requires_unknown_bits_from(&offer.features) {
         return Err(Ended::Violation("it requires a feature that this node lacks"));
     }
-    let flags = init.features.le_flags();
-    let offers = |bit: usize| flags.get(bit / 8).is_some_and(|byte| byte >> (bit % 8) & 0b11 != 0);
+    let offers = |bit| has(&init.features, bit);
     if DEPENDENCIES.iter().any(|&(feature, needed)| offers(feature) && !offers(needed)) {
         return Err(Ended::Violation("it offers a feature without one that it depends on"));
     }

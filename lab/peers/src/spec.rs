@@ -118,6 +118,8 @@ pub struct PeerSpec {
     pub routing: Option<Arc<dyn RoutingMessageHandler + Send + Sync>>,
     /// Whether it goes offline as soon as the channels that it opens are ready.
     pub leaves_after_opening: bool,
+    /// Whether its `init` offers simple close, which it cannot do.
+    pub claims_simple_close: bool,
     /// How busy it is expected to be, beside the others. Threads get equal sums of this.
     pub load: f64,
 }
@@ -137,6 +139,7 @@ impl Default for PeerSpec {
             follows_gossip: false,
             routing: None,
             leaves_after_opening: false,
+            claims_simple_close: false,
             load: 1.0,
         }
     }

@@ -68,7 +68,10 @@ impl Endpoint {
 
     pub(super) fn report_if_outdated(&mut self, conn: ConnId) {
         let connection = &self.connections[conn];
-        if connection.our_init != self.shared.offer.read().init {
+        let offer = self.shared.offer.read();
+        if connection.our_init != offer.init
+            && offer.has_news(&connection.our_init, &connection.features)
+        {
             self.events.extend(connection.peer.map(|peer| Event::Outdated { peer }));
         }
     }

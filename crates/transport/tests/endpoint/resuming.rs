@@ -5,6 +5,7 @@ use std::net::TcpListener;
 use std::time::{Duration, Instant};
 
 use lightning::types::features::InitFeatures;
+use lightning::util::ser::Writeable;
 use picket_log::Position;
 use picket_testbed::isolated;
 use picket_transport::floating::Inherited;
@@ -27,10 +28,14 @@ fn lead(start: Start, log: &MemoryLog) -> Node {
 
 /// A first host with one peer at rest.
 fn resting() -> (MemoryLog, Node, Peer, ConnId) {
+    resting_after(Node::connect_kept)
+}
+
+fn resting_after(connect: fn(&Node) -> (Peer, ConnId)) -> (MemoryLog, Node, Peer, ConnId) {
     make_network();
     let log = MemoryLog::default();
     let node = lead(Start::of(1), &log);
-    let (peer, conn) = node.connect_kept();
+    let (peer, conn) = connect(&node);
     wait_for_rest(&node, &log, &peer);
     (log, node, peer, conn)
 }
@@ -342,7 +347,7 @@ fn nothing_is_resumed_across_an_epoch_that_kept_no_list() {
 #[test]
 fn a_successor_with_more_features_resumes_a_session_and_says_that_it_is_outdated() {
     isolated(|| {
-        let (mut log, mut _last, mut peer, _) = resting();
+        let (mut log, mut _last, mut peer, _) = resting_after(connect_with_one_feature);
         for number in [2, 3] {
             unplug(number - 1);
             log = log.so_far();
@@ -371,11 +376,28 @@ fn a_successor_resumes_no_session_that_was_offered_a_feature_which_it_lacks() {
 }
 
 #[test]
-fn a_new_feature_outdates_the_connections_that_there_are() {
+fn a_new_feature_outdates_the_connection_of_a_peer_that_has_it() {
+    let node = Node::start();
+    let (peer, _) = connect_with_one_feature(&node);
+    node.on(&peer.id, |endpoint| endpoint.offer(one_feature()));
+    assert_eq!(node.next(), Event::Outdated { peer: peer.id });
+}
+
+#[test]
+fn a_peer_that_lacks_a_new_feature_keeps_its_connection() {
     let node = Node::start();
     let (peer, _) = node.connect_kept();
     node.on(&peer.id, |endpoint| endpoint.offer(one_feature()));
-    assert_eq!(node.next(), Event::Outdated { peer: peer.id });
+    node.expect_nothing();
+}
+
+fn connect_with_one_feature(node: &Node) -> (Peer, ConnId) {
+    let key = KeyPair::random();
+    node.keep(key.public(), &[]);
+    let mut peer = Peer::dial(node, &key);
+    peer.receive().unwrap();
+    peer.send(&[&EMPTY_INIT[..4], &one_feature().encode()].concat()).unwrap();
+    (peer, node.expect_connected())
 }
 
 fn one_feature() -> InitFeatures {

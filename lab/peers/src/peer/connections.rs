@@ -84,6 +84,9 @@ impl Peer {
         let mut features = self.ldk.manager.init_features();
         // It takes them, and ignores them.
         features.set_onion_messages_optional();
+        if self.spec.claims_simple_close {
+            features.set_simple_close_optional();
+        }
         let init = (self.shared().options.network, features);
         Session::new(self.ldk.keys.clone(), init, gossip, dialed.then(|| self.node_id()))
     }

@@ -12,7 +12,6 @@ use picket_format::Level;
 use picket_lab::{Scenario, Setup, executable};
 use picket_log::{Head, keys};
 use picket_peers::{Event, Outcome, PaymentId};
-use picket_router::features;
 use picket_testbed::{Action, Fault, Host, Service, Target, isolated};
 
 use crate::life::{QUESTIONS, do_one_of_each};
@@ -23,7 +22,11 @@ const LAST_LEVEL: Level = Level::THREE;
 const TODAY: &str = "picket";
 
 fn start_on_the_last_release(folder: &Path) -> Scenario {
-    let mut setup = Setup { floating_address: true, ..Setup::with_peers(5) };
+    start_peers_on_the_last_release(folder, Setup::with_peers(5))
+}
+
+fn start_peers_on_the_last_release(folder: &Path, setup: Setup) -> Scenario {
+    let mut setup = Setup { floating_address: true, ..setup };
     setup.node.keep = Some(folder.into());
     setup.node.picket = Some(executable(LAST).unwrap());
     Scenario::start(setup)
@@ -261,11 +264,13 @@ fn a_cluster_rolls_forward_and_back_and_is_raised_with_a_kill_at_each_step() {
 }
 
 #[test]
-fn the_raise_replaces_each_connection_once_if_it_adds_a_feature_and_otherwise_none() {
+fn the_raise_replaces_once_the_connection_of_each_peer_that_has_a_new_feature_and_no_other() {
     isolated(|| {
         let scratch = tempfile::tempdir().unwrap();
         let folder = scratch.path().join("cluster");
-        let scenario = start_on_the_last_release(&folder);
+        let (mut setup, replaced) = (Setup::with_peers(5), [0, 2, 4]);
+        replaced.iter().for_each(|&peer| setup.peers[peer].claims_simple_close = true);
+        let scenario = start_peers_on_the_last_release(&folder, setup);
         Host::ALL.into_iter().for_each(|host| restart_as(&scenario, host, TODAY));
         let pay_all = || (0..5).for_each(|peer| scenario.pay(peer, (peer + 1) % 5, 1_000));
         pay_all();
@@ -278,14 +283,9 @@ fn the_raise_replaces_each_connection_once_if_it_adds_a_feature_and_otherwise_no
             peers
         };
         scenario.eventually("the raise", || ask(&folder, "upgrade finish").ok());
-        let replaced = if features(LAST_LEVEL) == features(Level::NEWEST) {
-            // A connection is replaced when it rests.
-            scenario.while_at_rest(5, Vec::new)
-        } else {
-            scenario.take_over();
-            scenario.eventually("new connections", || (reconnected().len() >= 5).then_some(()));
-            vec![0, 1, 2, 3, 4]
-        };
+        scenario.take_over();
+        let are_back = || replaced.iter().all(|peer| reconnected().contains(peer));
+        scenario.eventually("new connections", || are_back().then_some(()));
         pay_all();
         assert_eq!(reconnected(), replaced);
         scenario.assert_safe();
