@@ -155,7 +155,7 @@ Piece 1 fixes the settings' names first. The others can then go side by side.
 | 4 | **Proof of fencing.** Built, in the model, the simulation and the lab | | Done |
 | 5 | **[Health by progress](health-by-progress.md)** is built. It narrows the three older bugs, and ends none whole | `succession`, `node/health` | Large packets lost, fence 3, votes 1 and votes 4 |
 | 6 | **Hosts by name,** and more names in the certificate. Keep the last good address; certificates alone admit a host | `config`, `mesh`, `kv`, `store` | A silent or wrong name server stops nothing |
-| 7 | **The cloud page,** its recipes and `picket entry check` are built, with [these gaps](zones-entry.md#what-is-missing). [Real peers](../docs/internals/interop.md#in-routed-zones) have been run | `lab/interop` | 100 takeovers close no channel |
+| 7 | **The cloud page,** its recipes and `picket entry check` are built, with [these gaps](zones-entry.md#what-is-missing). [Real peers](../docs/internals/interop.md#in-mid-exchange) have been run | `lab/interop` | 100 takeovers close no channel |
 
 The entry could be kept away from the active, so that losing the active's host needed no move. That only gives the same outage to the loss of a standby, so it is not planned.
 IPv6 and Tor connections stay outside the tunnel, and reconnect.

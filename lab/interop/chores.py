@@ -21,6 +21,8 @@ from streams import Streams
 LEAD_S = 0.7
 # Up to the block at which a channel is announced.
 STRUCK_BLOCKS = 6
+# By then a close is final.
+BURIED_BLOCKS = 150
 
 
 class Chores:
@@ -103,7 +105,10 @@ class Chores:
             self.close_the_new(load, by_us=number % 2 == 1)
         load.stop()
         load.outcomes()
-        kinds = Counter(row["kind"] for row in self.picket.ask("channels", "--closed"))
+        self.network.mine(BURIED_BLOCKS)
+        until("the closes", lambda: len(self.picket.ask("channels")) == len(self.peers))
+        closed = until("their list", lambda: self.picket.ask("channels", "--closed"))
+        kinds = Counter(row["kind"] for row in closed)
         expect(set(kinds) == {"cooperative_close"}, f"the closes were {dict(kinds)}")
         return f"{kinds.total()} channels, {len(refused)} openings failed. {load.summary()}"
 
@@ -165,7 +170,7 @@ class Chores:
         for host in hosts:
             host.plug_in()
             self.picket.boot(host)
-        until("a halt", lambda: any("halt" in str(row) for row in self.picket.ask("status")))
+        until("a halt", lambda: self.picket.logged("halting the cluster"))
         expect(not self.picket.logged("force-closing"), "we closed a channel from an old state")
         self.trial.wire.expect_one_content()
         return load.summary()

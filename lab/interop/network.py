@@ -25,7 +25,11 @@ def together(work: Callable[[T], U], items: Iterable[T]) -> list[U]:
 
 
 def start_peers(
-    kinds: dict[str, tuple[type[Peer], Path]], pairs: int, chain: Bitcoind, out: Path
+    kinds: dict[str, tuple[type[Peer], Path]],
+    pairs: int,
+    chain: Bitcoind,
+    out: Path,
+    prepare: Callable[[Machine], None] | None = None,
 ) -> list[Peer]:
     """Of each pair, the first will dial and fund, and the second will be dialled."""
     peers: list[Peer] = []
@@ -33,6 +37,8 @@ def start_peers(
         for label in (f"{name}{n or ''}-{role}" for n in range(pairs) for role in ("in", "out")):
             machine = Machine(label, 10 + len(peers), out / label)
             machine.raise_firewall()
+            if prepare:
+                prepare(machine)
             peers.append(kind(program, machine, chain))
     together(Peer.start, peers)
     chain.pay([peer.new_address() for peer in peers for _ in range(12)], 0.5)

@@ -13,13 +13,13 @@ from cluster import SERVICES, Cluster
 from load import Load
 from machines import Machine, expect, run, send, until
 from network import Network
-from peer import Peer
 from takeovers import bring_entry, connection, describe_waits, strike
 from wire import Wire
 
 FAULTS = ("handover", "crash", "crashes in a row", "freeze", "host pause", "host loss")
 LANES = 3
 MOST_WAIT_S = 10
+RENEWED_WITHIN_S = 25
 # Not every peer's TCP is a default Linux's.
 QUIRKS = (
     ("sysctl", "net.ipv4.tcp_timestamps=0"),
@@ -31,15 +31,10 @@ QUIRKS = (
 )
 
 
-def give_quirks(peers: list[Peer], seed: int) -> None:
-    """A listening socket keeps the buffer that it began with, so that takes a restart."""
-    for number, peer in enumerate(peers):
-        quirk = QUIRKS[(seed + number) % len(QUIRKS)]
-        print(f"  {peer.name} runs", *quirk)
-        run(*peer.machine.inside(*quirk))
-        if "rmem" in quirk[1]:
-            peer.stop()
-            peer.start()
+def give_quirk(seed: int, machine: Machine) -> None:
+    quirk = QUIRKS[(seed + machine.number) % len(QUIRKS)]
+    print(f"  {machine.name} runs", *quirk)
+    run(*machine.inside(*quirk))
 
 
 class Streams:
@@ -144,13 +139,10 @@ class Streams:
             self.picket.wait_until_whole()
 
     def raise_level(self) -> str:
-        """The node renews each connection, so that its peer learns the new features."""
-        with self.paying("finish", may_end=True) as load:
+        """No peer has a feature that the level adds, so none is hung up on."""
+        with self.paying("finish") as load:
             start = time.monotonic()
             self.picket.ask("upgrade", "finish")
-            until(
-                "new connections",
-                lambda: not any(it & connection(p) for p, it in self.sockets.items()),
-            )
-            self.recover(load, "upgrade finish", start, may_end=True)
+            time.sleep(RENEWED_WITHIN_S)
+            self.recover(load, "upgrade finish", start)
         return load.summary()

@@ -29,7 +29,7 @@ from race import Race, add_channels, outage, rate
 from raising import Raising
 from rebalancing import Loop
 from rival import LndCluster
-from streams import Streams, give_quirks
+from streams import Streams, give_quirk
 from takeovers import take_over
 from wire import Wire
 
@@ -66,11 +66,18 @@ class Setup:
         floats, routed = layout == "floating", layout == "routed"
         return Cluster(self.programs["picket"], self.out / "picket", floats, resumes, routed)
 
-    def network(self, chain: Bitcoind, hub: H, names: Iterable[str], pairs: int = 1) -> Network[H]:
+    def network(
+        self,
+        chain: Bitcoind,
+        hub: H,
+        names: Iterable[str],
+        pairs: int = 1,
+        prepare: Callable[[Machine], None] | None = None,
+    ) -> Network[H]:
         kinds = {
             name: (KINDS[name], self.programs[name]) for name in names if name in self.programs
         }
-        peers = start_peers(kinds, pairs, chain, self.out)
+        peers = start_peers(kinds, pairs, chain, self.out, prepare)
         print(
             ", ".join([hub.version, chain.version, *(peer.version for peer in peers[:: 2 * pairs])])
         )
@@ -162,8 +169,9 @@ def streams(setup: Setup, name: str) -> Iterator[bool]:
     first = setup.programs["release"] if name == "upgrade" else new
     floats, anycast = setup.entry == "floating", setup.entry == "anycast"
     picket = Cluster(first, setup.out / "picket", floats, True, not floats, anycast=anycast)
-    wire, network = Wire(picket.hosts), setup.network(chain, picket, KINDS)
-    give_quirks(network.peers, setup.seed)
+    # The last release stalls a peer that scales no window.
+    prepare = None if name == "upgrade" else partial(give_quirk, setup.seed)
+    wire, network = Wire(picket.hosts), setup.network(chain, picket, KINDS, prepare=prepare)
     yield judge("payments between every pair", partial(pairs, network))
     trial = Streams(network, wire, setup.takeovers, setup.seed, setup.out)
     if name == "upgrade":

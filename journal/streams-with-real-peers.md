@@ -1,0 +1,60 @@
+# Streams with LND, Core Lightning and ldk-node
+
+A model that wrote none of [the streams](logged-streams.md) tested them with the real programs: LND 0.21.2, Core Lightning
+26.12.1 and ldk-node 0.7.1, two nodes of each.
+
+## The problem
+
+The trial `zones` could hardly fail. Its network had no delay and its payers paused, so most sessions were idle at a fault. It
+passed if any one connection was kept, and took a new connection between the same ports for the old one.
+
+## Choices
+
+| Question | Chosen | Why not the other |
+|---|---|---|
+| How to be in mid-exchange | 25 ms each way, through a device of the trial's own, and three payers a peer with almost no pause | More load with no delay costs cores. The kernel here has no netem, and the device also compares the contents of each place |
+| How to count reconnections | The inodes of the peer's sockets, from the first fault to the last | The node's own counters are what is under test |
+| When to strike a successor | Up to 0.2 s after its log says that it took over | Polling `status` came too late. It hit the window once in 29 tries, and this in 8 of 19 |
+| A stricter `zones`, or new trials | New ones, run by name | They have a limit of 10 s, which has no place in CI |
+
+## Runs
+
+The machine was shared, with a load average of 100 to 190 on 32 cores, so the waits are no figures.
+
+| Build | Entry | Faults | Payments | Failed | Faults that ended a connection | Longest payment |
+|---|---|---|---|---|---|---|
+| Before the fixes, at ordinary priority, with default TCP | Routed | 200 | 13,670 | 1 | 1, which ended all six | 15.0 s |
+| After them | Routed | 100 | 7,391 | 0 | 0 | 3.9 s |
+| | Routed | 100 | 7,500 | 0 | 0 | 4.1 s |
+| | Floating, with no delay | 60 | 5,962 | 0 | 0 | 4.1 s |
+| | haproxy, with no delay, host loss, host pause or ldk-node; not kept as a trial | 24 | 1,149 | 0 | 0 | 6.1 s |
+
+In the first row 38 payments took over 10 s, nearly all to or from ldk-node's debug build. Each run at ordinary priority also had
+takeovers that nobody caused, so we blame the machine, and did not trace them. One run of `chores` was killed from outside, by
+what we did not find.
+
+| While peers | Faults | Seen |
+|---|---|---|
+| Pinged with 60 KB and sent `update_fee`, and our fees changed (anycast) | 12 | No reconnection, and none of 767 payments failed |
+| Stopped reading for up to 4 s (anycast) | 12 | The same, of 774 |
+| Reconnected | 7, and 10 with anycast | All were paid again within 4.3 s, and no channel closed |
+| Opened, confirmed and closed channels | 16, twice | No reconnection, and each close was by agreement. In the run that counted, 4 of 8 openings had to be repeated, and LND failed 6 of 476 payments, for no route, about the time of its closes |
+| Paid, and each host in turn came back on an old disk | 3 | No reconnection. With all three disks old, the cluster resumed nothing and halted |
+
+Core Lightning sent 26.7 MB of unknown messages in 20 s. The store was given 1.6 MB, and no host's memory grew by over 1 MB.
+
+## Finds
+
+| | |
+|---|---|
+| [A successor that dies before its first commit ends every connection](bugs/silent-successor.md) | Fixed |
+| [A peer without window scaling is left a window of 64 bytes](bugs/window-of-64-bytes.md) | Fixed |
+| [Payers fail payments of their own in an upgrade](bugs/renewal-fails-payments.md) | Fixed for the raise |
+| [A channel that is offered during a takeover is refused](bugs/opening-meets-a-takeover.md) | Open |
+
+Twice we took the second for a starved machine. Only the times of each payee's log showed that one peer alone stood still.
+
+## Not tried
+
+Eclair, onion messages, simple close amid these faults, lost packets, and input that crashes a host. The trials do not see whether
+an ACK is ahead of the log; the lab does.
