@@ -42,7 +42,7 @@ The stored base holds the funding in force, and `ChannelField::Splices` all else
 | A pause ends the connection after 60 s, or 600 s with no HTLC | BOLT 2, and Core Lightning's own limit |
 | A built transaction is aborted only when it has stalled on three connections. One that we have signed never is | LDK force-closes on `tx_abort` once it has our commitment |
 | The wallet signs before our `commitment_signed` leaves | The peer may answer that with `tx_signatures`. An abort after those costs the channel |
-| An order is tried on three connections, and for six blocks | It outlasts a takeover. LDK answers a splice that it dislikes by hanging up |
+| An order is tried on three connections, and for six blocks | It outlasts a takeover. A `warning` ends it at once |
 | An order names the candidate that it replaces | If that has taken force meanwhile, a higher fee must not become a second payout |
 | When the peer replaces a splice, we repeat our last part at its old fee | The operator's payout would vanish otherwise. Eclair does the same |
 | A peer may make 8 candidates, and we 10 | Each costs a signature for every HTLC, in every commitment |
@@ -67,6 +67,7 @@ Departures from BOLT 2:
 - **Aborting a replacement when an earlier version confirmed closed the channel** (seed 39 of the random test). The peer had signed first, so it had to keep the replacement and missed our signatures for it.
   Now a built replacement is signed before the lock. A peer that aborts so gets a warning, until our chain has caught up.
 - **Forwards stayed in line after an order was withdrawn** (seed 1405 of the simulation, in its peer, and then in a test of the router). The pause ended with no message, so nothing gave the channel another turn.
+- **A refused order was tried again.** Core Lightning answers a fee rate over its maximum with a warning and hangs up, and two of those set the channel aside.
 
 ## Tests
 
@@ -76,7 +77,7 @@ Departures from BOLT 2:
 | `cargo test --release -p picket-router --test forwarding splicing` | Forwards through both kinds of takeover at every message, old short ids, the new announcement, and a peer that stalls |
 | `cargo run --release -p picket-sim -- splices` | Both sides splice and replace under payments and failing hosts |
 
-`lab/interop/splicing.py` was run once, on a cluster whose `features.rs` had the two bits added. Core Lightning 26.12.1 spliced out and in, on a channel that it had funded and on one of ours.
+The trial `splicing` of `lab/interop` was run once, on a cluster whose `features.rs` had the two bits added. Core Lightning 26.12.1 spliced out and in, on a channel that it had funded and on one of ours.
 Each splice had an HTLC each way, and payments, a crash of the active and a restart of the peer before it confirmed. Each was locked and announced, and the books added up.
 
 Speed was not measured. While a splice is pending, each signature is made and checked once for each funding, and no standby helps to check a batch.

@@ -29,6 +29,7 @@ from race import Race, add_channels, outage, rate
 from raising import Raising
 from rebalancing import Loop
 from rival import LndCluster
+from splicing import Splicing
 from streams import Streams, give_quirk
 from takeovers import take_over
 from wire import Wire
@@ -137,6 +138,13 @@ def simple_close(setup: Setup, _: str) -> Iterator[bool]:
                 yield judge(named, flow)
 
 
+def splicing(setup: Setup, _: str) -> Iterator[bool]:
+    network = setup.network(setup.chain(), setup.picket("routed"), ["cln"])
+    for what, flow in Splicing(network).all().items():
+        if setup.only in what:
+            yield judge(what, flow)
+
+
 def rebalancing(setup: Setup, _: str) -> Iterator[bool]:
     network = setup.network(setup.chain(), setup.picket(), ["ldk"])
     middle = LdkNode(
@@ -234,6 +242,7 @@ TRIALS: dict[str, Callable[[Setup, str], Iterator[bool]]] = {
 MEASUREMENTS = {
     "connections": connections,
     "simple-close": simple_close,
+    "splicing": splicing,
     **dict.fromkeys(("streams", "chores", "upgrade"), streams),
     "race-picket": race,
     "race-lnd": race,

@@ -52,6 +52,9 @@ impl Shard {
         let key = self.peers.contacts[&peer].channels.get(&id).copied();
         match (message, key) {
             (Message::Warning(warning), Some(key)) => {
+                if self.channel(key).is_some_and(Channel::is_pausing) {
+                    self.decide(key, |channel, _, fx| channel.splice_warned(&warning.data, fx));
+                }
                 self.note_warning(peer, key, &warning.data);
                 if self.channel(key).is_some_and(|it| it.is_closed() || it.is_shutting_down()) {
                     self.decide(key, Channel::raise_close);

@@ -242,6 +242,25 @@ fn a_forward_goes_on_at_once_when_the_order_that_held_it_up_is_withdrawn() {
 }
 
 #[test]
+fn a_splice_that_the_peer_warns_about_is_not_tried_again() {
+    let mut node = Fixture::new().with_splicing();
+    let (key, id) = (node.key(RECEIVER), node.channel(RECEIVER).id());
+    node.turn(RECEIVER, |shard| shard.splice(key, splice_out()).unwrap());
+    while node.coming_to(RECEIVER) != [80] {
+        assert!(node.step());
+    }
+    node.overlook_messages(RECEIVER);
+    node.send_raw(RECEIVER, warning(id, "the fee rate is above our maximum"));
+    node.settle();
+    node.hang_up(RECEIVER);
+    node.connect(RECEIVER);
+    node.pay_two();
+    node.settle();
+    assert_each_ended_once(&node);
+    assert!(!node.channel(RECEIVER).is_splicing());
+}
+
+#[test]
 fn a_spliced_channel_is_announced_under_its_new_short_id() {
     let mut node = announced().with_splicing();
     node.splice_by_peer(RECEIVER);

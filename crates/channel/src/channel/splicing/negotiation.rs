@@ -20,7 +20,7 @@ const MOST_CANDIDATES: usize = 10;
 const MOST_CANDIDATES_FOR_PEER: usize = 8;
 /// Of transactions that are remembered until the next payment.
 const MOST_BUILT: usize = 32;
-/// LDK hangs up on a splice that it dislikes, so an order is tried on only so many connections.
+/// A peer may hang up on a splice that it dislikes, so an order is tried on only so many connections.
 const MOST_TRIES: u8 = 3;
 /// An order that has not been signed after so many blocks is no longer what the operator meant.
 const ORDER_BLOCKS: u32 = 6;
@@ -332,6 +332,14 @@ impl Channel {
         }
     }
 
+    /// Core Lightning and LDK refuse a splice with a warning, and hang up. To try again would only
+    /// cost more connections.
+    pub fn splice_warned(&mut self, text: &str, effects: &mut Effects) {
+        if self.is_live() && matches!(self.splices().talk, Talk::Asked | Talk::Building(_)) {
+            self.fail_order(&refusal(text.as_bytes()), effects);
+        }
+    }
+
     pub(super) fn on_abort(&mut self, reason: &[u8], effects: &mut Effects) {
         if self.is_aborting() {
             return self.step(Step::Ended, effects);
@@ -342,11 +350,14 @@ impl Channel {
             // The peer can still broadcast it, so it must sign for it from now on.
             self.step(Step::Finished, effects);
         } else if splices.is_under_way() || splices.quiet.heard.is_some() {
-            let reason = reason[..reason.len().min(MOST_REASON_BYTES)].escape_ascii();
-            self.fail_order(&format!("the peer refused: {reason}"), effects);
+            self.fail_order(&refusal(reason), effects);
             self.step(Step::Ended, effects);
         }
     }
+}
+
+fn refusal(reason: &[u8]) -> String {
+    format!("the peer refused: {}", reason[..reason.len().min(MOST_REASON_BYTES)].escape_ascii())
 }
 
 /// The peer's new funding key, unless it replaces a splice, and what its balance gains.

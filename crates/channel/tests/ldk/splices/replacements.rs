@@ -205,3 +205,16 @@ fn a_state_that_has_lost_a_pending_splice_revokes_nothing() {
     let outcome = sent.iter().try_for_each(|message| pair.give(1, message));
     assert!(matches!(outcome, Err(Violation::ClaimedBehind(_))), "{outcome:?}");
 }
+
+#[test]
+fn the_side_that_signs_first_waits_for_its_commitment_also_when_its_wallet_is_quicker() {
+    let mut pair = Pair::new();
+    pair.splice(1, 100_000, 1_000);
+    pair.order(0, 100_000, 2_000).unwrap();
+    let signed = pair.intercept(0, SIGNED);
+    pair.run();
+    assert!(pair.channel(1).awaits_witnesses().is_none());
+    assert!(!pair.channel(1).candidates()[1].may_confirm());
+    pair.give(1, &signed).unwrap();
+    assert!(pair.channel(1).candidates()[1].may_confirm());
+}
