@@ -33,3 +33,16 @@ It now bars its own host, waits until packets arrive elsewhere, and hands over 1
 We first handed over as soon as the move was proved. In one run of `reboots`, on a machine whose host withheld a third of its time, the two reboots of an active then added 0.43 / 1.30 s and 0.13 / 0.88 s
 to payments, at p50 / p99. That of a standby, which moved nothing, read 0.05 / 0.56. The likely cause is that the lab's router drops packets for about 50 ms as it switches, and a
 successor that inherits those losses has no round trip to time them by. Hence the 1.5 s.
+
+## Results
+
+One run each at full size, barely optimised and at a load average of about 100, so **these guide and are no figures.** Cells are the wait added to payments, in seconds, at p50 / p99.
+
+| File | Fault | Added wait | Limit |
+|---|---|---|---|
+| `reboots` | Each host in turn | 0.00 / 0.25, 0.00 / 0.43, 0.06 / 0.55 | 0.15 / 0.75 |
+| `exchanges` | The host with the lease and the address | **1.52 / 2.90** | 1.3 / 2.2 |
+| | The next active, which did not have the address | 0.31 / 1.02 | |
+
+In that first loss the lab's router saw the request at 0.18 s, ahead of the epoch at 0.25 s, where it had been 0.27 to 0.29 s. It asks each host every 20 ms. In virtual time the request is made at 0.10 to 0.125 s.
+The second loss shows that a run's later faults can now miss the address, so compare runs by their worst fault. After a reboot of the active, `first_forward_s` read 3.1 s, though settlements never paused for 0.1 s. It seems to wait for the handover, which now comes later.
