@@ -18,7 +18,7 @@ If any of these fails, the parent waits to reap, as before. A thread that a disk
 | Release when the first thread ends, which the parent already learns from a futex | The model finds a renewal that undoes the revocation |
 | Revoke only at the devices, as after reaping | The model finds a resend. That check does not cover the loopback, or devices without neighbours |
 | Release early in every layout | Not built. Outside the tunnel the successor dials, and a peer that refuses a second connection is free only once these sockets have reset it |
-| **All threads, both checks, and only behind the tunnel** | The epoch committed 0.06 to 0.07 s after each of three kills, on a loaded machine |
+| **All threads, both checks, and only behind the tunnel** | The epoch committed 0.06 to 0.07 s after each of three kills, on a loaded machine, and 0.06 s on a quiet one |
 
 The simulation needed no change: its sockets end with their process, and its parent already releases 0 to 50 ms later.
 No test of a cluster fails if the release is merely late, since that would be a timed test.

@@ -39,8 +39,30 @@ else to do by then. The queue had only moved to the relay, so most peers seemed 
 **Not built.** One segment can both set the peer's echo and draw its answer, but it must hold the stream's last byte, which the log
 would have to keep for every idle session.
 
+## At full size
+
+One run each of an optimised `6c034e91`, side by side on 16 cores each of a quiet machine. No payment failed or waited 10 s, and **both files miss their limits.**
+There was no run of the earlier build beside them.
+
+| File | Fault | Payments, p50 / p99 | Channels | Connections ended |
+|---|---|---|---|---|
+| `crashes` | Three kills | 0.11 to 0.14 / 0.68 to 1.02 | 0.30 to 0.35 / 0.69 to 0.99 | 0 |
+| | Two handovers | 0.08, 0.20 / 0.56, 0.84 | 0.32, 0.45 / 0.67, 1.11 | 0 |
+| `many-wallets` | The active's host, for 1.3 s | 1.89 / 3.22 | 2.41 / 3.86 | 1, not traced |
+| | The address's host, with no takeover | 4.43 / 7.76 | 4.77 / 7.74 | 0 |
+| | The active's host, for 9.2 s | 2.90 / 4.97 | 3.40 / 5.48 | 0 |
+
+`pauses.toml` ran only on the loaded machine, unoptimised, and was valid. Its worst pause added 1.34 / 2.07 to payments and 1.81 / 2.29 to channels,
+and it ended no connection.
+
+**The worst case is now one with no trials.** When only the address moves, each worker sends ICMP errors to all its peers at once, which is about 40,000 packets.
+That is from reading, with no capture. Those should go by the same agenda.
+
 ## What stands in the way
 
-The tunnel's thread and the relay's. In the last row both were 70 to 99% busy for 2.6 s after the move, with a flat profile of system
-calls, and 45% busy afterwards, mostly with pings. The pass over the idle peers took 2.8 s, where its rate allows 1.0. Most of these packets are
+The tunnel's thread and the relay's. In a repeat of the last shortened run, both were 70 to 99% busy for 2.6 s after the move, with a flat profile of system
+calls, and 45% busy afterwards, mostly with pings. In that run itself the pass over the idle peers took 2.8 s, where its rate allows 1.0. Most of these packets are
 under 100 bytes, so the next step is to put several in one datagram.
+
+The steady rate has a price where the tunnel had room: with 3,200 peers, the last idle one that sent in vain is hurried 0.25 s after the first.
+That was not measured against probing all at once.
