@@ -9,13 +9,14 @@ lifted:N       as `rate` with the limits lifted, since 0.6.0 cannot name the wal
 hot:N          N dust payments a second into one channel, on all cores, with the limits lifted
 capacity       the file itself, on all cores
 
-The others have the shipped limits.
+The others have the shipped limits. Each case first idles, since a start counts as an outage.
 """
 
 import json
 import subprocess
 import sys
 import tempfile
+import tomllib
 from pathlib import Path
 
 SOURCE = (Path(__file__).parents[2] / "workloads/capacity.toml").read_text()
@@ -44,6 +45,7 @@ def workload(kind: str, rate: int = 0, down: int = 0) -> str:
         return "default_limits = true\n" + SOURCE
     seconds = {"rate": 24, "lifted": 24, "overload": 50, "hot": 14}[kind]
     text = f'name = "{kind}"\nabout = "{rate} a second"\ntier = "headroom"\nseed = 23\n'
+    text += f"warm_up_s = {tomllib.loads(SOURCE)['warm_up_s']}\n"
     text += f"duration_s = {seconds}\ndrain_s = {90 if kind == 'overload' else 30}\n"
     text += "" if kind in ("hot", "lifted") else "default_limits = true\n"
     text += "" if kind == "hot" else "[hosts]\ncores = 2\n"
