@@ -22,10 +22,20 @@ impl BatchSize {
 
     /// The most that the next batch may hold.
     pub fn limit_bytes(&self, is_store_slow: bool) -> usize {
-        self.full_bytes(is_store_slow).max(self.quick_bytes.min(4 * self.usual_bytes))
+        self.quick_up_to(4, is_store_slow)
     }
 
-    /// A write of so many bytes has committed in `time`.
+    /// The most that the writes in flight may hold together.
+    pub fn window_bytes(&self, is_store_slow: bool) -> usize {
+        self.quick_up_to(if is_store_slow { 4 } else { 16 }, is_store_slow)
+    }
+
+    fn quick_up_to(&self, batches: usize, is_store_slow: bool) -> usize {
+        self.full_bytes(is_store_slow).max(self.quick_bytes.min(batches * self.usual_bytes))
+    }
+
+    /// A write has committed in `time`, and so many bytes with it: its own, and those that were ahead
+    /// of it. By its own alone, many small writes would make a quick store look like a thin link.
     pub fn committed(&mut self, size_bytes: usize, time: Duration) {
         self.quick_bytes = (size_bytes as f64 * self.quick_commit.div_duration_f64(time)) as usize;
     }

@@ -26,6 +26,8 @@ pub(super) struct InFlight {
     pub term: Term,
     /// How many were in flight when it was first sent.
     pub behind: usize,
+    /// What those held.
+    pub ahead_bytes: usize,
     /// The latest call when the write before it was seen to commit. Copies up to there may have come too early.
     early_to: Option<CallId>,
     /// Whether it must be sent again once it is the oldest.
@@ -68,7 +70,8 @@ impl Pipeline {
 
     pub fn push(&mut self, write: HedgedWrite, term: Term) {
         let early_to = self.0.is_empty().then(CallId::default);
-        self.0.push_back(InFlight { write, term, behind: self.len(), early_to, is_astray: false });
+        let (behind, ahead_bytes) = (self.len(), self.size_bytes());
+        self.0.push_back(InFlight { write, term, behind, ahead_bytes, early_to, is_astray: false });
     }
 
     pub fn advance(&mut self, now: Time, member: usize, outbox: &mut Outbox) {

@@ -273,7 +273,8 @@ impl Holder {
         self.end(later.map_or(Ended::Forked, Ended::Superseded));
     }
 
-    fn handle_commit(&mut self, now: Time, InFlight { write, term, behind, .. }: InFlight) {
+    fn handle_commit(&mut self, now: Time, landed: InFlight) {
+        let InFlight { write, term, behind, ahead_bytes, .. } = landed;
         let batch = self.sealed.pop_front_if(|batch| batch.sequence == write.next.sequence);
         self.displaced = Pipeline::default();
         self.doubt.take_if(|doubt| matches!(doubt, Doubt::Dispelled));
@@ -290,7 +291,7 @@ impl Holder {
         self.counters.commits += 1;
         self.counters.commit_time_us += took.as_micros() as u64;
         self.counters.written_bytes += bytes as u64;
-        self.batch_size.committed(bytes, took);
+        self.batch_size.committed(ahead_bytes + bytes, took);
         (self.committed.head, self.committed_behind) = (Some(write.next.clone()), behind);
         self.log.level().raise_to(write.next.level);
 

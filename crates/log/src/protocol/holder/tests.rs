@@ -147,6 +147,18 @@ fn a_near_or_slow_store_gets_one_write_at_a_time_and_a_thin_link_one_batch_of_by
     assert_eq!(rig.append(5).len(), 1);
 }
 
+/// A usual batch has 1,000 bytes here.
+#[test]
+fn a_quick_store_gets_several_batches_at_once_although_its_writes_were_small() {
+    let mut rig = Rig::new();
+    let sent = rig.append(20);
+    rig.wait(10);
+    rig.answer(&sent[19], Answer::Committed);
+    rig.log.append(&[0; 30_000]);
+    let sent = Vec::from_iter((0..7).flat_map(|_| rig.wait(1)));
+    assert_eq!(sent.len(), 3);
+}
+
 #[test]
 fn a_notice_is_dispelled_only_by_a_host_that_saw_more_than_was_in_flight_and_no_batch_is_lost() {
     for later_writes in [1, 2] {

@@ -6,6 +6,7 @@ use super::{Doubt, Holder};
 use crate::protocol::batcher::Sealed;
 use crate::protocol::health::SLOW_COMMIT;
 use crate::protocol::hedge::HedgedWrite;
+use crate::protocol::queue::Queue;
 use crate::protocol::{Room, TICK, Txn, depth};
 use crate::{GateState, Head, Offline, Time, keys};
 
@@ -46,12 +47,15 @@ impl Holder {
         let is_flowing = is_distant && now.since(oldest.first_sent) < SLOW_COMMIT;
         // The lease that covers it must not wait for all that were sent with a short one.
         let has_turned_slow = is_slow && !self.was_slow;
-        // More than one batch's bytes would queue up on a thin link, ahead of the lease's renewals.
-        let limit_bytes = self.batch_size.limit_bytes(is_slow) as u64;
+        // More bytes would queue up on a thin link, ahead of the lease's renewals.
+        let fits = |queue: &Queue| {
+            let later = queue.waiting_bytes().saturating_sub(self.batch_size.limit_bytes(is_slow));
+            queue.unstored_bytes() as usize - later <= self.batch_size.window_bytes(is_slow)
+        };
         let may_overlap = self.pipeline.len() < depth
             && is_ordinary
             && (is_flowing || has_turned_slow)
-            && self.log.with_queue(|it| !it.is_at_barrier() && it.unstored_bytes() <= limit_bytes);
+            && self.log.with_queue(|it| !it.is_at_barrier() && fits(it));
         // Spread evenly, so that one burst does not take the whole depth.
         let gap = self.lease.commit_time().min(SLOW_COMMIT) * 5 / 4 / depth as u32;
         may_overlap.then(|| self.last_sent + gap.max(SHORTEST_GAP))
