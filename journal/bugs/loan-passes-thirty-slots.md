@@ -14,3 +14,5 @@ Thirty slots allow 222,000 at that rate, and 0.6.0 allowed that channel 74,000.
 **Test.** `a_loan_takes_a_channel_to_thirty_htlcs_of_any_size`, seen to fail.
 
 **Cost.** A channel of over 6,000,000 sat that has used its share takes fewer of the smallest HTLCs, though never fewer than under 0.6.0.
+
+**Since then** the [bound itself is the rule](../lines-for-room.md#room-for-small-htlcs), which takes more HTLCs of mixed sizes.
