@@ -100,6 +100,7 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [probing-peers](probing-peers.md) | Busy peers first and idle ones at a steady rate, so that 12,500 do not flood the tunnel |
 | [early-release](early-release.md) | Releasing a crashed lease before the kernel has closed the sockets |
 | [logged-streams](logged-streams.md) | Keeping busy connections: held ACKs, logged output, and notes |
+| [streams-with-real-peers](streams-with-real-peers.md) | Takeovers in mid-exchange with LND, Core Lightning and ldk-node, and what they found |
 | [floating-streams](floating-streams.md) | Holding ACKs at a floating address, with no relay |
 | [stream-output](stream-output.md) | Logging output as plain text, updates by their tags, and gossip once |
 | [stream-model](stream-model.md) | The rules for carrying on a session from any point, and what counts as evidence |
