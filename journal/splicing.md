@@ -79,6 +79,7 @@ Departures from BOLT 2:
 
 The trial `splicing` of `lab/interop` was run once, on a cluster whose `features.rs` had the two bits added. Core Lightning 26.12.1 spliced out and in, on a channel that it had funded and on one of ours.
 Each splice had an HTLC each way, and payments, a crash of the active and a restart of the peer before it confirmed. Each was locked and announced, and the books added up.
+With a stand-in for the command, it also took a splice out of ours, which was locked. It refused our replacement for being 1 sat short, as it counts one more unit of weight. We now pay for two more.
 
 Speed was not measured. While a splice is pending, each signature is made and checked once for each funding, and no standby helps to check a batch.
 
@@ -100,6 +101,9 @@ Speed was not measured. While a splice is pending, each signature is made and ch
    for too few fundings, which makes the peer close. The models of doubt know no splices.
 7. **Old short ids never expire,** and `Link::peer_update` keeps the old one until the peer sends another. A payer that uses the new one before the peer's `splice_locked` has come is refused.
 8. **A stream's output** holds the whole of each `tx_add_input`, up to 64 KB a coin. Large splices were not tried against its limits.
-9. **Not run:** ldk-node, Eclair, a replacement by another implementation, a zero-conf or imported channel, taproot coins, the lab's peers, the independent check, and `finds/run PROGRAMS splicing`.
+9. **Not run:** ldk-node, Eclair, a replacement with another implementation to its end, our splice in with Core Lightning, a zero-conf or imported channel, taproot coins, the lab's peers, the independent check, and `finds/run PROGRAMS splicing`.
    Nobody else has tried to lose money with it.
-10. **Docs:** channels.md, the README, the changelog and the known issues still say that there is no splicing. The tables above belong in a page of the internals then.
+10. **Seeds 1526 and 2088 of `picket-sim splices` fail,** of about 1,200 that were run, with "the node hung up on an honest peer". In both, a superseded instance that had been paused reads the peer's
+    answers to its successor. In the first, that channel had no splice. With the check limited to the current instance, the first panics in `Resumption::trim` and the second leaves a payment pending.
+    The likely cause is that the simulation gives the woken instance the connection, which `streams` would suffer too. That is not shown.
+11. **Docs:** channels.md, the README, the changelog and the known issues still say that there is no splicing. The tables above belong in a page of the internals then.

@@ -15,8 +15,8 @@ const COMMON_WEIGHT: u64 = 10 * 4 + 2;
 /// An outpoint, an empty script and a sequence number.
 const INPUT_WEIGHT: u64 = 41 * 4;
 const FUNDING_OUTPUT_WEIGHT: u64 = 43 * 4;
-/// With signatures of the largest size.
-const FUNDING_WITNESS_WEIGHT: u64 = 222;
+/// With signatures of the largest size it is 222. Core Lightning counts one more, and refuses less.
+const FUNDING_WITNESS_WEIGHT: u64 = 224;
 const P2WPKH_WITNESS_WEIGHT: u64 = 109;
 const P2TR_WITNESS_WEIGHT: u64 = 67;
 /// Half of what BOLT 2 allows a transaction, so that the peer has room too.
