@@ -29,6 +29,7 @@ The machine was shared, with a load average of 100 to 190 on 32 cores, so the wa
 | | Floating, with no delay | 60 | 5,962 | 0 | 0 | 4.1 s |
 | | haproxy, with no delay, host loss, host pause or ldk-node; not kept as a trial | 24 | 1,149 | 0 | 0 | 6.1 s |
 | With the last changes to the entry | Routed | 35 | 2,721 | 0 | 0 | 3.1 s |
+| | Anycast | 36 | 2,428 | 0 | 0 | 3.8 s |
 
 In the first row 38 payments took over 10 s, nearly all to or from ldk-node's debug build. Each run at ordinary priority also had
 takeovers that nobody caused, so we blame the machine, and did not trace them. One run of `chores` was killed from outside, by
