@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use picket_log::Epoch;
+
 use crate::Violation;
 use crate::apps::{App, Input, PEERS};
 use crate::schedule::{Event, ProcessId, Schedule, Stimulus};
@@ -31,6 +33,8 @@ impl Resumption {
 
 struct Link {
     process: ProcessId,
+    /// The last epoch that has carried it on.
+    epoch: Option<Epoch>,
     peer: usize,
     at_peer: Duration,
     at_node: Duration,
@@ -58,17 +62,38 @@ impl Links {
     pub fn dial(&mut self, process: ProcessId, peer: usize, schedule: &mut Schedule) -> LinkId {
         let (at_peer, at_node, (output, arrived, places, input)) =
             (schedule.now, schedule.now, Default::default());
-        self.all.push(Link { process, peer, at_peer, at_node, output, arrived, places, input });
+        self.all.push(Link {
+            process,
+            epoch: None,
+            peer,
+            at_peer,
+            at_node,
+            output,
+            arrived,
+            places,
+            input,
+        });
         let link = LinkId(self.all.len() - 1);
         self.send_to_peer(link, Input::Connected, schedule);
         link
     }
 
     /// The peer's packets go to `process` from now on. It sends again what the log lacks, or a reset.
-    pub fn resume(&mut self, process: ProcessId, from: &Resumption, schedule: &mut Schedule) {
+    ///
+    /// Under lying clocks an instance may ask after its successor has. A relay goes back to no earlier epoch.
+    pub fn resume(
+        &mut self,
+        (process, epoch): (ProcessId, Epoch),
+        from: &Resumption,
+        schedule: &mut Schedule,
+    ) {
         let (id, link) = (from.link, &mut self.all[from.link.0]);
-        link.process = process;
         link.places.insert(process, from.output_from);
+        if link.epoch > Some(epoch) {
+            schedule.coverage.note("connections asked for by a superseded instance");
+            return;
+        }
+        (link.process, link.epoch) = (process, Some(epoch));
         if self.current[link.peer] != Some(id) {
             return self.send_to_node(id, Input::Disconnected, schedule);
         }

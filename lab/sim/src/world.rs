@@ -516,7 +516,7 @@ impl<A: App> World<A> {
                 self.audit.check_committed(epoch, appends)?;
                 self.links.send_message((id, link), bytes, &mut self.schedule)?;
             }
-            Outgoing::Resume(from) => self.links.resume(id, &from, &mut self.schedule),
+            Outgoing::Resume(from) => self.links.resume((id, epoch), &from, &mut self.schedule),
         }
         Ok(())
     }
