@@ -184,7 +184,7 @@ impl Judge {
         &mut self,
         now: Time,
         host: usize,
-        Relays { lost, flows, are_fixed, .. }: &Relays,
+        Relays { lost, flows, are_fixed, is_moving, .. }: &Relays,
     ) {
         let (own, [next, last]) = (self.own, self.others());
         let has_lossy_link = lost[own][own] <= CLEAN
@@ -194,7 +194,9 @@ impl Judge {
                 }
                 [one, other] => lost[own][host] >= LOSSY && one.min(other) <= CLEAN,
             };
-        let (entry, loses) = (&mut self.entries.hosts[host], !are_fixed && flows[host].loses(now));
+        // Answers go where the address still is, and what has waited for it is then sent again.
+        let loses = !are_fixed && !is_moving && flows[host].loses(now);
+        let entry = &mut self.entries.hosts[host];
         entry.lossy_link.note(now, has_lossy_link, WELL_FOR);
         entry.losing.note(now, loses, LOSS_RETURNS);
         let is_blamed = lately(now, &self.hearing).is_some_and(|it| Hearing::blames(it, host));

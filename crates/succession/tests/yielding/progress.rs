@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use picket_succession::{Connection, Defect, Relays, Seen};
+use picket_succession::{Connection, Defect, Hearing, Relays, Seen};
 
 use super::*;
 
@@ -205,4 +205,21 @@ fn with_nobody_to_try_dark_peers_give_each_host_one_turn() {
         }
     }
     assert_eq!(moves, [3, 7]);
+}
+
+/// Answers go where the address still is, so whatever leaves by the host that awaits it seems lost.
+#[test]
+fn nothing_counts_as_lost_while_the_address_moves() {
+    let defect = |is_moving| {
+        let (mut judge, mut relays) = (Judge::default(), Relays { is_moving, ..Relays::default() });
+        let verdicts = (0..40).map(|look| {
+            let now = Time::default() + Duration::from_millis(25 * u64::from(look));
+            relays.flows[1].handle_loss(now, std::net::SocketAddrV4::new(1.into(), look));
+            judge.relays = Some(relays.clone());
+            judge.hearing = (now, [Some(Hearing(vec![2; 9])), Some(Hearing(vec![2; 7])), None]);
+            judge.judge(now)[1].defect
+        });
+        verdicts.flatten().last()
+    };
+    assert_eq!([false, true].map(defect), [Some(Defect::Lossy), None]);
 }
