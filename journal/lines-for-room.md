@@ -95,3 +95,5 @@ A wider window completes more and lengthens a takeover, so it was not shipped. L
 
 **What stands in the way** is the cost of a refusal, which BOLT 2 makes most of a forward. **Not traced:** a log that the load itself makes slow counts as an outage, which turns on the order for backlogs.
 In one disturbed storm the lag then rose from 1 to 11 s.
+
+`rush.toml` ran once on 16 cores with `76458b67`. The node refused nothing, and took 153 ms at p99.

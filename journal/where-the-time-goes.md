@@ -124,7 +124,7 @@ Three runs each, by the worst fault of a run. These files have no control run, s
 
 `zones` passed in all six runs. Streams now cost 41% more log, where the aim was half, and about 45 MB.
 
-**One slow move in three [ended 6 s late](bugs/slow-move-begun-again.md),** for an unknown reason. The other two were level with 0.8.0 at p50 and quicker at p99, so the 10.3 to 10.7 at p50 that
+**One slow move in three [ended 6 s late](bugs/slow-move-begun-again.md),** for a fault in the judge that has been fixed since. The other two were level with 0.8.0 at p50 and quicker at p99, so the 10.3 to 10.7 at p50 that
 [10 cores gave](stuck-address.md#measurements) did not come back. In those two, half of the peers were probed by 8.4 to 8.5 s and heard by 8.6 to 8.7 s, and the last was heard by 9.1 to 9.3 s.
 
 Two earlier builds with streams ran `zones` three times each, on the same kind of machine.

@@ -20,5 +20,7 @@ A case that failed was run again, up to three times, and counts as right if it o
 | quota 3 | Wrong in two runs, with payments pending for 12 and 59 s. On 0.8.0 its set-up failed, so this needs a quiet machine |
 | store 9, fleet 1 | The machine was too busy for their set-ups |
 
+On a quiet machine, `76458b67` was then right in store 9, store 15, api 12, quota 3 and fleet 1, and in all ten wrong answers, each at the first try.
+
 **As a user,** the same model gave a cluster three real bitcoinds. One went to another chain, one stalled, one was listed twice, and one was behind TLS, with the right authority and a wrong one.
 A lone one then showed a deposit and 450 blocks that the others lacked. The wallet and the books were right at each step, and `picket status` named each faulty source.

@@ -1,6 +1,6 @@
 # A move of 8 s ended after 14
 
-Open, and **not traced.** It was seen in one of three runs of `zones-slow-move.toml` at `e1bef9e9`, on a quiet machine, and in none of three of 0.8.0 in turn with them.
+Fixed. No release had it. It was seen in one of three runs of `zones-slow-move.toml` at `e1bef9e9`, on a quiet machine, and in none of three of 0.8.0 in turn with them.
 The run's logs were not kept. Times are in seconds after the fault.
 
 | | That run | The other two |
@@ -13,8 +13,17 @@ The run's logs were not kept. Times are in seconds after the fault.
 
 No payment failed, and no safety check found anything.
 
-**From reading.** The lab's router begins a move afresh when another host starts to ask, so one probably did at about 5.9 s. The active's patience of 20 s is too long to explain that.
-The ended connections would follow: after 9 s the node [seeks every peer](../stuck-address.md) by its own addresses.
+**Trace.** Ten runs side by side, eight of them small, did not show it. Of four at full size, two did. In both, the active held four hearings within a second, 4.6 s after its takeover,
+and another host asked for the address just after the fourth.
 
-**Next.** Repeat the file until the address is late, and read `this host asks for the address` in each host's log. [Asking early](../asking-early.md) is new, and can have a host other than
-the active's ask, so try that case in the simulation with a move of 8 s.
+**Cause.** Segments leave by the host that awaits the address, and their answers go where it still is. So that host seemed to lose them all, and was [heard](../one-judge.md) again and again. In the fourth
+hearing the last two or four of its 16 peers gave no answer, and that convicted it. The lab's router then began the move afresh. After 9 s the node [seeks every peer](../stuck-address.md)
+by its own addresses, which ended the connections.
+
+**Wrong guess.** That the new host had stalled for 0.1 s, and [an heir](../asking-early.md) had claimed the address. That can happen too, and nothing prevents it during a move.
+
+**Fix.** Nothing counts as lost while the address moves, or for 1.5 s after. Eight runs at full size, four at a time, then all moved on time, and ended 4 to 12 connections.
+
+**Test.** `nothing_counts_as_lost_while_the_address_moves`.
+
+**Left.** Why that hearing lost its last knocks is not traced. It can convict a sound host whenever a tenth of the segments are being sent again, which costs one move.
