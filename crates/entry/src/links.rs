@@ -264,6 +264,11 @@ impl Links {
         )
     }
 
+    /// Whether packets for it may share a datagram. A narrow link would lose the small ones too.
+    pub fn takes_bundles(&self, host: usize) -> bool {
+        self.links[host].says(|it| it.takes_bundles) && !self.links[host].is_narrow()
+    }
+
     /// Takes in what the judge has decided.
     pub fn handle_placement(&mut self, placement: picket_succession::Placement) {
         self.judged = placement;
@@ -364,6 +369,7 @@ impl Links {
             },
             names_heir: self.heir() == Some(host),
             lost: self.lost(),
+            takes_bundles: !self.links[host].is_narrow(),
         }
     }
 

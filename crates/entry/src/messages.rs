@@ -45,6 +45,9 @@ pub struct Greeting {
     /// How many of the sender's latest greetings to each relay were lost.
     #[serde(deserialize_with = "default_if_missing")]
     pub(crate) lost: [u8; HOSTS],
+    /// Whether a datagram for the sender may have several packets. 0.8.0 would read only the first.
+    #[serde(deserialize_with = "default_if_missing")]
+    pub takes_bundles: bool,
 }
 
 /// A relay's answer to a [`Greeting`].
@@ -67,6 +70,9 @@ pub struct Answer {
     /// As in the last greeting from the relay's own host.
     #[serde(deserialize_with = "default_if_missing")]
     pub(crate) lost: [u8; HOSTS],
+    /// Whether a datagram for the relay may have several packets.
+    #[serde(deserialize_with = "default_if_missing")]
+    pub(crate) takes_bundles: bool,
 }
 
 /// An earlier release's message ends before the field.

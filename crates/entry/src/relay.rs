@@ -114,6 +114,7 @@ impl Relay {
             placement: self.placement,
             lost: self.lost,
             claims: self.claim.stands(now, self.cut_off_after),
+            takes_bundles: true,
         }
     }
 

@@ -303,7 +303,8 @@ impl Connection {
         let Cipher::Stream(streaming, _) = &mut self.cipher else { return };
         let position = streaming.position.max(position);
         streaming.position = position;
-        streaming.hold.allow(position, self.socket.offsets().received);
+        let is_answered = !streaming.unlogged.is_empty() && !streaming.is_on_trial();
+        streaming.hold.allow(position, self.socket.offsets().received, is_answered);
         if let Proof::Heard = streaming.proof {
             streaming.proof = Proof::Logged(position);
             self.unblock();
@@ -321,7 +322,7 @@ impl Connection {
             && streaming.offered.take().is_some()
         {
             streaming.position = route.withdraw();
-            streaming.hold.allow(streaming.position, self.socket.offsets().received);
+            streaming.hold.allow(streaming.position, self.socket.offsets().received, false);
         }
     }
 }

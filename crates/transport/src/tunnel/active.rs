@@ -7,6 +7,7 @@ use std::io::{self, Read, Write};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket};
 use std::os::fd::AsFd;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use picket_entry::{Defect, HOSTS, Layout, Lease, Links, Options, PathState, Proof, Sender, View};
 use picket_log::priority::Mutex;
@@ -18,12 +19,14 @@ use super::flows::Flows;
 use super::holding::{Hold, Holding};
 use super::holds::Start;
 use super::last_leg::LastLeg;
+use super::outbox::{Outbox, Recipient};
 use super::packets::{self, Ends, Way};
+use super::pump::{ALL_READY, End, PACKETS_PER_TURN, Pump, Ready, Turn, wait_for_any};
 use super::receipts::Receipts;
 use super::seal::{Key, Message};
 use super::senders::{ChannelPeers, Voucher};
 use super::waiting::{MOST_PACKETS, Waiting};
-use super::{MTU, PACKETS_PER_TURN, Pump, open_udp, routing, wait_for_any};
+use super::{MTU, open_udp, routing};
 use crate::tun::Tun;
 
 /// The addresses of the active's sockets, one for each path. The log's routes name them.
@@ -71,6 +74,10 @@ struct Shared {
     /// Where peers call.
     port: u16,
     channel_peers: ChannelPeers,
+    /// Each is held for a turn in its direction, which keeps packets in order.
+    unpacking: Mutex<()>,
+    packing: Mutex<()>,
+    /// It is taken after those, and not held while a packet is read, sealed or sent.
     state: Mutex<State>,
 }
 
@@ -81,6 +88,8 @@ struct State {
     paths: Vec<Path>,
     /// For each path, or each lane of an anycast address.
     outbound: [Waiting; HOSTS],
+    /// For each host.
+    outboxes: [Outbox; HOSTS],
     flows: Option<Flows>,
     /// How many packets have entered at each host.
     entered: [u64; HOSTS],
@@ -110,6 +119,7 @@ impl Tunnel {
             access: Default::default(),
             aliases: Aliases::new(options.own),
             outbound: Default::default(),
+            outboxes: Default::default(),
             flows: (options.layout == Layout::Anycast)
                 .then(|| Flows::new(options.own, paths[0].inner)),
             entered: [0; HOSTS],
@@ -123,15 +133,19 @@ impl Tunnel {
             gate: None,
             listeners: Vec::new(),
         });
-        let (udp, (device, holding, channel_peers)) =
+        let (udp, (device, holding, channel_peers, unpacking, packing)) =
             (open_udp((own, 0).into())?, Default::default());
-        let shared = Arc::new(Shared { udp, device, holding, port, channel_peers, state });
-        let pumped = shared.clone();
-        Ok(Self {
-            shared,
-            layout: options.layout,
-            _pump: Pump::start("tunnel", move || pumped.turn())?,
-        })
+        let shared = Arc::new(Shared {
+            udp,
+            device,
+            holding,
+            port,
+            channel_peers,
+            unpacking,
+            packing,
+            state,
+        });
+        Ok(Self { _pump: Pump::start("tunnel", shared.clone())?, shared, layout: options.layout })
     }
 
     /// Whether the network rewrites the node's address to a host's own.
@@ -156,7 +170,8 @@ impl Tunnel {
         state.paths.iter_mut().for_each(|path| path.since = Time::now());
         state.gate = Some(gate.clone());
         state.links.open(epoch, gate);
-        self.shared.greet(&mut state);
+        drop(state);
+        self.shared.pack(ALL_READY);
         Ok(())
     }
 
@@ -173,7 +188,9 @@ impl Tunnel {
 
     /// Sends what the kernel has ready, without waiting for the tunnel's thread.
     pub fn flush(&self) {
-        _ = (0..MOST_PACKETS / PACKETS_PER_TURN).all(|_| self.shared.carry());
+        _ = (0..MOST_PACKETS / PACKETS_PER_TURN).all(|_| {
+            self.shared.unpack(ALL_READY).has_more | self.shared.send_out(Time::NEVER).has_more
+        });
     }
 
     /// Each path, in the order of [`inner_addresses`].
@@ -252,48 +269,81 @@ impl Tunnel {
     }
 }
 
+impl End for Shared {
+    fn wait(&self, patience: Duration) -> Ready {
+        let device = self.device.get().map(|device| device.file.as_fd());
+        let bell = self.device.get().map(|_| self.holding.wait().bell());
+        wait_for_any([self.udp.as_fd()].into_iter().chain(device).chain(bell), patience)
+    }
+
+    fn unpack(&self, [is_ready, ..]: Ready) -> Turn {
+        let (_unpacking, mut buffer) = (self.unpacking.lock(), [0; 2 * MTU]);
+        let mut packets = 0;
+        while is_ready
+            && packets < PACKETS_PER_TURN
+            && let Ok((length, from)) = self.udp.recv_from(&mut buffer)
+        {
+            packets += self.hear(&buffer[..length], from).unwrap_or(0).max(1);
+        }
+        let mut has_more = packets >= PACKETS_PER_TURN;
+        if let Some(mut device) = self.device.get().map(|it| &it.file) {
+            let input = self.state.lock().poll_input();
+            input.iter().for_each(|packet| _ = device.write(packet));
+            has_more |= input.len() >= PACKETS_PER_TURN;
+        }
+        Turn { packets, has_more, keeps_acks: false }
+    }
+
+    fn pack(&self, _: Ready) -> Turn {
+        self.send_out(Time::default())
+    }
+}
+
 impl Shared {
-    fn turn(&self) {
-        if !self.carry() {
-            let device = self.device.get().map(|device| device.file.as_fd());
-            let bell = self.device.get().map(|_| self.holding.wait().bell());
-            wait_for_any(device.into_iter().chain(bell).chain([self.udp.as_fd()]));
-        }
-    }
-
-    /// Passes a few packets each way, and says whether more are ready.
-    fn carry(&self) -> bool {
-        let (mut state, mut buffer) = (self.state.lock(), [0; 2 * MTU]);
-        for _ in 0..PACKETS_PER_TURN {
-            let Ok((length, from)) = self.udp.recv_from(&mut buffer) else { break };
-            self.hear(&mut state, &buffer[..length], from);
-        }
-        self.greet(&mut state);
+    /// Sends a few of the kernel's packets and the greetings that are due, and the ACKs that could wait `until` then.
+    fn send_out(&self, until: Time) -> Turn {
+        let packing = self.packing.lock();
+        let mut state = self.state.lock();
+        let greetings = state.links.poll_greetings(Time::now());
+        let greetings = greetings.map(|all| all.into_iter().zip(state.access.clone()));
         let listeners = if state.update_paths() { state.listeners.clone() } else { Vec::new() };
-        let has_more = self.device.get().is_some_and(|Tun { file, .. }| {
-            state.deliver(file) | self.send_waiting(&mut state, file)
-        });
         drop(state);
-        listeners.iter().for_each(|listener| listener());
-        has_more
-    }
+        let mut turn = self.device.get().map(|it| self.send_waiting(&it.file)).unwrap_or_default();
 
-    fn greet(&self, state: &mut State) {
-        let greetings = state.links.poll_greetings(Time::now()).into_iter().flatten();
-        for (greeting, access) in greetings.zip(&state.access) {
-            access.as_ref().inspect(|access| self.tell(access, &Message::Greeting(greeting)));
+        let (mut state, now) = (self.state.lock(), Time::now());
+        // A greeting may recall the permits of what waits.
+        let until = if greetings.is_some() { Time::NEVER } else { until.max(now) };
+        let due: [_; HOSTS] = from_fn(|host| {
+            Some((state.outboxes[host].take_if_due(until)?, state.recipient(host)?))
+        });
+        turn.keeps_acks = !state.outboxes.iter().all(Outbox::is_empty);
+        drop(state);
+
+        due.iter().flatten().for_each(|(outbox, relay)| outbox.send(&self.udp, relay));
+        for (greeting, access) in greetings.into_iter().flatten() {
+            access.inspect(|access| self.tell(access, &Message::Greeting(greeting)));
         }
+        drop(packing);
+        listeners.iter().for_each(|listener| listener());
+        turn
     }
 
     fn tell(&self, access: &Access, message: &Message) {
         _ = self.udp.send_to(&access.key.seal(message), access.relay);
     }
 
-    fn hear(&self, state: &mut State, datagram: &[u8], from: SocketAddr) -> Option<()> {
-        let is_sender =
-            |access: &Option<Access>| access.as_ref().is_some_and(|it| it.relay == from);
-        let host = state.access.iter().position(is_sender)?;
-        match state.access[host].as_ref()?.key.open(datagram)? {
+    /// Returns how many of its messages were of use.
+    fn hear(&self, datagram: &[u8], from: SocketAddr) -> Option<usize> {
+        let of_sender = |(host, access): (usize, &Option<Access>)| {
+            access.as_ref().filter(|it| it.relay == from).map(|it| (host, it.key.clone()))
+        };
+        let (host, key) = self.state.lock().access.iter().enumerate().find_map(of_sender)?;
+        let (messages, state) = (key.open(datagram), &mut self.state.lock());
+        Some(messages.filter_map(|message| self.handle(state, host, message)).count())
+    }
+
+    fn handle(&self, state: &mut State, host: usize, message: Message) -> Option<()> {
+        match message {
             Message::Answer(answer) => {
                 // The first request may have come before the relay served this instance.
                 if answer.is_served && std::mem::take(&mut state.wants_replay[host]) {
@@ -378,19 +428,20 @@ impl Shared {
         (state.inbound.len() < MOST_PACKETS).then(|| state.inbound.push_back(packet))
     }
 
-    /// Says whether more is ready.
-    fn send_waiting(&self, state: &mut State, mut device: &File) -> bool {
-        let (now, mut buffer) = (Time::now(), [0; 2 * MTU]);
+    fn send_waiting(&self, mut device: &File) -> Turn {
+        let (now, mut buffer, mut packets) = (Time::now(), [0; 2 * MTU], 0);
         let mut has_more = (0..PACKETS_PER_TURN).all(|_| {
             let Ok(length) = device.read(&mut buffer) else { return false };
+            let state = &mut self.state.lock();
             if state.last_leg.handle_output(&buffer[..length], |it| _ = device.write(it)) {
-                self.take_output(state, &mut buffer[..length], now);
+                packets += self.take_output(state, &mut buffer[..length], now).iter().len();
             }
             true
         });
+        let (acks, state) = (self.holding.wait().poll_acks(now), &mut *self.state.lock());
         state.is_behind = has_more;
-        for mut ack in self.holding.wait().poll_acks() {
-            self.take_output(state, &mut ack, now);
+        for mut ack in acks {
+            packets += self.take_output(state, &mut ack, now).iter().len();
         }
         let mut outbound = std::mem::take(&mut state.outbound);
         for (lane, waiting) in outbound.iter_mut().enumerate() {
@@ -400,7 +451,7 @@ impl Shared {
             }
         }
         state.outbound = outbound;
-        has_more
+        Turn { packets, has_more, keeps_acks: false }
     }
 
     fn take_output(&self, state: &mut State, packet: &mut [u8], now: Time) -> Option<()> {
@@ -450,15 +501,19 @@ impl Shared {
             {
                 state.links.handle_loss(now, host, ends.1);
             }
-            for _ in 0..state.links.copies(host) {
-                self.tell(access, &Message::Outbound { permit, packet });
-            }
+            state.outboxes[host].push(&Message::Outbound { permit, packet }, now);
         }
         Some(())
     }
 }
 
 impl State {
+    fn recipient(&self, host: usize) -> Option<Recipient> {
+        let Access { relay: address, key, .. } = self.access[host].clone()?;
+        let (copies, takes_bundles) = (self.links.copies(host), self.links.takes_bundles(host));
+        Some(Recipient { address, key, copies, takes_bundles })
+    }
+
     /// The relay of `host` has answered.
     fn confirm(&mut self, host: usize, now: Time) {
         let worked = self.receipts[host].doubted_since().unwrap_or(now);
@@ -482,11 +537,11 @@ impl State {
         self.early_calls.get(&ends).copied().filter(|&host| self.links.takes_early_calls(host))
     }
 
-    /// Gives input to the kernel, and says whether more is ready.
-    fn deliver(&mut self, mut device: &File) -> bool {
+    /// What the kernel is to get next.
+    fn poll_input(&mut self) -> Vec<Vec<u8>> {
         if self.gate.as_ref().is_none_or(|gate| gate.state() != GateState::Open) {
             self.last_leg.excuse();
-            return false;
+            return Vec::new();
         }
         let now = Time::now();
         if !self.is_behind
@@ -494,19 +549,20 @@ impl State {
         {
             self.inbound.push_front(call);
         }
-        (0..PACKETS_PER_TURN).all(|_| {
-            let Some(packet) = self.inbound.pop_front() else { return false };
-            _ = device.write(&packet);
-            self.last_leg.handle_input(&packet, now);
-            if let Some(arrival) = packets::arrival(&packet)
+        // A turn's last datagram may take it past its count.
+        let input =
+            Vec::from_iter(self.inbound.drain(..self.inbound.len().min(2 * PACKETS_PER_TURN)));
+        for packet in &input {
+            self.last_leg.handle_input(packet, now);
+            if let Some(arrival) = packets::arrival(packet)
                 && let Some(path) = self.paths.iter().position(|it| it.inner == *arrival.ours.ip())
             {
                 let ends = (arrival.ours.port(), arrival.theirs);
                 let lane = self.flows.as_ref().map_or(path, |flows| flows.lane(ends));
                 self.outbound[lane].note_arrival(arrival, now);
             }
-            true
-        })
+        }
+        input
     }
 
     /// Says whether any has changed.

@@ -7,16 +7,19 @@ use std::io::{self, Read};
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::fd::AsFd;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use parking_lot::RwLock;
 use picket_log::priority::Mutex;
-use picket_log::{Gate, GateState};
+use picket_log::{Gate, GateState, Time};
 use socket2::Socket;
 
 use super::holding::{Hold, Holding};
 use super::holds::Start;
 use super::packets::{self, Way};
-use super::{MTU, PACKETS_PER_TURN, Pump, aliases, open_raw, routing, wait_for_any};
+use super::pump::{End, PACKETS_PER_TURN, Pump, Ready, Turn, wait_for_any};
+use super::{MTU, aliases, open_raw, routing};
 use crate::tun::Tun;
 
 /// In the lowest byte, which Kubernetes, Calico and Tailscale leave alone.
@@ -33,6 +36,8 @@ pub(crate) struct Detour {
 struct Shared {
     address: Ipv4Addr,
     device: Mutex<Arc<Tun>>,
+    /// A device that was deleted is always ready.
+    is_deleted: AtomicBool,
     exit: Socket,
     holding: Arc<Holding>,
     gate: Gate,
@@ -52,9 +57,9 @@ impl Detour {
         exit.bind(&SocketAddrV4::new(address, 0).into())?;
         gate.enlist(&exit)?;
         let (device, holding) = (device.into(), Holding::new(gate.clone())?);
-        let shared = Arc::new(Shared { address, device, exit, holding, gate: gate.clone() });
-        let pumped = shared.clone();
-        let _pump = Pump::start("detour", move || pumped.turn())?;
+        let (is_deleted, gate) = (false.into(), gate.clone());
+        let shared = Arc::new(Shared { address, device, is_deleted, exit, holding, gate });
+        let _pump = Pump::start("detour", shared.clone())?;
         let detour = Self { shared, local: RwLock::default(), _pump };
         detour.restore_routes().map(|()| detour)
     }
@@ -91,26 +96,39 @@ fn open_device() -> io::Result<Arc<Tun>> {
     routing::open_device("picket-out").map(Arc::new)
 }
 
-impl Shared {
-    /// Packets wait in the device while the gate is shut.
-    fn turn(&self) {
+impl End for Shared {
+    fn wait(&self, patience: Duration) -> Ready {
         if self.gate.state() != GateState::Open {
-            return wait_for_any([]);
+            return wait_for_any([], patience);
         }
-        let (device, mut buffer) = (self.device.lock().clone(), [0; 2 * MTU]);
-        let read = (0..PACKETS_PER_TURN).try_for_each(|_| {
-            (&device.file).read(&mut buffer).map(|length| _ = self.send(&mut buffer[..length]))
-        });
-        self.holding.poll_acks().iter_mut().for_each(|ack| _ = self.send(ack));
-        if let Err(error) = read {
-            // A device that was deleted is always ready.
-            let is_there = error.kind() == io::ErrorKind::WouldBlock;
-            wait_for_any(
-                is_there.then(|| device.file.as_fd()).into_iter().chain([self.holding.bell()]),
-            );
-        }
+        let device = self.device.lock().clone();
+        let device = (!self.is_deleted.load(Relaxed)).then(|| device.file.as_fd());
+        wait_for_any(device.into_iter().chain([self.holding.bell()]), patience)
     }
 
+    /// Input takes no detour.
+    fn unpack(&self, _: Ready) -> Turn {
+        Turn::default()
+    }
+
+    /// Packets wait in the device while the gate is shut.
+    fn pack(&self, _: Ready) -> Turn {
+        if self.gate.state() != GateState::Open {
+            return Turn::default();
+        }
+        let (device, mut buffer, mut packets) = (self.device.lock().clone(), [0; 2 * MTU], 0);
+        let mut send = |packet: &mut _| packets += self.send(packet).iter().len();
+        let read = (0..PACKETS_PER_TURN).try_for_each(|_| {
+            (&device.file).read(&mut buffer).map(|length| send(&mut buffer[..length]))
+        });
+        self.holding.poll_acks(Time::now()).iter_mut().for_each(|ack| send(ack));
+        let is_deleted = read.as_ref().is_err_and(|it| it.kind() != io::ErrorKind::WouldBlock);
+        self.is_deleted.store(is_deleted, Relaxed);
+        Turn { packets, has_more: read.is_ok(), keeps_acks: false }
+    }
+}
+
+impl Shared {
     fn send(&self, packet: &mut [u8]) -> Option<()> {
         self.holding.handle_output(packet).then_some(())?;
         packets::translate(packet, Way::Outbound, self.address)?;

@@ -4,12 +4,16 @@ use std::io;
 use std::net::SocketAddrV4;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
+use std::time::Duration;
 
 use nix::sys::eventfd::{EfdFlags, EventFd};
 use picket_log::priority::Mutex;
-use picket_log::{Gate, Position, Subscription};
+use picket_log::{Gate, Position, Subscription, Time};
 
-use super::holds::{Holds, Key, Start};
+use super::holds::{Holds, Input, Key, Start};
+
+/// So often the ACKs go whose answers are late. Linux delays its own for twice as long.
+const IMPATIENT_EVERY: Duration = Duration::from_millis(20);
 
 /// Workers take this lock, and not the tunnel's.
 pub(super) struct Holding {
@@ -18,6 +22,7 @@ pub(super) struct Holding {
     subscription: Subscription,
     /// Rung by a commit for which an ACK waits.
     bell: Arc<EventFd>,
+    patient_until: Mutex<Time>,
 }
 
 /// A connection's ACKs are held for as long as this lasts, and until its last record has committed.
@@ -33,7 +38,8 @@ impl Holding {
         let bell = Arc::new(EventFd::from_flags(flags)?);
         let rung = bell.clone();
         let subscription = gate.subscribe(Arc::new(move || _ = rung.write(1)));
-        Ok(Arc::new(Self { holds: Mutex::default(), gate, subscription, bell }))
+        let (holds, patient_until) = Default::default();
+        Ok(Arc::new(Self { holds, gate, subscription, bell, patient_until }))
     }
 
     pub fn hold(self: &Arc<Self>, ours: SocketAddrV4, theirs: SocketAddrV4, start: Start) -> Hold {
@@ -55,11 +61,16 @@ impl Holding {
     }
 
     /// As [`Holds::poll_acks`].
-    pub fn poll_acks(&self) -> Vec<Vec<u8>> {
-        if self.bell.read().is_err() {
+    pub fn poll_acks(&self, now: Time) -> Vec<Vec<u8>> {
+        let mut patient_until = self.patient_until.lock();
+        let is_patient = now < *patient_until;
+        if self.bell.read().is_err() && is_patient {
             return Vec::new();
         }
-        let (acks, next) = self.holds.lock().poll_acks(self.gate.committed());
+        if !is_patient {
+            *patient_until = now + IMPATIENT_EVERY;
+        }
+        let (acks, next) = self.holds.lock().poll_acks(self.gate.committed(), is_patient);
         self.ring_at(next);
         acks
     }
@@ -70,11 +81,13 @@ impl Holding {
 }
 
 impl Hold {
-    /// Once `position` has committed, the input before `received` may be acknowledged.
-    pub fn allow(&mut self, position: Position, received: u32) {
+    /// Once `position` has committed, the input before `received` may be acknowledged. If it
+    /// `is_answered` then, that needs no packet of its own.
+    pub fn allow(&mut self, position: Position, received: u32, is_answered: bool) {
         self.position = position;
+        let input = Input { received, is_answered };
         let Holding { holds, gate, .. } = &*self.holding;
-        let next = holds.lock().allow(self.name, (position, received), gate.committed());
+        let next = holds.lock().allow(self.name, (position, input), gate.committed());
         self.holding.ring_at(next);
     }
 }

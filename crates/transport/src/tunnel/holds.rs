@@ -27,6 +27,15 @@ pub struct Start {
     pub window_scale: u8,
 }
 
+/// What one record has of a connection.
+#[derive(Clone, Copy, Debug)]
+pub struct Input {
+    /// The peer's bytes before this one.
+    pub received: u32,
+    /// Whether it also has output, which leaves as it commits.
+    pub is_answered: bool,
+}
+
 struct Held {
     /// Tells apart two connections that used the same ports.
     id: u64,
@@ -34,7 +43,9 @@ struct Held {
     /// The end of the committed input.
     limit: u32,
     /// What it rises to as these positions commit.
-    rises: VecDeque<(Position, u32)>,
+    rises: VecDeque<(Position, Input)>,
+    /// Whether output has committed and not yet passed, and so will carry the ACK.
+    awaits_answer: bool,
     /// Once this has committed, no successor carries the connection on.
     ends_at: Option<Position>,
     /// The furthest ACK, sequence number and timestamp that have left.
@@ -56,8 +67,9 @@ pub(super) struct Holds {
 
 impl Held {
     fn follow(&mut self, committed: Position) {
-        while let Some((_, limit)) = self.rises.pop_front_if(|(at, _)| *at <= committed) {
-            self.limit = limit;
+        while let Some((_, input)) = self.rises.pop_front_if(|(at, _)| *at <= committed) {
+            self.limit = input.received;
+            self.awaits_answer |= input.is_answered;
         }
     }
 
@@ -83,6 +95,7 @@ impl Held {
     fn lower(&mut self, segment: &mut Segment) -> bool {
         let (claimed, end) = (segment.acknowledged(), segment.end());
         self.sent = if is_after(end, self.sent) { end } else { self.sent };
+        self.awaits_answer &= segment.is_bare();
         let earlier = self.owed.as_ref().map(|(earlier, _)| *earlier);
         if !is_after(claimed, self.limit) || sabotaged("ack_before_commit") {
             self.owed.take_if(|(owed, _)| !is_after(*owed, claimed));
@@ -110,6 +123,7 @@ impl Holds {
             start,
             limit: start.received,
             rises: VecDeque::new(),
+            awaits_answer: false,
             ends_at: None,
             acknowledged: start.received,
             sent: start.sent,
@@ -120,12 +134,12 @@ impl Holds {
         self.last_id
     }
 
-    /// The input before `received` is in the log at `position`. Returns the commit at which to
+    /// The `input` is in the log at `position`. Returns the commit at which to
     /// [poll](Self::poll_acks), as the next two do.
     pub fn allow(
         &mut self,
         (key, id): (Key, u64),
-        (position, received): (Position, u32),
+        (position, input): (Position, Input),
         committed: Position,
     ) -> Option<Position> {
         let held = self.held.get_mut(&key).filter(|held| held.id == id)?;
@@ -133,7 +147,7 @@ impl Holds {
         if held.owed.is_none() {
             held.follow(committed);
         }
-        held.rises.push_back((position, received));
+        held.rises.push_back((position, input));
         held.waits_for()
     }
 
@@ -167,14 +181,20 @@ impl Holds {
         (leaves, held.waits_for())
     }
 
-    /// The ACKs that may go further now, for [`handle_output`](Self::handle_output).
-    pub fn poll_acks(&mut self, committed: Position) -> (Vec<Vec<u8>>, Option<Position>) {
+    /// The ACKs that may go further now, for [`handle_output`](Self::handle_output). While it
+    /// `is_patient`, it leaves those that an answer is about to carry.
+    pub fn poll_acks(
+        &mut self,
+        committed: Position,
+        is_patient: bool,
+    ) -> (Vec<Vec<u8>>, Option<Position>) {
         let (mut acks, mut next) = (Vec::new(), None);
         self.waiting.retain(|key| {
             let Some(held) = self.held.get_mut(key) else { return false };
             held.follow(committed);
             let has_ended = held.ends_at.is_some_and(|at| at <= committed);
-            let is_due = has_ended || held.limit != held.acknowledged;
+            held.awaits_answer &= is_patient;
+            let is_due = has_ended || held.limit != held.acknowledged && !held.awaits_answer;
             acks.extend(held.owed.take_if(|_| is_due).map(|(_, packet)| packet));
             if has_ended {
                 return self.held.remove(key).is_none();
@@ -239,13 +259,13 @@ mod tests {
         }
 
         fn log(&mut self, position: u64, received: u32) -> Option<Position> {
-            let rise = (Position(position), FIRST.wrapping_add(received));
-            self.holds.allow(self.name, rise, self.committed)
+            let input = Input { received: FIRST.wrapping_add(received), is_answered: false };
+            self.holds.allow(self.name, (Position(position), input), self.committed)
         }
 
         fn commit(&mut self, position: u64) -> Vec<Seen> {
             self.committed = Position(position);
-            let (acks, _) = self.holds.poll_acks(self.committed);
+            let (acks, _) = self.holds.poll_acks(self.committed, true);
             acks.into_iter().filter_map(|packet| self.pass(packet)).collect()
         }
     }
@@ -270,6 +290,21 @@ mod tests {
         it.committed = Position(1);
         assert_eq!(it.pass(packet(100, (0, b"data"), &[])), Some((100, 0, 500, vec![])));
         assert_eq!(it.commit(1), []);
+    }
+
+    #[test]
+    fn an_ack_waits_for_the_answer_in_its_record_but_not_for_ever() {
+        let mut it = Connection::new();
+        let take = |it: &mut Connection, position, received: u32, is_answered| {
+            it.ack(received);
+            let input = Input { received: FIRST.wrapping_add(received), is_answered };
+            it.holds.allow(it.name, (Position(position), input), it.committed);
+            it.commit(position).len()
+        };
+        assert_eq!(take(&mut it, 1, 100, true), 0);
+        assert_eq!(it.pass(packet(100, (0, b"data"), &[])), Some((100, 0, 500, vec![])));
+        assert_eq!((take(&mut it, 2, 200, false), take(&mut it, 3, 300, true)), (1, 0));
+        assert_eq!(it.holds.poll_acks(it.committed, false).0.len(), 1);
     }
 
     #[test]

@@ -16,7 +16,9 @@ mod holding;
 mod holds;
 mod knock;
 mod last_leg;
+mod outbox;
 mod packets;
+mod pump;
 mod receipts;
 mod recent;
 mod relay;
@@ -28,12 +30,8 @@ mod waiting;
 
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
-use std::os::fd::{AsFd, BorrowedFd};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread::JoinHandle;
+use std::os::fd::AsFd;
 
-use nix::poll::{PollFd, PollFlags, poll};
 pub use picket_entry::PathState;
 use socket2::{Domain, Protocol, Socket, Type};
 
@@ -52,9 +50,6 @@ use crate::socket::{make_room, set_send_room};
 pub(crate) const MTU: usize = 1_280;
 /// The time to live that marks a packet as a relay's [copy](recent), which shows nothing of the present.
 pub(crate) const COPY_MARK: u8 = 1;
-/// Of one kind, before the other kinds have their turn.
-const PACKETS_PER_TURN: usize = 64;
-const LONGEST_WAIT_MS: u8 = 10;
 
 fn open_udp(address: SocketAddr) -> io::Result<UdpSocket> {
     let socket = UdpSocket::bind(address).map_err(cannot_listen(address))?;
@@ -77,37 +72,4 @@ fn make_room_to_send(socket: &impl AsFd) -> io::Result<()> {
 
 fn cannot_listen(address: SocketAddr) -> impl Fn(io::Error) -> io::Error {
     move |error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))
-}
-
-fn wait_for_any<'a>(sources: impl IntoIterator<Item = BorrowedFd<'a>>) {
-    let sources = sources.into_iter().map(|source| PollFd::new(source, PollFlags::POLLIN));
-    _ = poll(&mut sources.collect::<Vec<_>>(), LONGEST_WAIT_MS);
-}
-
-/// A thread that takes turn after turn, until this is dropped. It runs ahead of the host's other work, and
-/// after each turn makes way for the thread that renews the lease.
-struct Pump(Arc<AtomicBool>, Option<JoinHandle<()>>);
-
-impl Pump {
-    fn start(name: &str, mut turn: impl FnMut() + Send + 'static) -> io::Result<Self> {
-        let is_stopped = Arc::new(AtomicBool::new(false));
-        let seen = is_stopped.clone();
-        let thread = std::thread::Builder::new().name(name.into()).spawn(move || {
-            let is_raised = picket_log::priority::raise().is_ok();
-            while !seen.load(Ordering::Relaxed) {
-                turn();
-                if is_raised {
-                    std::thread::yield_now();
-                }
-            }
-        })?;
-        Ok(Self(is_stopped, Some(thread)))
-    }
-}
-
-impl Drop for Pump {
-    fn drop(&mut self) {
-        self.0.store(true, Ordering::Relaxed);
-        self.1.take().map(JoinHandle::join);
-    }
 }

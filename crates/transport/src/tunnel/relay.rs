@@ -18,10 +18,12 @@ use picket_sabotage::sabotaged;
 use socket2::{Domain, Protocol, SockFilter, Socket, Type};
 
 use super::knock::Knocker;
+use super::outbox::{Outbox, Recipient};
 use super::packets::{self, Way};
+use super::pump::{End, PACKETS_PER_TURN, Pump, Ready, Turn, wait_for_any};
 use super::recent::Recent;
 use super::seal::{self, Key, Message};
-use super::{PACKETS_PER_TURN, Pump, make_room, open_raw, open_udp, wait_for_any};
+use super::{MTU, make_room, open_raw, open_udp};
 
 /// A key lapses unless it is granted again within this time.
 pub const GRANTED_FOR: Duration = Duration::from_secs(30);
@@ -67,6 +69,10 @@ struct Shared {
     knocker: Option<Knocker>,
     _listeners: Vec<Socket>,
     /// Held from the check of a permit until its packet is sent, so that a recall waits for that.
+    unpacking: Mutex<()>,
+    /// Room for a merged segment, and what waits to go to the active.
+    packing: Mutex<(Vec<u8>, Outbox)>,
+    /// It is taken after those, and not held while a packet is read, sealed or sent.
     state: Mutex<State>,
 }
 
@@ -90,6 +96,7 @@ struct Grant {
     until: Time,
     /// Where its first greeting came from. A copy from elsewhere changes nothing.
     address: Option<SocketAddr>,
+    takes_bundles: bool,
 }
 
 impl Relay {
@@ -117,6 +124,8 @@ impl Relay {
             outbound,
             knocker: knocker.transpose()?,
             _listeners: ends.map(deaf_listener).collect::<io::Result<_>>()?,
+            unpacking: Mutex::default(),
+            packing: Mutex::new((vec![0; u16::MAX.into()], Outbox::default())),
             state: Mutex::new(State {
                 rules,
                 grants,
@@ -128,8 +137,7 @@ impl Relay {
             }),
             options,
         });
-        let (pumped, mut buffer) = (shared.clone(), vec![0; u16::MAX.into()]);
-        Ok(Self { shared, _pump: Pump::start("relay", move || pumped.turn(&mut buffer))? })
+        Ok(Self { _pump: Pump::start("relay", shared.clone())?, shared })
     }
 
     /// Lets `holder`, an instance of `host`, use this relay for [`GRANTED_FOR`]. Returns what its
@@ -139,7 +147,7 @@ impl Relay {
         let key = Key::new(holder, &self.shared.options.secret, &granted);
         let grants = &mut self.shared.state.lock().grants;
         grants.retain(|_, grant| now < grant.until);
-        let fresh = Grant { granted, key, host, until: now, address: None };
+        let fresh = Grant { granted, key, host, until: now, address: None, takes_bundles: false };
         let grant = grants.entry(holder).or_insert(fresh);
         grant.until = now + GRANTED_FOR;
         grant.granted
@@ -147,6 +155,7 @@ impl Relay {
 
     /// On return, nothing more of `holder` leaves here.
     pub fn recall(&self, holder: HolderId) {
+        let _unpacking = self.shared.unpacking.lock();
         let state = &mut self.shared.state.lock();
         state.rules.recall(holder);
         self.shared.shut_filter_if(state, |rules, last| rules.has_ended(last));
@@ -177,24 +186,57 @@ impl Relay {
     }
 }
 
-impl Shared {
-    fn turn(&self, buffer: &mut [u8]) {
-        if !self.replay_some(&mut self.state.lock()) {
-            wait_for_any([self.udp.as_fd(), self.inbound[0].as_fd(), self.inbound[1].as_fd()]);
-        }
-        let state = &mut self.state.lock();
-        for _ in 0..PACKETS_PER_TURN {
-            let Ok((length, from)) = self.udp.recv_from(buffer) else { break };
-            self.hear(state, &buffer[..length], from);
-        }
-        for mut socket in &self.inbound {
-            for _ in 0..PACKETS_PER_TURN {
-                let Ok(length) = socket.read(buffer) else { break };
-                self.pass_in(state, &buffer[..length]);
-            }
-        }
+impl End for Shared {
+    fn wait(&self, patience: Duration) -> Ready {
+        wait_for_any([self.udp.as_fd(), self.inbound[0].as_fd(), self.inbound[1].as_fd()], patience)
     }
 
+    fn unpack(&self, [is_ready, ..]: Ready) -> Turn {
+        let (_unpacking, mut buffer) = (self.unpacking.lock(), [0; 2 * MTU]);
+        let mut packets = 0;
+        while is_ready
+            && packets < PACKETS_PER_TURN
+            && let Ok((length, from)) = self.udp.recv_from(&mut buffer)
+        {
+            packets += self.hear(&buffer[..length], from).unwrap_or(0).max(1);
+        }
+        Turn { packets, has_more: packets >= PACKETS_PER_TURN, keeps_acks: false }
+    }
+
+    fn pack(&self, [_, ready @ ..]: Ready) -> Turn {
+        let ((buffer, outbox), mut turn) = (&mut *self.packing.lock(), Turn::default());
+        for (mut socket, _) in self.inbound.iter().zip(ready).filter(|(_, is_ready)| *is_ready) {
+            turn.has_more |= (0..PACKETS_PER_TURN).all(|_| {
+                let Ok(length) = socket.read(buffer) else { return false };
+                self.pass_in(&mut self.state.lock(), &buffer[..length], outbox);
+                turn.packets += 1;
+                true
+            });
+        }
+        let (mut state, now) = (self.state.lock(), Time::now());
+        turn.has_more |= state.replay_some(outbox, now);
+        let due = outbox.take_if_due(now).and_then(|due| Some((due, self.recipient(&state)?)));
+        drop(state);
+        due.inspect(|(due, active)| due.send(&self.udp, active));
+        Turn { keeps_acks: !outbox.is_empty(), ..turn }
+    }
+}
+
+impl State {
+    /// Says whether more are left.
+    fn replay_some(&mut self, outbox: &mut Outbox, now: Time) -> bool {
+        let Some((successor, left)) = &mut self.replay else { return false };
+        if self.rules.serves() != Some(*successor) {
+            left.clear();
+        }
+        for packet in left.drain(..left.len().min(PACKETS_PER_TURN)) {
+            outbox.push(&Message::Replayed { packet: &packet }, now);
+        }
+        !left.is_empty()
+    }
+}
+
+impl Shared {
     fn is_ours(&self, packet: &[u8], way: Way) -> bool {
         let RelayOptions { outer, ports, .. } = &self.options;
         packets::our_end(packet, way)
@@ -205,33 +247,21 @@ impl Shared {
         Time::now() < grant.until && (self.options.hosts)()[grant.host] == address.ip()
     }
 
-    fn pass_in(&self, state: &mut State, packet: &[u8]) -> Option<()> {
-        let active = state.rules.serves().filter(|_| self.is_ours(packet, Way::Inbound))?;
+    fn pass_in(&self, state: &mut State, packet: &[u8], outbox: &mut Outbox) -> Option<()> {
+        state.rules.serves().filter(|_| self.is_ours(packet, Way::Inbound))?;
         let (proof, now) = (self.proof(state, packet), Time::now());
         state.entered = now;
         packets::split(packet, |packet| {
             state.recent.handle_inbound(packet, now);
-            for _ in 0..state.rules.copies() {
-                self.tell(state.grants.get(&active), &Message::Inbound { proof, packet });
-            }
+            outbox.push(&Message::Inbound { proof, packet }, now);
         })
     }
 
-    fn tell(&self, grant: Option<&Grant>, message: &Message) -> Option<()> {
-        let grant = grant?;
+    fn recipient(&self, state: &State) -> Option<Recipient> {
+        let grant @ Grant { key, takes_bundles, .. } = state.grants.get(&state.rules.serves()?)?;
         let address = grant.address.filter(|&address| self.holds(grant, address))?;
-        self.udp.send_to(&grant.key.seal(message), address).ok().map(drop)
-    }
-
-    /// Says whether more are left.
-    fn replay_some(&self, State { replay, grants, rules, .. }: &mut State) -> bool {
-        let Some((successor, left)) = replay else { return false };
-        for packet in left.drain(..left.len().min(PACKETS_PER_TURN)) {
-            for _ in 0..rules.copies() {
-                self.tell(grants.get(successor), &Message::Replayed { packet: &packet });
-            }
-        }
-        !left.is_empty()
+        let copies = state.rules.copies();
+        Some(Recipient { address, key: key.clone(), copies, takes_bundles: *takes_bundles })
     }
 
     /// Where the network translates, a packet for this host's own address looks like any other. So
@@ -251,13 +281,23 @@ impl Shared {
             .then_some(Proof::Peer)
     }
 
-    fn hear(&self, state: &mut State, datagram: &[u8], from: SocketAddr) -> Option<()> {
-        let (sender, now) = (seal::holder(datagram)?, Time::now());
-        let grant = state.grants.get_mut(&sender).filter(|grant| self.holds(grant, from))?;
-        match grant.key.open(datagram)? {
+    /// Returns how many of its messages were of use.
+    fn hear(&self, datagram: &[u8], from: SocketAddr) -> Option<usize> {
+        let sender = seal::holder(datagram)?;
+        let key =
+            self.state.lock().grants.get(&sender).filter(|it| self.holds(it, from))?.key.clone();
+        Some(key.open(datagram).filter_map(|message| self.handle(message, sender, from)).count())
+    }
+
+    fn handle(&self, message: Message, sender: HolderId, from: SocketAddr) -> Option<()> {
+        let (mut guard, now) = (self.state.lock(), Time::now());
+        let state = &mut *guard;
+        match message {
             Message::Greeting(greeting) => {
+                let grant = state.grants.get_mut(&sender)?;
                 let answer = state.rules.handle_greeting(now, (sender, grant.host), &greeting);
                 let address = *grant.address.get_or_insert(from);
+                grant.takes_bundles = greeting.takes_bundles;
                 let answer = grant.key.seal(&Message::Answer(answer));
                 self.shut_filter_if(state, |rules, last| rules.has_ended(last));
                 _ = self.udp.send_to(&answer, address);
@@ -267,8 +307,9 @@ impl Shared {
                 let peer = SocketAddrV4::new(packets::destination(packet)?, 0);
                 if self.is_ours(packet, Way::Outbound) && state.rules.admits(now, sender, permit) {
                     self.open_filter(state, sender, permit);
-                    _ = self.outbound.send_to(packet, &peer.into());
                     state.recent.handle_outbound(packet);
+                    drop(guard);
+                    _ = self.outbound.send_to(packet, &peer.into());
                 }
             }
             Message::Replay => {

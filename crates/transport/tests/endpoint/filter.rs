@@ -146,12 +146,12 @@ fn a_check_fails_without_privileges() {
 }
 
 /// Two sockets of a peer in a network namespace of its own, behind the new device `uplink`.
-pub fn plug_in_peer() -> [Socket; 2] {
+pub fn plug_in_peer<const N: usize>() -> [Socket; N] {
     let make_peer = || {
         unshare(CloneFlags::CLONE_NEWNET).unwrap();
         ip(&format!("link add eth0 up type veth peer uplink netns {}", std::process::id()));
         ip(&format!("address add {PEERS_ADDRESS}/24 dev eth0"));
-        [(); 2].map(|()| Socket::new(Domain::IPV4, Type::STREAM, None).unwrap())
+        [(); N].map(|()| Socket::new(Domain::IPV4, Type::STREAM, None).unwrap())
     };
     let sockets = std::thread::spawn(make_peer).join().unwrap();
     ip("link set uplink up");

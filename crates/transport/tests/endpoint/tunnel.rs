@@ -4,7 +4,7 @@ use std::io::{Read, Write};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4, TcpListener, TcpStream, UdpSocket};
 use std::sync::Arc;
 use std::thread::{self, sleep};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use picket_entry::{Defect, Layout, Options, Request};
@@ -182,6 +182,89 @@ fn a_connection_passes_a_stateful_firewall_and_moves_to_another_relay() {
         active.join(&second, 1, 1);
         connection.echoes_a_megabyte();
         assert_eq!(active.tunnel.view().carrying, [false, true, false]);
+    });
+}
+
+/// So many connections, each with its two ends.
+fn open_many<const N: usize>() -> Vec<[TcpStream; 2]> {
+    let listener = TcpListener::bind((INNER, PORT)).unwrap();
+    let open = |peers: Socket| {
+        peers.connect_timeout(&SocketAddr::from((ADDRESS, PORT)).into(), PATIENCE).unwrap();
+        let ends = [peers.into(), listener.accept().unwrap().0];
+        for end in &ends {
+            end.set_nodelay(true).unwrap();
+            end.set_read_timeout(Some(PATIENCE)).unwrap();
+        }
+        ends
+    };
+    plug_in_peer::<N>().into_iter().map(open).collect()
+}
+
+/// Each has the segments of a payment's channel, each way in turn.
+fn exchange_payments(connections: &[[TcpStream; 2]]) {
+    for (step, bytes) in [1_690, 340, 140, 320, 340, 140].into_iter().enumerate() {
+        let (sent, mut received) = (vec![step as u8; bytes], vec![0; bytes]);
+        connections.iter().for_each(|ends| (&ends[step % 2]).write_all(&sent).unwrap());
+        for ends in connections {
+            (&ends[1 - step % 2]).read_exact(&mut received).unwrap();
+            assert!(received == sent);
+        }
+    }
+}
+
+/// Their packets are so many that each direction gets a thread, and share datagrams.
+#[test]
+fn busy_connections_get_all_their_packets_in_order() {
+    on_a_host(|| {
+        let relay = start_relay(0);
+        let (_active, connections) = (Instance::behind(&relay, 0), open_many::<400>());
+        thread::scope(|scope| {
+            for share in connections.chunks(100) {
+                scope.spawn(move || (0..5).for_each(|_| exchange_payments(share)));
+            }
+        });
+        let counters = std::fs::read_to_string("/proc/thread-self/net/netstat").unwrap();
+        let mut rows = counters.lines().map(str::split_whitespace);
+        let mut tcp = rows.next().unwrap().zip(rows.next().unwrap());
+        assert_eq!(tcp.find(|(name, _)| *name == "TCPOFOQueue").unwrap().1, "0");
+    });
+}
+
+/// The packets that have passed the device, and the seconds of CPU of each thread that carries them.
+fn work_so_far() -> (f64, [f64; 4]) {
+    let read = |path: &std::path::Path| std::fs::read_to_string(path).unwrap_or_default();
+    let number = |line: &str, at| line.split_whitespace().nth(at).unwrap().parse::<f64>().unwrap();
+    let devices = read("/proc/thread-self/net/dev".as_ref());
+    let device = devices.lines().find(|line| line.contains("picket-tun0")).unwrap();
+    let seconds = ["tunnel", "tunnel-2", "relay", "relay-2"].map(|name| {
+        let threads = std::fs::read_dir("/proc/self/task").unwrap().map(|it| it.unwrap().path());
+        let named = threads.filter(|thread| read(&thread.join("comm")).trim() == name);
+        named.map(|thread| number(&read(&thread.join("schedstat")), 0) / 1e9).sum()
+    });
+    (number(device, 2) + number(device, 10), seconds)
+}
+
+#[test]
+#[ignore = "a benchmark"]
+fn time_the_packets_of_480_busy_connections() {
+    on_a_host(|| {
+        let relay = start_relay(0);
+        let (_active, connections) = (Instance::behind(&relay, 0), open_many::<480>());
+        let (before, start) = (work_so_far(), Instant::now());
+        thread::scope(|scope| {
+            for share in connections.chunks(60) {
+                scope.spawn(move || {
+                    while start.elapsed() < Duration::from_secs(4) {
+                        exchange_payments(share);
+                    }
+                });
+            }
+        });
+        let (after, seconds) = (work_so_far(), start.elapsed().as_secs_f64());
+        let packets = after.0 - before.0;
+        let us: [_; 4] = std::array::from_fn(|at| (after.1[at] - before.1[at]) * 1e6 / packets);
+        let rate = packets / seconds;
+        println!("{rate:.0} packets a second; µs for each in tunnel and relay: {us:.2?}");
     });
 }
 
