@@ -36,7 +36,7 @@ pub(super) struct Case {
     is_withheld: bool,
     /// Whether our commitment has been seen in a mempool or a block.
     is_public: bool,
-    /// Whether a mempool has held a closing transaction and not our child of it, at a new block.
+    /// Whether what a mempool holds cannot be raised, so that ours must replace it.
     pub is_pinned: bool,
 }
 
@@ -208,23 +208,31 @@ impl Case {
             Some((splice.funding.outpoint, (weight, splice.fee)))
         });
         let held = Vec::from_iter(held.filter(|_| is_forced));
-        let is_kept_out = held.len() >= mempools.count.max(1);
+        let is_held_by_all = held.len() >= mempools.count.max(1);
 
         let progress = (is_slow, has_looked);
         let (tx, mut children) =
             self.closing_transaction(displaced, wallet, mempools, progress, rate);
         review.unconfirmed.extend(tx.as_ref().map(|_| funding));
-        children.retain(|_| !is_kept_out);
-        let mut closes = vec![(funding, tx)];
+        let (mut closes, mut on_splices) = (vec![(funding, tx)], Vec::new());
         for (spliced, (weight, fee)) in BTreeMap::from_iter(held) {
             self.enforcer.follow(spliced);
             let (tx, mut more) = self.closing_transaction(None, wallet, mempools, progress, rate);
             for parent in more.iter_mut().filter_map(|child| child.parent.as_mut()) {
                 (parent.behind, parent.fee) = (weight, parent.fee + fee);
             }
-            children.extend(more);
+            // The splice has no room for a close, or is too heavy to pay for.
+            let was_sent = tx.as_ref().and_then(|tx| self.sent.get(&tx.compute_txid()));
+            self.is_pinned |= was_sent.is_some_and(|at| *at < height)
+                && mempools.know(&spliced)
+                && mempools.spenders(&spliced).next().is_none()
+                || more.iter().any(|it| it.deadline.is_some() && rate * weight > it.limit());
+            on_splices.extend(more);
             closes.push((spliced, tx));
         }
+        // A bid to replace the splice would take the coin that raising it needs.
+        children.retain(|_| !is_held_by_all || self.is_pinned);
+        children.extend(on_splices);
         self.enforcer.follow(funding);
 
         let before = std::mem::take(&mut self.sent);

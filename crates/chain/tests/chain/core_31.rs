@@ -13,6 +13,7 @@ mod payments;
 mod penalties;
 mod pinning;
 mod random;
+mod splicer;
 mod tricks;
 mod wallet;
 mod world;

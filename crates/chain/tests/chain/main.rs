@@ -29,6 +29,7 @@ mod quotes;
 mod random;
 mod simple_close;
 mod sources;
+mod splicer;
 mod splices;
 mod tls;
 mod tricks;

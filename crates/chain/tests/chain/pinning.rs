@@ -2,11 +2,14 @@
 
 use std::collections::HashSet;
 
-use bitcoin::{Amount, OutPoint, Transaction, Weight};
+use bitcoin::{Amount, OutPoint, Script, Transaction, Weight};
+use picket_chain::Resize;
 use picket_channel::Outcome;
 use picket_onchain::deadlines::{CONFIRM, GRACE};
 use picket_simchain::{Policy, Rejection, Room, Service};
 
+use crate::host::KEY;
+use crate::splicer::splice;
 use crate::tricks::child;
 use crate::world::{PEER, Payment, US, World};
 
@@ -276,4 +279,41 @@ fn an_urgent_claim_takes_the_coin_that_two_commitments_children_share() {
     world.mine_to(payment.expiry);
     world.confirm_by([World::output(&commitment, 1_500_000)], payment.expiry.plus(2));
     assert!(!world.is_mined(funding));
+}
+
+/// We must claim an HTLC, and the peer has filled its splice's place in the mempool.
+fn does_close_confirm_beside_a_pinned_splice(descendants: usize) -> bool {
+    const AMOUNT: Amount = Amount::from_sat(1_000_000);
+    let mut world = World::open(false);
+    let anyone = Script::from_bytes(&[0x51]);
+    let splice = splice(&mut world, PEER, Resize::Out(AMOUNT, Some(anyone.to_p2wsh())), 2);
+    let payment = world.lock_in(PEER, 900_000, 30);
+    world.hosts[PEER].crash();
+    let mut first = splice.transaction.clone();
+    first.output.retain(|it| it.value == AMOUNT);
+    first = child(&first, 200);
+    first.input[0].previous_output = World::output(&splice.transaction, AMOUNT.to_sat());
+    let junk = std::iter::successors(Some(first), |last| Some(child(last, 200))).take(descendants);
+    assert!(world.chain.broadcast(junk.collect()).unwrap().iter().all(Result::is_ok));
+    world.set_fees(1, 20, 20);
+    world.reveal(&payment);
+    world.hosts[US].force_close();
+    let is_closed = |world: &World| world.hosts[US].closes()[&KEY].confirmed.is_some();
+    (0..CONFIRM).any(|_| {
+        world.block();
+        is_closed(&world)
+    })
+}
+
+/// Up to Core 30 a package replaces no transaction that has two descendants.
+#[test]
+fn a_splice_with_no_room_for_our_commitment_or_its_child_is_outbid_where_a_mempool_allows_it() {
+    let (most, is_allowed) = match crate::POLICY {
+        Policy::Core28 => (24, false),
+        Policy::Core31 => (63, true),
+    };
+    for descendants in [most, most - 1] {
+        let has_confirmed = does_close_confirm_beside_a_pinned_splice(descendants);
+        assert_eq!(has_confirmed, is_allowed, "known bug pinned-splice");
+    }
 }

@@ -1,6 +1,6 @@
 //! Channels with several fundings. [`World::mine`] checks the books at every block.
 
-use bitcoin::{Amount, FeeRate, OutPoint, Script, Transaction, TxIn, TxOut};
+use bitcoin::{Amount, OutPoint, Script, Transaction, TxIn, TxOut};
 use picket_chain::Resize;
 use picket_channel::{Channel, Outcome, Splice};
 use picket_history::Kind;
@@ -14,6 +14,7 @@ use crate::forger::Forger;
 use crate::host::KEY;
 use crate::liars::with_forgers;
 use crate::random::for_each_seed;
+use crate::splicer::{order, splice};
 use crate::world::{CAPACITY, PEER, US, World, eventually, with_and_without_takeovers};
 
 const AMOUNT: Amount = Amount::from_sat(1_000_000);
@@ -21,28 +22,6 @@ const IN: Resize = Resize::In(AMOUNT);
 const OUT: Resize = Resize::Out(AMOUNT, None);
 /// Enough for two splices, a forced close and its claims.
 const FEES: u64 = 2 * USUAL_FEES;
-
-fn order(world: &mut World, host: usize, resize: Resize, sat_per_vb: u64) {
-    let rate = FeeRate::from_sat_per_vb(sat_per_vb);
-    let order = world.hosts[host].service().plan_splice(KEY, resize, rate).unwrap();
-    world.hosts[host].act(|channel, env, effects| channel.splice(env, order, effects).unwrap());
-}
-
-/// Returns once the splice is in the mempool.
-fn splice(world: &mut World, host: usize, resize: Resize, sat_per_vb: u64) -> Splice {
-    let known = world.channel(US).candidates().len();
-    order(world, host, resize, sat_per_vb);
-    let splice = eventually("both signatures", || {
-        world.exchange();
-        world.hosts.iter_mut().for_each(|host| host.pump());
-        let signed =
-            |host| world.channel(host).candidates().get(known).filter(|it| it.signed().is_some());
-        signed(PEER).and(signed(US)).cloned()
-    });
-    world.exchange();
-    world.until("the splice", |world| world.chain.transaction(splice.txid()).unwrap().is_some());
-    splice
-}
 
 fn lock(world: &mut World, splice: &Splice) {
     world.mine(splice.depth);

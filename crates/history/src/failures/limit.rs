@@ -50,6 +50,8 @@ pub enum Limit {
     PeerStopped,
     /// The operator's tool failed the forward, or gave no answer.
     Interceptor,
+    /// The value that a channel may have pending while its splice is unconfirmed.
+    Splice,
 }
 
 impl Limit {
@@ -61,7 +63,7 @@ impl Limit {
             Slots | Line | PeerShare => Reason::NoSlot,
             InFlight => Reason::InFlightLimit,
             DustAndFee | IncomingDust | OutgoingDust | IncomingSmall | OutgoingSmall | Pool
-            | Cover | Burn => Reason::Exposure,
+            | Cover | Burn | Splice => Reason::Exposure,
             NewOutputs | Storage | Load => Reason::Overload,
             PeerPending | PeerRate | PeerStopped | Interceptor => Reason::IncomingLimit,
         }
@@ -90,6 +92,7 @@ impl Limit {
             PeerRate => "see `picket limits --max-per-minute`",
             PeerStopped => "see `picket limits --resume`",
             Interceptor => "see the tool that calls HtlcInterceptor",
+            Splice => "wait until the splice has confirmed, or raise its fee",
         }
     }
 }
@@ -117,6 +120,7 @@ impl fmt::Display for Limit {
             Self::PeerRate => "the limit on the paying peer's rate",
             Self::PeerStopped => "the stop on the paying peer",
             Self::Interceptor => "the HTLC interceptor",
+            Self::Splice => "the value that may be pending during a splice",
         })
     }
 }

@@ -15,6 +15,8 @@ pub(super) struct Gauge {
     key: ChannelKey,
     direction: Direction,
     pub exposure: Exposure,
+    /// What is pending, and the most that a splice allows.
+    stake: Option<(Msat, Msat)>,
     /// Whether the wallet may hold more than is known.
     is_stale: bool,
     pub directory: Arc<Directory>,
@@ -37,6 +39,10 @@ impl Gauge {
     /// draw on. If it then goes on, [`add`](Self::add) it, or that is given back. It may use up so many
     /// `percent` of the pool's loans.
     pub fn admit(&mut self, amount: Msat, percent: u8, since: Duration) -> Verdict {
+        if let Some(most) = self.stake_passed_by(amount) {
+            let waits = amount <= most && self.wait.for_room(since, Duration::ZERO);
+            return Verdict::past(Limit::Splice, waits);
+        }
         if let Err(lack) = self.exposure.bands.check(amount) {
             let may_clear = self.exposure.bands.could_hold(amount);
             let waits = may_clear && self.wait.for_room(since, Duration::ZERO);
@@ -71,7 +77,12 @@ impl Gauge {
         let mut burdens = self.directory.burdens.lock();
         let (shares, other) = (burdens.shares, burdens.lane(self.direction).without(self.key));
         drop(burdens);
-        self.exposure.check(amount, other, shares, percent).is_ok()
+        self.stake_passed_by(amount).is_none()
+            && self.exposure.check(amount, other, shares, percent).is_ok()
+    }
+
+    fn stake_passed_by(&self, amount: Msat) -> Option<Msat> {
+        self.stake.filter(|(pending, most)| *pending + amount > *most).map(|(_, most)| most)
     }
 
     fn limit(&self, lack: Lack) -> Limit {
@@ -86,8 +97,14 @@ impl Gauge {
     }
 
     pub fn add(&mut self, amount: Msat, since: Duration) {
-        self.exposure.add(amount);
+        self.count(amount);
         self.wait.went(since);
+    }
+
+    /// Counts an HTLC, whether or not it has room.
+    pub fn count(&mut self, amount: Msat) {
+        self.exposure.add(amount);
+        self.stake.iter_mut().for_each(|(pending, _)| *pending += amount);
     }
 
     /// Whether an HTLC that waits is the oldest dust to do so.
@@ -135,6 +152,7 @@ impl Admission {
             .unwrap_or_default();
         let mut exposure = Exposure::new(shape, limits, context.chain);
         let (line, claimed) = (self.inward.get(&key), self.claimed(key));
+        let mut stake = channel.and_then(Channel::most_at_stake).map(|most| (Msat::ZERO, most));
         let is_left_out = |id| {
             claimed.binary_search(&id).is_ok()
                 || line
@@ -145,6 +163,7 @@ impl Admission {
         {
             let htlcs = at_stake(channel, each, is_left_out);
             if each == direction {
+                stake.iter_mut().for_each(|(pending, _)| *pending = htlcs.iter().copied().sum());
                 htlcs.into_iter().for_each(|amount| exposure.add(amount));
             } else {
                 exposure.bands.add_opposite(htlcs);
@@ -154,6 +173,7 @@ impl Admission {
             key,
             direction,
             exposure,
+            stake,
             is_stale: !context.chain.is_fresh,
             directory: self.directory.clone(),
             now: context.now.online,

@@ -155,7 +155,7 @@ impl Admission {
                 it.since = now;
                 // A lost state may have routed it, room or no room.
                 if !it.is_admitted {
-                    gauge.exposure.add(htlc.amount);
+                    gauge.count(htlc.amount);
                 }
             }
             let stays = decision.is_none();

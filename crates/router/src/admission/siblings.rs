@@ -41,7 +41,9 @@ fn may_move(forward: &Forward, limit: Option<Limit>, fit: Fit) -> bool {
     let is_the_channels = |limit| match limit {
         Balance => true,
         Line => fit != Fit::Returning,
-        Slots | InFlight | DustAndFee | OutgoingDust | OutgoingSmall | PeerShare => fit == Fit::Now,
+        Slots | InFlight | Splice | DustAndFee | OutgoingDust | OutgoingSmall | PeerShare => {
+            fit == Fit::Now
+        }
         // Within its own share, a channel needs neither a loan nor the wallet.
         Pool | Cover => fit == Fit::Now,
         _ => false,

@@ -8,13 +8,14 @@ use lightning::ln::msgs::{
 use picket_channel::*;
 use picket_format::Level;
 use picket_gossip::Announcement;
-use picket_router::{Backlog, Store, features};
+use picket_router::{Backlog, Limit, Store, features};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
 use crate::announcing::announced;
 use crate::assert_each_ended_once;
 use crate::fixture::*;
+use crate::waiting::{limits, payment};
 
 const BOTH: [usize; 2] = [PAYER, RECEIVER];
 
@@ -319,4 +320,32 @@ fn splicing_is_not_offered_and_its_messages_are_of_unknown_types() {
     node.send_raw(PAYER, encode(&Stfu { channel_id, initiator: true }));
     node.settle();
     assert!(!node.is_connected(PAYER) && !node.channel(PAYER).is_pausing());
+}
+
+#[test]
+fn a_channel_has_little_at_stake_either_way_until_its_splice_is_deep() {
+    for spliced in BOTH {
+        let mut node = Fixture::without_channels([usual_limits(), usual_limits()], |_| ());
+        for peer in BOTH {
+            let capacity = CAPACITY * 10;
+            node.open_by_peer(peer, Proposal { capacity, push: (capacity / 2).into(), ..halved() });
+            node.confirm(peer, scid(peer));
+        }
+        let mut node = node.with_splicing();
+        node.peers[RECEIVER].holds = true;
+        node.splice_by_peer(spliced);
+        node.settle();
+        for half in [1, 2] {
+            node.pay(payment(half, 600_000));
+            node.wait(100);
+        }
+        assert_eq!(node.channel(RECEIVER).outgoing().len(), 1);
+        assert_eq!(limits(&node), [Limit::Splice]);
+
+        node.bury_splice(spliced);
+        node.settle();
+        node.pay(payment(3, 600_000));
+        node.settle();
+        assert_eq!(node.channel(RECEIVER).outgoing().len(), 2);
+    }
 }

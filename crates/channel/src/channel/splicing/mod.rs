@@ -8,6 +8,7 @@ mod negotiation;
 mod quiescence;
 mod reconnection;
 mod signing;
+mod stake;
 
 use bitcoin::amount::serde::as_sat;
 use bitcoin::{SignedAmount, Txid};

@@ -49,6 +49,7 @@ impl Channel {
             tries: 0,
         };
         self.check_order(env, &order)?;
+        self.check_stake()?;
         self.step(Step::Ordered(order), effects);
         Ok(())
     }
@@ -205,6 +206,7 @@ impl Channel {
         effects: &mut Effects,
     ) -> Result<(), Unfit> {
         self.check_timing(env, feerate, MOST_CANDIDATES_FOR_PEER)?;
+        self.check_stake()?;
         demand!(self.splices().built.len() < MOST_BUILT, "too many splices have been aborted");
         // A transaction that cannot be mined yet would hold up every other splice, and a close.
         demand!(lock_time <= env.height.plus(ORDER_BLOCKS).0, "the lock time has not come");

@@ -280,3 +280,21 @@ fn a_transaction_is_not_built_again_with_our_coin_credited_to_the_peer() {
     attempt(&mut pair, 0);
     assert!(pair.channel(0).candidates()[0].may_confirm(), "that commitment is revoked now");
 }
+
+#[test]
+fn no_splice_begins_while_much_is_pending_either_way() {
+    for payer in [0, 1] {
+        let mut pair = Pair::new();
+        pair.offer(payer, Msat(1_000_001_000)).unwrap();
+        pair.run();
+        let refusal = pair.order(0, 100_000, RATE.0).unwrap_err();
+        assert!(refusal.0.contains("HTLCs of 1000001 sat are pending"), "{refusal}");
+    }
+    // The HTLC is on its way as the order is given.
+    let mut pair = Pair::new();
+    pair.offer(1, Msat(1_000_001_000)).unwrap();
+    pair.order(0, 100_000, RATE.0).unwrap();
+    pair.run();
+    assert!(pair.failures(0)[0].contains("are pending"), "{:?}", pair.failures(0));
+    pair.assert_works();
+}
