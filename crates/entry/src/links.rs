@@ -373,9 +373,11 @@ impl Links {
         }
     }
 
-    /// See [`crate::heir`]. A holder that still renews may be serving where it cannot be heard.
+    /// See [`crate::heir`]. A holder that still renews may be serving where it cannot be heard. A move
+    /// that is under way is begun afresh only for a whole lease of silence.
     fn heir(&self) -> Option<usize> {
-        let wanted = self.placement()?.asking.iter().position(|&asks| asks)?;
+        let wanted =
+            self.placement().filter(|it| !it.is_moving)?.asking.iter().position(|&asks| asks)?;
         let first = match (&self.tenure, self.lease) {
             (Some(tenure), _) if tenure.gate.state() == GateState::Open => self.options.own,
             (None, Lease::RenewedBy(holder)) if holder != wanted => holder,

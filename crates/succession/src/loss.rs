@@ -3,14 +3,15 @@
 //! TCP's retransmissions raise the suspicion within a round trip, but cannot say where the fault is. A
 //! hearing can: all hosts knock at the same peers at once.
 
-use std::collections::VecDeque;
-use std::net::SocketAddrV4;
+use std::collections::{BTreeMap, VecDeque};
+use std::net::{SocketAddr, SocketAddrV4};
+use std::time::Duration;
 
 use picket_log::Time;
 use serde::{Deserialize, Serialize};
 
 use crate::HOSTS;
-use crate::timers::LOSS_RETURNS;
+use crate::timers::{LOSS_RETURNS, NEAR};
 
 const OUTCOMES_KEPT: usize = 64;
 /// Losing one in so many is a fault, and no longer the internet's ordinary loss.
@@ -52,9 +53,10 @@ impl Flow {
     }
 }
 
-/// How many of its two knocks each tested peer has answered to one host.
+/// How long the answers took to one host's two knocks at each peer. Each host chooses the peers by
+/// its own copy of the state, so the lists can differ for a second.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Hearing(pub Vec<usize>);
+pub struct Hearing(pub BTreeMap<SocketAddr, Vec<Duration>>);
 
 impl Hearing {
     /// Whether another host got more answers than `host`, by more than any one peer could give. It must
@@ -63,18 +65,46 @@ impl Hearing {
         let Some(accused) = &found[host] else { return false };
         let mut others = (0..HOSTS).filter(|&it| it != host).filter_map(|it| found[it].as_ref());
         let are_clean = others.clone().all(|it| 2 * ONE_IN * it.lost() <= it.answers());
-        others.any(|it| {
-            (are_clean || it.lost() == 0)
-                && it.answers() > accused.answers() + 2.max(it.answers() / ONE_IN)
-        })
+        others.any(|it| (are_clean || it.lost() == 0) && it.outdoes(accused))
+    }
+
+    /// It counts the peers that both tried, but for those so far away that a miss may be no loss.
+    fn outdoes(&self, other: &Self) -> bool {
+        let near = self.0.iter().filter(|(_, took)| took.iter().all(|it| *it <= NEAR));
+        let both = near.filter_map(|(peer, took)| Some((took.len(), other.0.get(peer)?.len())));
+        let (ours, theirs) = both.fold((0, 0), |sum, each| (sum.0 + each.0, sum.1 + each.1));
+        ours > theirs + 2.max(ours / ONE_IN)
     }
 
     fn answers(&self) -> usize {
-        self.0.iter().sum()
+        self.0.values().map(Vec::len).sum()
     }
 
     /// A peer that is away answers neither knock, and so shows no loss.
     fn lost(&self) -> usize {
-        self.0.iter().filter(|&&answers| answers == 1).count()
+        self.0.values().filter(|took| took.len() == 1).count()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Twelve peers answer at once. The four from `first` on do so after `took`, if at all.
+    fn hearing(first: u8, took: Option<Duration>) -> Option<Hearing> {
+        let near = (0..12).map(|peer| (peer, Some(Duration::ZERO)));
+        let peers = near.chain((first..first + 4).map(|peer| (peer, took)));
+        let answers = |took: Option<_>| took.map_or(Vec::new(), |took| vec![took; 2]);
+        Some(Hearing(
+            peers.map(|(it, took)| (([192, 0, 2, it], 1).into(), answers(took))).collect(),
+        ))
+    }
+
+    #[test]
+    fn a_host_is_blamed_only_for_near_peers_that_another_has_tried_too() {
+        let is_blamed = |witness| Hearing::blames(&[hearing(20, None), witness, None], 0);
+        assert!(is_blamed(hearing(20, Some(NEAR))));
+        assert!(!is_blamed(hearing(30, Some(NEAR))));
+        assert!(!is_blamed(hearing(20, Some(crate::timers::HEARING))));
     }
 }

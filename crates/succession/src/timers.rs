@@ -34,8 +34,10 @@ table! {
     CONVINCING = 2_400;
     /// A fault that has no dates, or that comes and goes, needs a standby that was well for this long.
     WELL_FOR = 5_000;
-    /// A hearing takes this long. Peers that are further away count for no host.
+    /// A hearing takes this long.
     HEARING = 200;
+    /// A peer that answers later counts against no other host, whose way may be a little longer.
+    NEAR = 170;
     /// Loss must have shown for this long. TCP takes 0.1 to 0.3 s to show it.
     LOSING = 225;
     /// Loss that returns within this time has not ended.
@@ -85,7 +87,7 @@ table! {
     CONVINCING + TEST_TAKES < TEST_AGE && TEST_AGE + WELL_FOR < KEPT_FOR;
     2 * ASK_EVERY < SILENCE;
     // The hearing costs no time of its own, and outlasts loss that comes and goes.
-    HEARING + LOOK_EVERY <= LOSING && LOSS_RETURNS < SILENCE;
+    NEAR < HEARING && HEARING + LOOK_EVERY <= LOSING && LOSS_RETURNS < SILENCE;
     // A cut leaves 4 s for dialling through another entry, and a lost source 3 s for a takeover.
     TEST_EVERY + CONVINCING + CUT_OUTLASTED + 4_000 <= PROMISED && EXCUSED_FOR < CONVINCING;
     LONGEST_WITHOUT_SOURCE + 3_000 <= PROMISED;

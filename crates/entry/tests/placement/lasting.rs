@@ -292,8 +292,10 @@ impl Cluster {
             let found = from_fn(|host| {
                 let is_cut = self.has(Fault::WayOut(host)) || self.has(Fault::WayIn(host));
                 let peers = 0..if self.network.has_targets { PEERS } else { 0 };
-                let answers =
-                    |peer| (0..2).filter(|_| !is_cut && self.is_lucky(host, peer)).count();
+                let answers = |peer| {
+                    let count = (0..2).filter(|_| !is_cut && self.is_lucky(host, peer)).count();
+                    (([192, 0, 2, peer], 1).into(), vec![HEARING / 2; count])
+                };
                 Some(Hearing(peers.map(answers).collect())).filter(|_| self.is_up(host))
             });
             self.hearing = Some((now + HEARING, found));

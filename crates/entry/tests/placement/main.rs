@@ -80,6 +80,20 @@ fn a_host_that_returns_as_its_heir_asks_lets_the_move_finish_and_a_shorter_pause
 }
 
 #[test]
+fn a_stall_of_the_host_that_awaits_the_address_does_not_begin_a_slow_move_again() {
+    let mut zones = Zones::settled(ROUTED, 2);
+    zones.hosts.iter_mut().for_each(|host| host.move_ms = 8_000);
+    let now = zones.now;
+    zones.links().move_to(now, 1).unwrap();
+    zones.run(4_000);
+    let paused = (zones.hosts[1].relay.take(), zones.hosts[1].instance.take());
+    zones.run(150);
+    (zones.hosts[1].relay, zones.hosts[1].instance) = paused;
+    zones.run(4_000);
+    assert_eq!((zones.moves, zones.exit()), (1, Some(1)));
+}
+
+#[test]
 fn packets_cross_a_lossy_link_three_times_until_the_address_has_left_it() {
     let copies =
         |it: &mut Zones| [it.links().copies(0), it.hosts[0].relay.as_ref().unwrap().copies()];

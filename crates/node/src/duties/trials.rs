@@ -1,5 +1,6 @@
 //! What all hosts measure at once, when the active's judge asks for it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -29,13 +30,15 @@ pub async fn time_ballast(instance: &Instance) -> [u32; 2] {
 /// This host's part in a hearing.
 pub async fn hear(instance: Arc<Instance>) -> Option<Hearing> {
     let knock = move || {
-        let peers = instance.health.targets.weighted()?;
+        let targets = instance.health.targets.weighted()?;
+        let mut answers = BTreeMap::from_iter(targets.iter().map(|(at, _)| (*at, Vec::new())));
+        let peers = Vec::from_iter(answers.keys().copied()).repeat(2);
         let gate = instance.active.get().map(|active| active.journal.log.gate());
-        let (mut knocks, mut answers) = (Knocks::new(gate.as_ref()).ok()?, vec![0; peers.len()]);
-        peers.iter().chain(&peers).for_each(|(address, _)| knocks.send(*address));
+        let (mut knocks, began) = (Knocks::new(gate.as_ref()).ok()?, Instant::now());
+        peers.iter().for_each(|address| knocks.send(*address));
         let until = Instant::now() + HEARING;
         while let Some(index) = knocks.next_answer(until) {
-            answers[index % peers.len()] += 1;
+            answers.get_mut(&peers[index])?.push(began.elapsed());
         }
         Some(Hearing(answers))
     };

@@ -210,13 +210,17 @@ fn with_nobody_to_try_dark_peers_give_each_host_one_turn() {
 /// Answers go where the address still is, so whatever leaves by the host that awaits it seems lost.
 #[test]
 fn nothing_counts_as_lost_while_the_address_moves() {
+    let heard = |answering: u8| {
+        let answers = |peer| vec![Duration::ZERO; if peer < answering { 2 } else { 0 }];
+        Hearing((0..9).map(|peer| (([192, 0, 2, peer], 1).into(), answers(peer))).collect())
+    };
     let defect = |is_moving| {
         let (mut judge, mut relays) = (Judge::default(), Relays { is_moving, ..Relays::default() });
         let verdicts = (0..40).map(|look| {
             let now = Time::default() + Duration::from_millis(25 * u64::from(look));
             relays.flows[1].handle_loss(now, std::net::SocketAddrV4::new(1.into(), look));
             judge.relays = Some(relays.clone());
-            judge.hearing = (now, [Some(Hearing(vec![2; 9])), Some(Hearing(vec![2; 7])), None]);
+            judge.hearing = (now, [Some(heard(9)), Some(heard(7)), None]);
             judge.judge(now)[1].defect
         });
         verdicts.flatten().last()
