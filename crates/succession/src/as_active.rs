@@ -7,7 +7,7 @@ use picket_log::Time;
 use crate::judge::lately;
 use crate::seen::CONVINCING_TESTS;
 use crate::stalls::SOME_PEERS;
-use crate::timers::{CONVINCING, HEARING, PARKED_IN_VAIN, SIGNS_LAG, WELL_FOR};
+use crate::timers::{CONVINCING, HEARING, LOOK_EVERY, PARKED_IN_VAIN, SIGNS_LAG, WELL_FOR};
 use crate::{HOSTS, Judge, Seen, Test, Turn, Verdict};
 
 /// A better host reaches more than so many times the share of the peers.
@@ -28,7 +28,7 @@ const LEAST_CPU_SHARE: f64 = 0.1;
 pub enum Count {
     /// Its own host drops the packets of its tunnel.
     Tunnel,
-    /// Its links to both other hosts lose packets.
+    /// Its links to both other hosts lose packets. At a floating address, so may its way to the peers.
     Loss,
     /// It reaches few of the peers, or none.
     Peers,
@@ -187,8 +187,12 @@ impl Judge {
                 Some(blocked.first > blocked.last && was_well(|_| true)?)
             }
             Count::Loss => {
-                // So many greetings take half a second to be lost.
-                let wait = if self.turn?.is_cheap { Duration::ZERO } else { CONVINCING };
+                let wait = match (self.turn?.is_cheap, &self.relays) {
+                    // So many greetings take half a second to be lost.
+                    (true, Some(_)) => Duration::ZERO,
+                    (true, None) => LOOK_EVERY,
+                    (false, _) => CONVINCING,
+                };
                 Some(self.entries.lossy_for(now, self.own)? >= wait)
             }
             Count::Peers => {

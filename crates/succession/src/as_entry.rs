@@ -119,10 +119,18 @@ impl Entries {
         self.hosts.iter().filter(is_suspect).filter_map(|it| Some(now.since(it.losing.0?.0))).min()
     }
 
-    /// For how long `host` has been at fault for lost greetings, if it lately was.
+    /// For how long `host` has been at fault for lost greetings or knocks, if it lately was.
     pub fn lossy_for(&self, now: Time, host: usize) -> Option<Duration> {
         let spell = self.hosts[host].lossy_link;
         Some(spell.0?.1.since(spell.since(now, WELL_FOR)?))
+    }
+
+    pub fn note_lossy(&mut self, now: Time, host: usize, shows: bool) {
+        self.hosts[host].lossy_link.note(now, shows, WELL_FOR);
+    }
+
+    pub fn note_losing(&mut self, now: Time, host: usize, shows: bool) {
+        self.hosts[host].losing.note(now, shows, LOSS_RETURNS);
     }
 
     /// A host where packets no longer enter shows nothing, so it is tried again, ever more rarely.
@@ -146,7 +154,7 @@ impl Judge {
         seen: &[Seen; HOSTS],
         verdicts: &mut [Verdict; HOSTS],
     ) {
-        let Some(relays) = self.relays.clone() else { return };
+        let Some(relays) = self.relays.clone() else { return self.judge_on_segment(now, seen) };
         self.judge_stalls(now, seen, &relays);
         let is_up = |seen: &Seen| {
             let reached = seen.tests.iter().take_while(|(_, test)| test.peers > Some(0.0));
@@ -196,9 +204,9 @@ impl Judge {
             };
         // Answers go where the address still is, and what has waited for it is then sent again.
         let loses = !are_fixed && !is_moving && flows[host].loses(now);
-        let entry = &mut self.entries.hosts[host];
-        entry.lossy_link.note(now, has_lossy_link, WELL_FOR);
-        entry.losing.note(now, loses, LOSS_RETURNS);
+        self.entries.note_lossy(now, host, has_lossy_link);
+        self.entries.note_losing(now, host, loses);
+        let entry = &self.entries.hosts[host];
         let is_blamed = lately(now, &self.hearing).is_some_and(|it| Hearing::blames(it, host));
         if loses && is_blamed && entry.losing.0.is_some_and(|(since, _)| now >= since + LOSING) {
             self.entries.avoid(now, host, Defect::Lossy, LOSSY_HOLD);

@@ -165,6 +165,10 @@ impl Judge {
         Some([Trial::Hearing, Trial::Links, Trial::Cpu][due])
     }
 
+    pub(crate) fn hear_again(&mut self, now: Time) {
+        self.next_trials[0] = now;
+    }
+
     pub(crate) fn parked_for(&self, now: Time) -> Duration {
         now.since(self.parked_since.unwrap_or(now))
     }

@@ -11,6 +11,7 @@
 //! | The last entry stays, and a fault that follows the lease passes it on ever more slowly | `place.rs` |
 //! | Hosts are compared over the same span of time, and unknown is never better | `seen.rs` |
 //! | One peer's loss or stall moves nothing | `loss.rs`, `stalls.rs` |
+//! | With no relays, it takes two hearings to find loss | `on_segment.rs` |
 //! | A link is thin if a transfer is slow where a round trip is not | `link_trial.rs` |
 //! | Every wait, and how they depend on one another | `timers.rs` |
 
@@ -19,6 +20,7 @@ mod as_entry;
 mod judge;
 mod link_trial;
 mod loss;
+mod on_segment;
 mod place;
 mod seen;
 mod stalls;

@@ -53,12 +53,33 @@ impl Flow {
     }
 }
 
-/// How long the answers took to one host's two knocks at each peer. Each host chooses the peers by
-/// its own copy of the state, so the lists can differ for a second.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Hearing(pub BTreeMap<SocketAddr, Vec<Duration>>);
+/// What one host has found by knocking.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Hearing {
+    /// How long the answers took to two knocks at each peer. Each host chooses the peers by its own
+    /// copy of the state, so the lists can differ for a second.
+    pub peers: BTreeMap<SocketAddr, Vec<Duration>>,
+    /// How many of its [knocks](Self::AT_A_HOST) each other host has answered. Behind relays it makes none.
+    pub hosts: [usize; HOSTS],
+}
 
 impl Hearing {
+    /// Where a fifth of the packets is lost each way, one hearing in a hundred misses under two.
+    pub const AT_A_HOST: usize = 16;
+
+    /// Whether `host` loses some of its packets, and not all. Towards the other hosts that counts if the
+    /// link between those two loses none.
+    pub(crate) fn shows_loss_at(found: &[Option<Self>; HOSTS], host: usize) -> bool {
+        let Some(accused) = &found[host] else { return false };
+        let [next, last] = [1, 2].map(|step| (host + step) % HOSTS);
+        let is_lossy = |to: usize| (1..Self::AT_A_HOST - 1).contains(&accused.hosts[to]);
+        let is_clean =
+            |(from, to): (usize, usize)| Some(found[from].as_ref()?.hosts[to] == Self::AT_A_HOST);
+        let third = Vec::from_iter([(next, last), (last, next)].into_iter().filter_map(is_clean));
+        is_lossy(next) && is_lossy(last) && !third.is_empty() && !third.contains(&false)
+            || accused.lost() > 2 && Self::blames(found, host)
+    }
+
     /// Whether another host got more answers than `host`, by more than any one peer could give. It must
     /// have lost none, unless no third host shows loss either: with shared loss, one is lucky now and then.
     pub(crate) fn blames(found: &[Option<Self>; HOSTS], host: usize) -> bool {
@@ -70,19 +91,19 @@ impl Hearing {
 
     /// It counts the peers that both tried, but for those so far away that a miss may be no loss.
     fn outdoes(&self, other: &Self) -> bool {
-        let near = self.0.iter().filter(|(_, took)| took.iter().all(|it| *it <= NEAR));
-        let both = near.filter_map(|(peer, took)| Some((took.len(), other.0.get(peer)?.len())));
+        let near = self.peers.iter().filter(|(_, took)| took.iter().all(|it| *it <= NEAR));
+        let both = near.filter_map(|(peer, took)| Some((took.len(), other.peers.get(peer)?.len())));
         let (ours, theirs) = both.fold((0, 0), |sum, each| (sum.0 + each.0, sum.1 + each.1));
         ours > theirs + 2.max(ours / ONE_IN)
     }
 
     fn answers(&self) -> usize {
-        self.0.values().map(Vec::len).sum()
+        self.peers.values().map(Vec::len).sum()
     }
 
     /// A peer that is away answers neither knock, and so shows no loss.
     fn lost(&self) -> usize {
-        self.0.values().filter(|took| took.len() == 1).count()
+        self.peers.values().filter(|took| took.len() == 1).count()
     }
 }
 
@@ -95,9 +116,10 @@ mod tests {
         let near = (0..12).map(|peer| (peer, Some(Duration::ZERO)));
         let peers = near.chain((first..first + 4).map(|peer| (peer, took)));
         let answers = |took: Option<_>| took.map_or(Vec::new(), |took| vec![took; 2]);
-        Some(Hearing(
-            peers.map(|(it, took)| (([192, 0, 2, it], 1).into(), answers(took))).collect(),
-        ))
+        Some(Hearing {
+            hosts: [0; HOSTS],
+            peers: peers.map(|(it, took)| (([192, 0, 2, it], 1).into(), answers(took))).collect(),
+        })
     }
 
     #[test]

@@ -38,6 +38,8 @@ table! {
     HEARING = 200;
     /// A peer that answers later counts against no other host, whose way may be a little longer.
     NEAR = 170;
+    /// TCP sends a lost packet again no sooner.
+    RESENT_AFTER = 200;
     /// Loss must have shown for this long. TCP takes 0.1 to 0.3 s to show it.
     LOSING = 225;
     /// Loss that returns within this time has not ended.

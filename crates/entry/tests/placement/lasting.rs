@@ -296,7 +296,8 @@ impl Cluster {
                     let count = (0..2).filter(|_| !is_cut && self.is_lucky(host, peer)).count();
                     (([192, 0, 2, peer], 1).into(), vec![HEARING / 2; count])
                 };
-                Some(Hearing(peers.map(answers).collect())).filter(|_| self.is_up(host))
+                Some(Hearing { peers: peers.map(answers).collect(), ..Hearing::default() })
+                    .filter(|_| self.is_up(host))
             });
             self.hearing = Some((now + HEARING, found));
         }

@@ -86,9 +86,9 @@ fn a_stall_of_the_host_that_awaits_the_address_does_not_begin_a_slow_move_again(
     let now = zones.now;
     zones.links().move_to(now, 1).unwrap();
     zones.run(4_000);
-    let paused = (zones.hosts[1].relay.take(), zones.hosts[1].instance.take());
+    zones.is_cut = [[false, true, false], [true, false, true], [false, true, false]];
     zones.run(150);
-    (zones.hosts[1].relay, zones.hosts[1].instance) = paused;
+    zones.is_cut = Default::default();
     zones.run(4_000);
     assert_eq!((zones.moves, zones.exit()), (1, Some(1)));
 }

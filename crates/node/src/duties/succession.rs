@@ -44,6 +44,8 @@ pub(super) fn start(instance: &Arc<Instance>) {
 
 fn keep(instance: &Arc<Instance>) {
     let (tunnel, mut was_fit, mut has_yielded) = (instance.entry.tunnel.as_ref(), true, false);
+    let has_address = tunnel.is_some() || instance.config.cluster.floating_address.is_some();
+    let keeps_streams = has_address && instance.config.node.resume_sessions;
     loop {
         sleep(LOOK_EVERY);
         let has_arbiters = !instance.config.cluster.arbiters.is_empty();
@@ -54,7 +56,7 @@ fn keep(instance: &Arc<Instance>) {
         if let Some(log) = active.map(|active| &active.journal.log) {
             let turn =
                 judge.turn.get_or_insert_with(|| Turn::new(now, &instance.member.takeovers()));
-            turn.is_cheap = tunnel.is_some() && log.level().allows(Level::FOUR);
+            turn.is_cheap = keeps_streams && log.level().allows(Level::FOUR);
             let is_parked = log.gate().state() != GateState::Open;
             judge.parked_since = is_parked.then(|| judge.parked_since.unwrap_or(now));
         }

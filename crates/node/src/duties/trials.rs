@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use picket_config::Service;
 use picket_log::Time;
 use picket_succession::timers::HEARING;
-use picket_succession::{Hearing, LinkTrial, Trial};
+use picket_succession::{HOSTS, Hearing, LinkTrial, Trial};
 use picket_transport::reach::Knocks;
 use tokio::join;
 
@@ -36,11 +37,19 @@ pub async fn hear(instance: Arc<Instance>) -> Option<Hearing> {
         let gate = instance.active.get().map(|active| active.journal.log.gate());
         let (mut knocks, began) = (Knocks::new(gate.as_ref()).ok()?, Instant::now());
         peers.iter().for_each(|address| knocks.send(*address));
+        let (config, mut at_hosts) = (&instance.config, Knocks::new(None).ok()?);
+        let count = if instance.entry.tunnel.is_some() { 0 } else { Hearing::AT_A_HOST };
+        let others = config.host.others().repeat(count);
+        others.iter().for_each(|host| at_hosts.send(config.address(*host, Service::StoreMesh)));
         let until = Instant::now() + HEARING;
         while let Some(index) = knocks.next_answer(until) {
             answers.get_mut(&peers[index])?.push(began.elapsed());
         }
-        Some(Hearing(answers))
+        let mut hosts = [0; HOSTS];
+        while let Some(index) = at_hosts.next_answer(until) {
+            hosts[others[index].index()] += 1;
+        }
+        Some(Hearing { peers: answers, hosts })
     };
     tokio::task::spawn_blocking(knock).await.ok()?
 }

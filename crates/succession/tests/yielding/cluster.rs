@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use picket_log::{Cause, Epoch, HolderId, Takeover, Time};
-use picket_succession::{Complaints, Judge, LinkTrial, Relays, Test, Turn, place};
+use picket_succession::timers::HEARING;
+use picket_succession::{Complaints, Judge, LinkTrial, Relays, Test, Trial, Turn, place};
+
+use crate::loss::Luck;
 
 const STEP_MS: u64 = 50;
 /// All is well for so long before time zero.
@@ -21,6 +24,8 @@ pub struct Fate {
     pub has_hung: bool,
     /// What a transfer from this host takes, beyond a round trip.
     pub sending_ms: u32,
+    /// The share of its packets that is lost each way, towards the peers and the other hosts.
+    pub loss: [f64; 2],
     pub is_relayed: bool,
     pub is_mending: bool,
     /// Whether a takeover ends no connection.
@@ -54,6 +59,7 @@ pub const WELL: Fate = Fate {
     cpu_share: 1.0,
     has_hung: false,
     sending_ms: 2,
+    loss: [0.0; 2],
     is_relayed: false,
     is_mending: false,
     is_cheap: false,
@@ -80,6 +86,12 @@ struct Host {
 
 /// The time and the new holder of each yield within `seconds`.
 pub fn yields(seconds: u64, fate: impl Fn(At) -> Fate) -> Vec<(u64, usize)> {
+    yields_by_seed(0, seconds, fate)
+}
+
+/// The seed decides which packets are lost.
+pub fn yields_by_seed(seed: u64, seconds: u64, fate: impl Fn(At) -> Fate) -> Vec<(u64, usize)> {
+    let (mut luck, mut hearing) = (Luck::new(seed), None);
     let time = |ms| Time::default() + Duration::from_millis(ms);
     let (mut hosts, mut active, mut since_ms) = (<[Host; 3]>::default(), 0, 0);
     let (mut calm_since_ms, mut longest_calm_ms, mut worked_ms) = (0, 0, 0);
@@ -100,7 +112,8 @@ pub fn yields(seconds: u64, fate: impl Fn(At) -> Fate) -> Vec<(u64, usize)> {
             (host.judge.own, host.judge.turn) = (index, (index == active).then_some(turn));
             if is_up && own_ms.is_multiple_of(500) {
                 let presumed = host.judge.presumed_share(now);
-                let peers = presumed.filter(|_| fate.does_first_answer).or(fate.test.peers);
+                let (does_first_answer, measured) = luck.test(fate);
+                let peers = presumed.filter(|_| does_first_answer).or(measured);
                 let test = Test { peers, ..fate.test };
                 let is_quick = test.has_source && test.peers.is_none_or(|it| it == 1.0);
                 host.under_way.push((now_ms + if is_quick { 0 } else { 950 }, now_ms, test));
@@ -113,7 +126,8 @@ pub fn yields(seconds: u64, fate: impl Fn(At) -> Fate) -> Vec<(u64, usize)> {
                 let mut seen = host.judge.seen(now, index);
                 seen.is_hot = index != active;
                 for asker in host.judge.others() {
-                    let trip_ms = fates[asker].test.round_trip_ms.unwrap_or(0);
+                    let trip_ms = fates[asker].test.round_trip_ms.unwrap_or(0)
+                        + if luck.crosses(&fates, asker, index) { 0 } else { 200 };
                     let asked = now - Duration::from_millis(trip_ms.into());
                     hosts[asker].judge.handle_answer(
                         now,
@@ -152,8 +166,14 @@ pub fn yields(seconds: u64, fate: impl Fn(At) -> Fate) -> Vec<(u64, usize)> {
         judge.parked_since = own.is_parked.then(|| time(open_ms));
         judge.relays =
             own.is_relayed.then(|| Relays { is_moving: own.is_mending, ..Relays::default() });
+        if let Some(ended) = hearing.take_if(|(end, _)| now >= *end) {
+            judge.hearing = ended;
+        }
+        if hearing.is_none() && judge.poll_trial(now) == Some(Trial::Hearing) {
+            hearing = Some((now + 2 * HEARING, luck.hear(&fates, active)));
+        }
         if let Some(decision) = place(now, active, Some(turn), &judge.judge(now)).lease {
-            hosts[active].starts_at_ms = now_ms + 500;
+            (hosts[active].starts_at_ms, hearing) = (now_ms + 500, None);
             (active, since_ms) = (decision.to.unwrap_or(active), now_ms);
             (calm_since_ms, longest_calm_ms, worked_ms) = (now_ms, 0, 0);
             takeovers.push(takeover(Cause::Unreachable, now_ms + fates[active].clock_error_ms));

@@ -1,6 +1,7 @@
 //! Who holds the lease, under each kind of fault.
 
 mod cluster;
+mod loss;
 mod progress;
 
 use picket_log::{Cause, Time};

@@ -212,7 +212,8 @@ fn with_nobody_to_try_dark_peers_give_each_host_one_turn() {
 fn nothing_counts_as_lost_while_the_address_moves() {
     let heard = |answering: u8| {
         let answers = |peer| vec![Duration::ZERO; if peer < answering { 2 } else { 0 }];
-        Hearing((0..9).map(|peer| (([192, 0, 2, peer], 1).into(), answers(peer))).collect())
+        let peers = (0..9).map(|peer| (([192, 0, 2, peer], 1).into(), answers(peer))).collect();
+        Hearing { peers, ..Hearing::default() }
     };
     let defect = |is_moving| {
         let (mut judge, mut relays) = (Judge::default(), Relays { is_moving, ..Relays::default() });
