@@ -215,7 +215,8 @@ impl Judge {
 
     /// Dark peers may be gone for every host. They count against one only while another has reached most
     /// peers in all its tests, and most such peers are among them. With nobody to try, each other host
-    /// gets one turn. A shut gate darkens every connection, and giving up a fixed entry would end them.
+    /// gets one turn. A shut gate darkens every connection. Giving up a fixed entry ends its connections,
+    /// so it gets no such turn, outlasts a short cut, and stays for callers that are mostly sound.
     fn judge_stalls(&mut self, now: Time, seen: &[Seen; HOSTS], relays: &Relays) {
         let (connections, entries) = (&self.connections, &mut self.entries);
         let is_any_avoided = entries.hosts.iter().any(|it| it.avoided(now).is_some());
@@ -233,10 +234,14 @@ impl Judge {
                 match tests.clone().filter_map(|test| test.peers).reduce(f32::min) {
                     Some(share) => share.min(Stalls::of(&dialable).any) > MOST_PEERS,
                     // Without a source, a host reports its tests before it has loaded its peers.
+                    None if relays.are_fixed => false,
                     None => entries.tried < 2 && tests.clone().any(|test| test.has_source),
                 }
             };
-            let counts_dark = !relays.are_fixed
+            let callers = Vec::from_iter(there.iter().copied().filter(|it| it.is_caller));
+            let serves_callers =
+                callers.iter().any(|it| !it.is_dark) && Stalls::of(&callers).any <= MOST_PEERS;
+            let counts_dark = !(relays.are_fixed && serves_callers)
                 && self.parked_since.is_none()
                 && (0..HOSTS).any(|other| other != host && is_witness(&seen[other]));
             let is_stalled = |it: &Connection| it.is_narrow || it.is_dark && counts_dark;
@@ -246,8 +251,11 @@ impl Judge {
         for (entry, is_at_fault) in entries.hosts.iter_mut().zip(is_at_fault) {
             entry.stalled_since = is_at_fault.then(|| entry.stalled_since.unwrap_or(now));
         }
-        let patience =
-            if stalls.narrow > SOME_PEERS && is_any_avoided { RECOVERY } else { CONVINCING };
+        let patience = match stalls.narrow > SOME_PEERS {
+            true if is_any_avoided => RECOVERY,
+            false if relays.are_fixed => CONVINCING + CUT_OUTLASTED,
+            _ => CONVINCING,
+        };
         let is_lasting = |it: &Entry| it.stalled_since.is_some_and(|since| now >= since + patience);
         if let Some(host) =
             entries.hosts.iter().position(|it| is_lasting(it) && it.avoided(now).is_none())

@@ -23,6 +23,8 @@ pub struct Connection {
     pub is_dark: bool,
     /// Its peer can be dialled, and so is of the kind that hosts test their reach on.
     pub has_address: bool,
+    /// Its peer called, perhaps through a proxy, which needs no way to the internet.
+    pub is_caller: bool,
 }
 
 /// Shares of the largest connected peers. One peer alone has none.

@@ -7,6 +7,7 @@ mod zones;
 use picket_entry::PathState::{Carrying, Dark, Lost};
 use picket_entry::Request::{Keep, Move, Withdraw};
 use picket_entry::{Defect, Layout, Lease, Proof, Sender};
+use picket_succession::Connection;
 
 use self::zones::{NEVER, ROUTED, TRANSLATED, Zones};
 
@@ -343,14 +344,18 @@ fn behind_a_proxy_a_host_that_reaches_no_peer_keeps_only_the_channel_peers_that_
 
 /// Without a proxy, the answers of one caller say nothing of the rest.
 #[test]
-#[should_panic(expected = "known bug quiet-neighbour-keeps-an-entry")]
 fn a_neighbour_that_answers_keeps_no_callers_at_an_own_address_with_no_way_out() {
     let is_given_up = |neighbour_answers: bool| {
         let mut zones = Zones::settled(Layout::Fixed, 1);
         zones.set_uplinks([true, false, false]);
-        for _ in 0..10 {
+        let neighbour = Connection { entry: Some(0), is_caller: true, ..Connection::default() };
+        let dark = Connection { is_dark: true, has_address: true, ..neighbour };
+        for second in 1..=10 {
             zones.run(1_000);
             let now = zones.now;
+            // Idle connections take this long to show as dark.
+            let callers = [neighbour, dark, dark].into_iter().filter(|_| second >= 3);
+            zones.hosts[1].judge.connections = callers.collect();
             if neighbour_answers {
                 zones.links().handle_receipt(now, 0, Sender::Caller);
             }
@@ -358,7 +363,29 @@ fn a_neighbour_that_answers_keeps_no_callers_at_an_own_address_with_no_way_out()
         zones.requests()[0] == Withdraw
     };
     assert!(is_given_up(false));
-    assert!(is_given_up(true), "known bug quiet-neighbour-keeps-an-entry");
+    assert!(is_given_up(true));
+}
+
+/// Every host reaches the tested peers. `d` and `c` are dark connections, dialled and called, and `C`
+/// is a sound caller.
+#[test]
+fn a_fixed_entry_is_given_up_if_it_stays_dark_and_serves_no_callers() {
+    let is_given_up = |states: &str, ms| {
+        let mut zones = Zones::settled(Layout::Fixed, 1);
+        zones.set_uplinks([false; 3]);
+        let connection = |state| Connection {
+            entry: Some(0),
+            is_dark: state != 'C',
+            has_address: true,
+            is_caller: state != 'd',
+            ..Connection::default()
+        };
+        zones.hosts[1].judge.connections = states.chars().map(connection).collect();
+        zones.run(ms);
+        zones.requests()[0] == Withdraw
+    };
+    assert!(is_given_up("ddd", 6_000) && is_given_up("dccC", 6_000));
+    assert!(!is_given_up("dccC", 5_000) && !is_given_up("dddC", 60_000));
 }
 
 /// The tests show a cut of 4 s for about 2 s.

@@ -62,6 +62,7 @@ pub(super) fn watch(instance: &Arc<Instance>) {
                 is_narrow: progress.stall == Some(Stall::Narrow),
                 is_dark: matches!(progress.stall, Some(Stall::Dark | Stall::DarkAndIdle)),
                 has_address: progress.has_address,
+                is_caller: progress.is_caller,
             }
         };
         if chosen.until < Some(Instant::now()) {

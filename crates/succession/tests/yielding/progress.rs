@@ -14,6 +14,7 @@ fn connections(capacities_sat: &[u64], states: &str) -> Vec<Connection> {
         is_narrow: state == 'n',
         is_dark: matches!(state, 'd' | 'w'),
         has_address: state != 'w',
+        is_caller: false,
     };
     capacities_sat.iter().cycle().zip(states.chars()).map(connection).collect()
 }

@@ -41,6 +41,8 @@ pub struct Progress {
     pub stall: Option<Stall>,
     /// Whether its peer can be dialled.
     pub has_address: bool,
+    /// Whether the peer made the connection.
+    pub is_caller: bool,
 }
 
 impl Endpoint {
@@ -78,6 +80,7 @@ impl Endpoint {
             inner,
             stall,
             has_address: self.plan.can_dial(peer),
+            is_caller: connection.inbound,
         })
     }
 
