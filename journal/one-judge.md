@@ -80,7 +80,7 @@ A trial with the real 0.8.0 on one and on two hosts, behind a routed address, fr
 
 ## What is left
 
-- On one segment there are neither greetings nor relays to measure with. Behind a proxy and at the hosts' own addresses, giving up an entry ends its connections, which was not weighed against living with the loss.
+- [One segment](bugs/lossy-active-on-a-segment.md) has rules of its own. Behind a proxy and at the hosts' own addresses, giving up an entry ends its connections, which was not weighed against living with the loss.
 - With no peer to knock at, no hearing can blame a host.
 - With a host down, a lossy link does not show which end is at fault. The address goes to the active, and the lease stays.
 - A successor forgets which entries were avoided.

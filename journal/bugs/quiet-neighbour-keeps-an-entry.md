@@ -1,14 +1,17 @@
 # At the hosts' own addresses, one neighbour keeps an entry that has no way out
 
-Rank 3. Open. It is what the fix of [courier 1](courier-1.md) leaves.
+Rank 3. Fixed. It is what the fix of [courier 1](courier-1.md) left.
 
 **Found** by a model that read that fix. It was shown in virtual time, and not on the real programs.
 
 **Showed.** A host lost its way to the internet. One caller, as from the same cloud, went on answering each second. The host stayed an entry. Without that caller it withdrew.
 
-**Cause.** At a fixed entry, any caller's answer excuses the host's failed tests, since [behind a proxy](porter-3.md) its callers are all sound. Dark connections do not count against a fixed entry.
+**Cause.** At a fixed entry, any caller's answer excuses the host's failed tests, since [behind a proxy](porter-3.md) its callers are all sound. Dark connections did not count against a fixed entry.
 
-**Why it stays.** The node has one layout for a proxy and for the hosts' own addresses, and this is just what it sees behind a proxy, where withdrawing cuts sound callers. No fix was tried.
-Callers that cannot be dialled would gain nothing, as after [a one-way cut](one-way-cut-keeps-the-address.md). The others would gain a dial, in place of the wait for a timeout.
+**Wrong guess.** That the node cannot tell this from a host behind a proxy, where withdrawing cuts sound callers. By receipts it cannot. But here the other callers are dark.
 
-**Test.** `a_neighbour_that_answers_keeps_no_callers_at_an_own_address_with_no_way_out` is expected to fail.
+**Fix.** Dark connections count against a fixed entry too, after 5.4 s, if another host reaches most peers and most of its callers are not sound. That also ends what [relay-3](relay-3.md) left.
+Callers that cannot be dialled gain nothing, as after [a one-way cut](one-way-cut-keeps-the-address.md), so they alone move nothing.
+
+**Tests.** `a_neighbour_that_answers_keeps_no_callers_at_an_own_address_with_no_way_out`, which was expected to fail and now also says which connections are dark,
+and `a_fixed_entry_is_given_up_if_it_stays_dark_and_serves_no_callers`. Both are in virtual time.

@@ -14,4 +14,4 @@ Rank 2. Fixed.
 
 **Cost.** None, since [mixed-5](mixed-5.md).
 
-**Left.** Fixed entries are not judged so, since giving one up ends its connections. [A later fix](one-way-cut-keeps-the-address.md) covers a routed address where no peer has an IP address.
+**Later.** Fixed entries [are judged so too](quiet-neighbour-keeps-an-entry.md), with more patience. [Another fix](one-way-cut-keeps-the-address.md) covers a routed address where no peer has an IP address.

@@ -20,10 +20,16 @@ and another host asked for the address just after the fourth.
 hearing the last two or four of its 16 peers gave no answer, and that convicted it. The lab's router then began the move afresh. After 9 s the node [seeks every peer](../stuck-address.md)
 by its own addresses, which ended the connections.
 
-**Wrong guess.** That the new host had stalled for 0.1 s, and [an heir](../asking-early.md) had claimed the address. That can happen too, and nothing prevents it during a move.
+**Wrong guess.** That the new host had stalled for 0.1 s, and [an heir](../asking-early.md) had claimed the address. That could happen too.
 
 **Fix.** Nothing counts as lost while the address moves, or for 1.5 s after. Eight runs at full size, four at a time, then all moved on time, and ended 4 to 12 connections.
 
 **Test.** `nothing_counts_as_lost_while_the_address_moves`.
 
-**Left.** Why that hearing lost its last knocks is not traced. It can convict a sound host whenever a tenth of the segments are being sent again, which costs one move.
+**Why the hearing blamed it.** A hearing compared the hosts' totals, as if all had knocked at the same peers. Each host chooses them by its own copy of the state, once a second, and half are the
+largest at which a dial has worked. From 3 s into a move the node dials from its own addresses, which changes that half, and the active knows it first. The list is in order of size, so the new peers come last, and a far one answers
+too late. That fits the trace, but was found by reading: the old logs named no peers.
+
+**Second fix.** Hosts are compared only on the peers that both tried, and that answered the witness within 170 of the 200 ms. No heir is named during a move.
+
+**Tests.** `a_host_is_blamed_only_for_near_peers_that_another_has_tried_too`, and `a_stall_of_the_host_that_awaits_the_address_does_not_begin_a_slow_move_again`, which was seen to fail.
