@@ -117,7 +117,8 @@ SEED := $(shell date +%s)
 check: build
 	python3 lab/check run $(TARGET)/check/$(shell date +%FT%H%M%S) --programs $(BIN) \
 		--seed $(SEED) --seconds $(DURATION) $(FROM:%=--upgrade-from %) $(if $(ARBITERS),--arbiters) \
-		$(if $(CHANGES),--changes) $(ENTRY:%=--entry %) $(if $(AGED),--aged)
+		$(if $(CHANGES),--changes) $(ENTRY:%=--entry %) $(if $(AGED),--aged) \
+		$(if $(LONE),--lone-faults)
 
 # libFuzzer on the parsers, from a fresh corpus, so that a seed repeats a run.
 # `$(FUZZER) FILE` replays an input that failed.

@@ -28,7 +28,8 @@ def run(options: argparse.Namespace) -> int:
     folder.mkdir(parents=True)
     is_attached = "--attach" in options.lab_options
     workload = folder / "workload.toml"
-    form = plan.Form(options.entry, options.arbiters or options.changes, options.aged, is_attached)
+    has_arbiters = options.arbiters or options.changes
+    form = plan.Form(options.entry, has_arbiters, options.aged, is_attached, options.lone_faults)
     workload.write_text(plan.workload(options.seed, options.seconds, form))
     picket, lab = (str(options.programs.resolve() / name) for name in ("picket", "picket-lab"))
     client = [sys.executable, str(Path(__file__).resolve().parent), "client", str(folder), picket]
@@ -125,6 +126,7 @@ def main() -> int:
         "--floating", dest="entry", action="store_const", const="segment", help="that entry"
     )
     running.add_argument("--aged", action="store_true", help="start with a long history")
+    running.add_argument("--lone-faults", action="store_true", help="one machine at a time")
     for command in (running, everything, drawing):
         command.add_argument("--seed", type=int, required=True)
         command.add_argument("--seconds", type=int, required=True)

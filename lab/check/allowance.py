@@ -28,7 +28,7 @@ class Allowances:
     def __init__(self, record: Record) -> None:
         workload = record.start["workload"]
         self.classes = {peers["class"]: peers for peers in workload["peers"]}
-        self.silences = [] if record.entry in ("segment", "routed") else faults(record)
+        self.silences = [] if record.entry in ("segment", "routed", "anycast") else faults(record)
         self.silences = [fault for fault in self.silences if fault.silenced]
         self.record = record
         self.first = {c.peer: c.host for c in reversed(record.wire.connections.values())}

@@ -62,7 +62,7 @@ def upgrade_completes(record: Record) -> Result:
             result.expect(failure is None and took <= STEP_S, said)
     for call in (c for what in ("upgrade", "handover", "finish") for c in record.calls[what]):
         failure = f"{call.what} of {call.host} at {record.when(call.start)}: {call.error}"
-        result.expect(call.error is None, failure)
+        result.expect(call.error is None, failure, (call.start, call.end))
     return result
 
 
@@ -99,5 +99,6 @@ def any_host_answers(record: Record) -> Result:
             is_whole = any(start <= since and call.end <= end for start, end in whole)
             if is_whole and not any(since <= at <= call.end for at in starts):
                 failure = f"{what} on {call.host} at {record.when(call.start)}: {call.error}"
-                result.expect(call.error is None or call.error.endswith(RIVAL_WAS_FIRST), failure)
+                is_answered = call.error is None or call.error.endswith(RIVAL_WAS_FIRST)
+                result.expect(is_answered, failure, (call.start, call.end))
     return result

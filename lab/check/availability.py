@@ -43,7 +43,8 @@ class Fault:
         members = hosts if is_store or is_reboot or target.endswith("host") else set()
         in_force = struck.get("off", start + SHUTDOWN_S) if is_reboot else start
         whom = set() if is_store else hosts, members
-        what = asked["action"], asked.get("from")
+        # Service stays due while packets are lost at random.
+        what = asked["action"], asked["from"] if asked["action"] == "partition" else None
         return cls(start, struck["end"], *what, *whom, in_force, asked.get("sync_ms", 0))
 
     @property

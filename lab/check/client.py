@@ -25,6 +25,7 @@ from typing import Any
 
 import bitcoind
 import past
+import starving
 import upgrade
 from api import FIRST_SETTING, SETTING
 from members import Changer
@@ -127,6 +128,12 @@ class Client:
     def watch(self, host: int) -> None:
         self.fetch("epoch", host, "/metrics", lambda _, text: role_in(text))
         self.fetch("health", host, "/health/active", lambda status, _: status == 200)
+
+    def meter(self) -> None:
+        meter, start = starving.Meter(self.folder), time.time()
+        while not self.stopped.wait(starving.SAMPLE_S):
+            self.note("waited", HOSTS[0], start, answer=meter.longest_wait())
+            start = time.time()
 
     def lower_fee(self, channel: str, steps: "itertools.count[int]") -> None:
         """Fees only fall, so a payer that missed a change still pays enough."""
@@ -375,6 +382,7 @@ class Client:
         ]
         chores += [(2, self.read_past)] * bool(self.past)
         threads = [threading.Thread(target=self.repeat, args=chore) for chore in chores]
+        threads.append(threading.Thread(target=self.meter))
         if upgrade.installed(self.folder, HOSTS[0]).exists():
             threads.append(threading.Thread(target=self.roll))
         self.deposit()

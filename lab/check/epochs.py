@@ -79,7 +79,7 @@ def moves_only_with_cause(record: Record) -> Result:
             <= fault.end + (HANDOVER_S if fault.action == "handover" else LIMIT_S)
         ]
         said = f"epoch {epoch} began at {record.when(at)}"
-        result.expect(bool(near), said)
+        result.expect(bool(near), said, (at, at))
         last = {record.hosts.index(host) + 1 for host in held[epoch - 1]}
         struck = (f for f in causes if f.start <= at and clock.between(f.end, at) <= LIMIT_S)
         is_handover = any(fault.action == "handover" for fault in near)

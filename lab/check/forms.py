@@ -14,6 +14,7 @@ FORMS = {
     "members": ["--arbiters", "--changes"],
     "routed": ["--entry", "routed", "--arbiters", "--aged"],
     "proxy": ["--entry", "proxy"],
+    "lone": ["--entry", "anycast", "--lone-faults"],
 }
 # The lab's peers have no LND to move from, so this form is a trial of lab/interop.
 IMPORTED = "imported"
@@ -32,7 +33,8 @@ def lines(output: str, status: int) -> Iterator[Line]:
     for text in output.splitlines():
         if row := ROW.fullmatch(text):
             promise, kind, cases, breaches, figure = row.groups()
-            verdict = {"0": "kept", "untested": "UNTESTED"}.get(breaches, "BROKEN")
+            verdict = {"0": "kept", "untested": "UNTESTED", "starved": "BUSY"}.get(breaches)
+            verdict = verdict or "BROKEN"
             count = f"{breaches} of {cases}" if verdict == "BROKEN" else cases
             yield verdict, kind, f"{promise}: {count}{f'; {figure}' * bool(figure)}"
         elif step := STEP.fullmatch(text):

@@ -67,10 +67,12 @@ def fails_no_payment(record: Record) -> Result:
     result = Result()
     for incoming, outgoing, destination in payments(record):
         if incoming.channel.facts["steady"] and destination.facts["steady"]:
-            result.examined += 1
-            if not outgoing and incoming.settled is False:
-                failure = f"for {destination.name}, failed at {record.when(incoming.ended)}"
-                result.breaches.append(f"{describe(record, incoming)} {failure}")
+            failure = f"for {destination.name}, failed at {record.when(incoming.ended)}"
+            result.expect(
+                bool(outgoing) or incoming.settled is not False,
+                f"{describe(record, incoming)} {failure}",
+                (incoming.offered, incoming.ended),
+            )
     return result
 
 

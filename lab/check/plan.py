@@ -8,6 +8,7 @@ from pathlib import Path
 from string import Template
 
 from availability import ARBITERS, FORGETS, HOSTS
+from survival import APART_S
 
 Table = dict[str, float | str]
 
@@ -30,6 +31,7 @@ FAR = {"exchange": 30, "router": 120, "stubborn": 450, "phone": 150}
 ENTRIES: dict[str, Table] = {
     "segment": {},
     "routed": {"move_s": 1, "rtt_ms": 2},
+    "anycast": {"move_s": 0.3, "rtt_ms": 2},
     "proxy": {"move_s": 2, "rtt_ms": 2},
     "own": {"rtt_ms": 2},
 }
@@ -50,6 +52,8 @@ TARGETS = {
     "reboot": ANYTHING,
     "damage": ANYTHING,
 }
+# Separate machines are not struck so.
+LOSSY_TARGETS = {"lose_packets": ["active_host", "active_host", "entry_host", "standby_host"]}
 # The lab cannot damage a file, so only separate machines have that fault.
 DECK = [*(action for action in TARGETS if action != "damage"), "partition", "power_loss", "freeze"]
 
@@ -62,6 +66,7 @@ class Form:
     arbiters: bool = False
     aged: bool = False
     is_attached: bool = False
+    lone_faults: bool = False
 
 
 def actions(deck: list[str], rng: random.Random) -> Iterator[str]:
@@ -75,9 +80,11 @@ def details(action: str, rng: random.Random) -> Table:
     match action:
         case "handover":
             return {}
-        case "partition":
+        case "partition" | "lose_packets":
             side = rng.choice(["cluster", "peers", "all"])
             direction = rng.choice(["both", "both", "inbound", "outbound"])
+            if action == "lose_packets":
+                lasting["share"] = rng.choice([0.02, 0.2, 0.5])
             return lasting | {"from": side, "direction": direction}
         case "old_disk":
             return lasting | {"age_s": rng.randint(1, 15)}
@@ -90,18 +97,30 @@ def details(action: str, rng: random.Random) -> Table:
 
 def faults(seconds: int, rng: random.Random, deck: list[str], gap_s: float) -> Iterator[Table]:
     at, last_forgetting = float(UPGRADE_S), -float(FORGETTING_GAP_S)
+    targets = TARGETS | LOSSY_TARGETS
     forgetting = actions([action for action in deck if action in FORGETS], rng)
     for action in actions(deck, rng):
         if action in FORGETS:
             if at - last_forgetting < FORGETTING_GAP_S:
                 continue
             action, last_forgetting = next(forgetting), at
-        fault: Table = {"at_s": round(at, 2), "target": rng.choice(TARGETS[action])}
+        fault: Table = {"at_s": round(at, 2), "target": rng.choice(targets[action])}
         yield fault | {"action": action} | details(action, rng)
         # Four in ten follow at once, while the cluster still deals with the last.
         at += rng.uniform(0.1, 3) if rng.random() < 0.4 else rng.uniform(1, 2.2) * gap_s
         if at > seconds - 10:
             return
+
+
+def one_at_a_time(seconds: int, rng: random.Random, deck: list[str]) -> Iterator[Table]:
+    """Faults of one machine, each over well before the next."""
+    at = float(UPGRADE_S)
+    for fault in faults(100 * seconds, rng, deck, FORGETTING_GAP_S):
+        if at > seconds - 10:
+            return
+        if fault["target"] != "store_majority":
+            yield fault | {"at_s": round(at, 2)}
+            at += float(fault.get("for_s", 0)) + APART_S + rng.uniform(2, 3)
 
 
 def with_a_lost_quorum(drawn: list[Table]) -> list[Table]:
@@ -134,12 +153,17 @@ def cheats(seconds: int, rng: random.Random) -> Iterator[Table]:
 def workload(seed: int, seconds: int, form: Form) -> str:
     rng = random.Random(seed)
     tables = [("cheats", cheat) for cheat in cheats(seconds, rng)]
-    drawn = []
-    for fault in () if form.is_attached else faults(seconds, rng, DECK, MEAN_GAP_S):
-        drawn += doubled(fault, rng) if form.arbiters else [fault]
-    tables += [("faults", fault) for fault in with_a_lost_quorum(drawn)]
+    drawn, deck = list[Table](), [*DECK, *LOSSY_TARGETS]
+    if form.lone_faults:
+        drawn += one_at_a_time(seconds, rng, [*deck, "lose_packets", "partition"])
+    elif not form.is_attached:
+        for fault in faults(seconds, rng, deck, MEAN_GAP_S):
+            drawn += doubled(fault, rng) if form.arbiters else [fault]
+        drawn = with_a_lost_quorum(drawn)
+    tables += [("faults", fault) for fault in drawn]
     text = Template(Path(__file__).with_name("workload.toml").read_text())
     values = {
+        "name": "lone-faults" if form.lone_faults else "check",
         # Attached hosts have the limits of their own files.
         "default_limits": json.dumps(not form.is_attached),
         # They may begin at format level 1.

@@ -14,7 +14,9 @@ import own
 import past
 import penalties
 import service
+import starving
 import state
+import survival
 import wallet
 from finding import Result
 from record import Record
@@ -76,6 +78,8 @@ SPECIAL: dict[str, tuple[Callable[[Record], object], Callable[[Record], Result]]
         past.stays_the_same,
     ),
     "A change of members completes": (lambda record: record.calls["changing"], api.members_change),
+    "No fault of one machine ends a connection": (survival.lone_faults, survival.connections_last),
+    "No fault of one machine holds a payment": (survival.lone_faults, survival.holds_no_payment),
 }
 # A machine that is too busy for the load can break these. It excuses no other.
 TIMED = {
@@ -88,6 +92,8 @@ TIMED = {
     api.upgrade_completes,
     api.members_change,
     api.any_host_answers,
+    survival.connections_last,
+    survival.holds_no_payment,
 }
 
 
@@ -101,6 +107,8 @@ def describe(record: Record) -> None:
     print(f"{end - start:.0f} s, {len(record.channels):,} channels, {rate:.0f} payments a second.")
     print(f"{len(struck)} faults, {overlapping} of them during another: {kinds}.")
     print(f"Seconds: {seconds}.")
+    starved_s = sum(last - first for first, last in starving.spans(record))
+    print(f"The machine starved the hosts or the lab for {starved_s:.0f} s.")
     print(f"The chain was reorganised {len(record.calls['reorganisation'])} times.")
     for kind, count in Counter(call.answer for call in record.answered("change")).items():
         print(f"`picket members {kind}` succeeded {count} times.")
@@ -109,21 +117,33 @@ def describe(record: Record) -> None:
             print(f"The fault at {record.when(fault['start'])} had no effect: {fault['no_effect']}")
 
 
+def unproven(record: Record, result: Result) -> list[str]:
+    """The breaches that a starved machine can explain. They still fail the run."""
+    starved, times = starving.spans(record), result.times
+    return [it for it in result.breaches if it in times and starving.overlaps(starved, *times[it])]
+
+
 def report(record: Record) -> bool:
     """Prints a table. Returns whether every promise was tested and held."""
     describe(record)
     checks = CHECKS | {name: check for name, (has, check) in SPECIAL.items() if has(record)}
+    if record.start["workload"]["name"] == "lone-faults":
+        del checks["With no quorum, work is refused"]
     results = {promise: check(record) for promise, check in checks.items()}
     print("\n| Promise | Kind | Cases | Breaches | |\n|---|---|---|---|---|")
     for promise, result in results.items():
         verdict = f"{len(result.breaches):,}" if result.examined or result.breaches else "untested"
+        if result.breaches and unproven(record, result) == result.breaches:
+            verdict = "starved"
         kind = "timing" if checks[promise] in TIMED else "safety"
         print(f"| {promise} | {kind} | {result.examined:,} | {verdict} | {result.figure} |")
     for promise, result in results.items():
         if result.notes:
             print(f"\nNoted: {promise}", *result.notes, sep="\n  ")
-        if result.breaches:
-            print(f"\nBROKEN: {promise}", *result.breaches[:EXAMPLES], sep="\n  ")
+        starved = set(unproven(record, result))
+        for word, is_starved in (("BROKEN", False), ("STARVED", True)):
+            if cases := [it for it in result.breaches if (it in starved) == is_starved]:
+                print(f"\n{word}: {promise}, {len(cases):,} times", *cases[:EXAMPLES], sep="\n  ")
     has_books = bool(record.answered("last forwards"))
     if not has_books:
         print("\nBROKEN: no host would show the books after the drain")

@@ -40,7 +40,7 @@ def within_limit(record: Record, waits: list[Wait]) -> Result:
         is_slow = any(fault.start < end and start < fault.end for fault in slow)
         worst[is_slow] = max(wait, worst[is_slow])
         said = f"{wait:.2f} s from {record.when(start)} to {record.when(end)}"
-        result.expect(wait <= LIMIT_S, said)
+        result.expect(wait <= LIMIT_S, said, (start, end))
         if wait > TARGET_S:
             result.notes.append(said + ", on a 400 ms disk" * is_slow)
     middle = median(wait for _, _, wait in waits) if waits else 0

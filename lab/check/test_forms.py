@@ -14,11 +14,14 @@ import forms
 import money
 import past
 import plan
+import promises
 import service
+import survival
 from allowance import is_healthy
+from finding import Result
 from record import Call, Json, Record
 from test_promises import END, LINK, START, TIME, TRUE, Doctored
-from wire import NODE, REESTABLISH
+from wire import NODE, REESTABLISH, Connection
 
 # The sample is older than the capture.
 CAPTURED: list[Json] = [
@@ -167,3 +170,51 @@ class Forms(unittest.TestCase):
         output += "| C | safety | 0 | untested |  |\nFAILED: takeovers: a channel closed\n"
         verdicts = [verdict for verdict, _, _ in forms.lines(output, 1)]
         self.assertEqual(verdicts, ["kept", "BROKEN", "UNTESTED", "BROKEN", "FAILED"])
+
+
+class LoneFault(Doctored):
+    """One handover in a calm stretch of the sample."""
+
+    def setUp(self) -> None:
+        super().setUp()
+        self.enterContext(patch.object(Record, "entry", "routed"))
+        self.at = at = START + 2
+        handover = {"action": "handover", "target": "active"}
+        self.end["faults"] = [{"asked": handover, "hosts": [1], "start": at, "end": at}]
+        self.calls["finish"] = [replace(call("finish", []), end=START)]
+        self.calls["upgrade"], self.calls["handover"] = [], []
+
+    def test_it_needs_one_machine_and_no_other_fault_near(self) -> None:
+        self.assertEqual(survival.lone_faults(self.doctored()), [(self.at, END)])
+        self.end["faults"][0]["hosts"] = [1, 2]
+        self.assertEqual(survival.lone_faults(self.doctored()), [])
+        self.end["faults"] = [self.end["faults"][0] | {"hosts": [1]}] * 2
+        self.assertEqual(survival.lone_faults(self.doctored()), [])
+
+    def test_a_new_connection(self) -> None:
+        cut = self.doctored()
+        peer = next(c.peer for c in cut.channels if c.facts["class"] == "router" and is_healthy(c))
+        cut.wire.connections = {"old": Connection(peer, "", START - 1, END)}
+        self.assertEqual(survival.connections_last(cut).breaches, [])
+        cut.wire.connections["new"] = Connection(peer, "", self.at + 1, END)
+        self.assertEqual(len(survival.connections_last(cut).breaches), 1)
+
+    def test_a_payment_that_waits_both_ways_but_not_one_that_its_receiver_holds(self) -> None:
+        cut = self.doctored()
+        due = service.between_healthy_peers(cut)
+        at, name, a, b = next(it for it in due if it[0] > self.at and cut.wire.outgoing.get(it[1]))
+        self.end["payments"] = [[name, a, b, at]]
+        incoming, [outgoing] = cut.wire.incoming[name], cut.wire.outgoing[name]
+        for there, back, breaches in ((1, 1, 0), (5, 5.5, 1)):
+            outgoing.offered, outgoing.ended, incoming.ended = at + there, at + 30, at + 30 + back
+            self.assertEqual(len(survival.holds_no_payment(cut).breaches), breaches)
+
+
+class Starving(Doctored):
+    def test_only_a_timed_breach_in_or_just_after_a_stall_is_unproven(self) -> None:
+        self.calls["waited"] = [Call("waited", "", 10, 10.5, 0.3), Call("waited", "", 40, 41, 0.1)]
+        result = Result()
+        for name, during in (("in", (5, 11)), ("before", (1, 9)), ("later", (39, 42))):
+            result.expect(False, name, during)
+        result.expect(False, "of safety")
+        self.assertEqual(promises.unproven(self.doctored(), result), ["in"])
