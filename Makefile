@@ -182,7 +182,7 @@ simulate: tools
 	cargo run --locked --release -p picket-sim -- store-changing --count 40000
 	cargo run --locked --release -p picket-sim -- store-lasting --count 100000
 	cargo run --locked --release -p picket-sim -- together-of-five --count 50000
-	cargo run --locked --release -p picket-sim -- zones --count 200000
+	cargo run --locked --release -p picket-sim -- zones --count 400000
 	cargo run --locked --release -p picket-sim -- stops --count 20000
 	cargo run --locked --release -p picket-sim -- payments --count 20000
 	cargo run --locked --release -p picket-sim -- lifted --count 20000

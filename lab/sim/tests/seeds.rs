@@ -174,7 +174,7 @@ fn a_planned_stop_leaves_doubt_only_where_no_receipt_covers_the_power_loss() {
 
 #[test]
 fn no_relay_sends_for_a_superseded_instance_and_few_of_the_actives_packets_are_dropped() {
-    let counts = pass(Workload::Zones, 1_000).counts;
+    let counts = pass(Workload::Zones, 2_000).counts;
     assert!(counts["superseded packets whose permits had run out"] > 1_000);
     assert!(counts["superseded packets dropped before their permits ran out"] > 1_000);
     assert!(counts["takeovers after a parent's release"] > 100);

@@ -23,6 +23,18 @@ fn a_routed_address_keeps_connections_through_the_loss_of_a_zone_and_a_crash() {
     keeps_connections("entry = 'routed'\nmove_s = 1", &[loss, crash]);
 }
 
+/// A cluster is at that level all through its upgrade.
+#[test]
+fn so_it_does_at_level_3_while_they_are_at_rest() {
+    isolated(|| {
+        let ([_, crash, _, loss], mut setup) = (takeovers(), peers(PEERS, false));
+        setup.layout = toml::from_str("entry = 'routed'\nmove_s = 1").unwrap();
+        (setup.faults, setup.node.level) = (vec![loss, crash], Some(Level::THREE));
+        let scenario = Scenario::start(setup);
+        assert_resumed_after(take_over_between_pings, &scenario, &[loss, crash], PEERS);
+    });
+}
+
 #[test]
 fn an_anycast_address_keeps_connections_through_the_loss_of_a_zone_and_a_crash() {
     let [_, crash, _, loss] = takeovers();
@@ -60,12 +72,23 @@ fn the_loss_of_a_standby_at_which_packets_enter_ends_no_connection() {
 
 #[test]
 fn a_lost_host_ends_only_the_connections_at_its_own_address_and_those_are_dialled() {
+    lose_a_host_with_its_own_address(true);
+}
+
+#[test]
+fn payments_go_on_if_that_host_is_lost_before_the_connections_are_offered_to_a_successor() {
+    lose_a_host_with_its_own_address(false);
+}
+
+fn lose_a_host_with_its_own_address(are_offered: bool) {
     isolated(|| {
         let loss = Fault::new(Target::EntryHost, Action::PowerLoss, 600.0);
         let scenario = start("entry = 'own'", &[loss], true);
         let pay_all = || (0..PEERS).step_by(2).for_each(|it| scenario.pay(it, it + 1, 10_000));
         pay_all();
-        wait_for_streams(&scenario, PEERS);
+        if are_offered {
+            wait_for_streams(&scenario, PEERS);
+        }
         let (entries, earlier) = (scenario.testbed.entries(), disconnected(&scenario).len());
         let lost = scenario.testbed.inject(&[loss])[0].hosts[0];
         let there =
@@ -73,6 +96,7 @@ fn a_lost_host_ends_only_the_connections_at_its_own_address_and_those_are_dialle
         pay_all();
         let mut ended = disconnected(&scenario).split_off(earlier);
         ended.sort();
+        ended.retain(|peer| are_offered || there.contains(peer));
         assert!(!there.is_empty() && ended == there, "{ended:?} ended, of {there:?}");
         scenario.assert_safe();
     });
