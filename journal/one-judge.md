@@ -64,7 +64,7 @@ No machine was quiet, so **these guide and are no figures.** The first had 16 co
 | | With | 0.00 / 2.04 | **2.10** / 2.55 |
 | | And the shorter hearing | 0.00 / 2.00 | 1.97 / 2.45 |
 
-In all three, no connection ended, and no payment failed or waited 10 s. The address was requested after 0.42 to 0.66 s. A fourth run, on a machine whose host withheld about 60%, fell behind before its first fault. Its control run had a takeover, and the lab counted 18,932 payments as lost, probably because they were still open when the drain ended. That was not traced.
+In all three, no connection ended, and no payment failed or waited 10 s. The address was requested after 0.42 to 0.66 s. A fourth run, on a machine whose host withheld about 60%, fell behind before its first fault. Its control run had a takeover, and the lab counted 18,932 payments as lost, because they were [still open when the drain ended](bugs/starved-run-counts-losses.md).
 
 One later run of an optimised `76458b67` had 16 cores, while other tests ran on the other 16. It passed: 0.05 / 1.56, 0.02 / 1.53 and 0.02 / 1.90 for payments, and 1.43 / 1.83, 1.30 / 1.84 and 1.73 / 2.64 for channels.
 

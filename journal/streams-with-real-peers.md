@@ -40,7 +40,7 @@ what we did not find.
 | Pinged with 60 KB and sent `update_fee`, and our fees changed (anycast) | 12 | No reconnection, and none of 767 payments failed |
 | Stopped reading for up to 4 s (anycast) | 12 | The same, of 774 |
 | Reconnected | 7, and 10 with anycast | All were paid again within 4.3 s, and no channel closed |
-| Opened, confirmed and closed channels | 16, twice | No reconnection, and each close was by agreement. In the run that counted, 4 of 8 openings had to be repeated, and LND failed 6 of 476 payments, for no route, about the time of its closes |
+| Opened, confirmed and closed channels | 16, twice | No reconnection, and each close was by agreement. In the run that counted, 4 of 8 openings had to be repeated, and LND failed 6 of 476 payments, for no route, [about the time of its closes](bugs/closing-channel-has-no-stand-in.md) |
 | Paid, and each host in turn came back on an old disk | 3 | No reconnection. With all three disks old, the cluster resumed nothing and halted |
 
 Core Lightning sent 26.7 MB of unknown messages in 20 s. The store was given 1.6 MB, and no host's memory grew by over 1 MB.
