@@ -40,6 +40,7 @@ pub mod shared;
 mod short_id;
 mod stamp;
 mod streams;
+mod towers;
 mod upgrade;
 mod verdict;
 mod watch;

@@ -17,7 +17,7 @@ use crate::model::{Bounds, Channel, PolicyChange};
 use crate::proto::picket::operator_server::Operator;
 use crate::proto::picket::*;
 use crate::shared::{Choices, Token};
-use crate::{Consent, Node, opening, planned_stop};
+use crate::{Consent, Node, opening, planned_stop, towers};
 
 /// Other changes wait while a payment is being ended.
 const END_WITHIN: std::time::Duration = std::time::Duration::from_secs(5);
@@ -241,6 +241,23 @@ impl Operator for Operations {
         self.0.require_level_2("a limit on a peer").map_err(Status::failed_precondition)?;
         let chosen = self.choose(move |choices| choices.peer_limits.change(request.into_inner()));
         Ok(chosen.await?.peer_limits.list().into())
+    }
+
+    async fn list_towers(&self, _: Request<Empty>) -> Answer<TowerList> {
+        Ok(towers::list(&self.0, &*self.0.active()?.read(|node| node.choices()).await?)?.into())
+    }
+
+    async fn add_tower(&self, request: Request<EnrolledTower>) -> Answer<TowerList> {
+        let tower = towers::parse(&self.0, request.into_inner()).await?;
+        Ok(towers::list(&self.0, &*self.choose(|choices| choices.add_tower(tower)).await?)?.into())
+    }
+
+    async fn remove_tower(&self, request: Request<RemoveTowerRequest>) -> Answer<TowerList> {
+        let remove = move |choices: &mut Choices| {
+            choices.remove_tower(&request.get_ref().name);
+            Ok(())
+        };
+        Ok(towers::list(&self.0, &*self.choose(remove).await?)?.into())
     }
 
     async fn new_address(&self, _: Request<Empty>) -> Answer<Address> {

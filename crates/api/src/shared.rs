@@ -65,6 +65,9 @@ pub struct Choices {
     /// From level 2.
     #[serde(skip_serializing_if = "ChosenLimits::is_empty")]
     pub peer_limits: ChosenLimits,
+    /// From level 4.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub towers: Vec<picket_config::tower::Enrolment>,
     #[serde(flatten)]
     later: Values,
 }

@@ -16,7 +16,7 @@ pub(crate) fn settings(config: &Config) -> Result<()> {
     crate::entry::check(config)?;
     node(config)?;
     config.shared().check()?;
-    chain(config)?;
+    chain(&config.chain)?;
     ensure!(
         config.files.unseal_command.first().is_none_or(|program| program.starts_with('/')),
         "`files.unseal_command` must begin with a program's full path"
@@ -112,9 +112,9 @@ impl Fees {
     }
 }
 
-fn chain(config: &Config) -> Result<()> {
-    ensure!(!config.chain.is_empty(), "`chain` is empty; add a [[chain]] with a bitcoind's URL");
-    for (index, endpoint) in config.chain.iter().enumerate() {
+pub(crate) fn chain(sources: &[crate::ChainEndpoint]) -> Result<()> {
+    ensure!(!sources.is_empty(), "`chain` is empty; add a [[chain]] with a bitcoind's URL");
+    for (index, endpoint) in sources.iter().enumerate() {
         let url = &endpoint.url;
         match (url.scheme(), &endpoint.ca_file) {
             ("http", None) | ("https", Some(_)) => {}

@@ -224,7 +224,7 @@ pub fn write(args: &Args) -> Result<[Config; 3]> {
 }
 
 /// The `[[chain]]` tables, and the files that take the passwords out of them.
-fn split_chain_credentials(
+pub(crate) fn split_chain_credentials(
     urls: &[String],
     ca: Option<&Path>,
 ) -> Result<(String, Vec<(PathBuf, String)>)> {
@@ -312,7 +312,7 @@ fn list(key: &str, items: impl IntoIterator<Item = impl ToString>) -> String {
     format!("{}{key} = [{}]", if items.is_empty() { "#" } else { "" }, items.join(", "))
 }
 
-fn quoted(text: &str) -> String {
+pub(crate) fn quoted(text: &str) -> String {
     toml::Value::from(text).to_string()
 }
 

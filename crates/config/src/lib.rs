@@ -26,6 +26,7 @@ mod seed;
 mod settings;
 mod shared;
 mod tls;
+pub mod tower;
 mod volume;
 mod wallet_since;
 

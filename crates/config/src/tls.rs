@@ -44,7 +44,7 @@ pub struct Tls {
 /// The time by which certificates are judged. A host with no battery starts in 1970, before its
 /// certificate does, and must still reach the others.
 #[derive(Debug)]
-struct Calendar;
+pub(crate) struct Calendar;
 
 impl Calendar {
     /// The start of 2026.
@@ -160,7 +160,10 @@ pub fn provider() -> Arc<CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
 }
 
-fn read_certificate(key: &str, path: &Path) -> Result<(String, CertificateDer<'static>)> {
+pub(crate) fn read_certificate(
+    key: &str,
+    path: &Path,
+) -> Result<(String, CertificateDer<'static>)> {
     let problem = || format!("`{key}`: cannot read a PEM certificate from {}", path.display());
     let pem = fs::read_to_string(path).with_context(problem)?;
     let der = CertificateDer::from_pem_slice(pem.as_bytes()).with_context(problem)?;

@@ -79,10 +79,12 @@ pub struct Client(reqwest::Client);
 impl Client {
     /// A client that presents this host's certificate.
     pub fn new(tls: &Tls) -> Client {
-        let client = reqwest::Client::builder()
-            .use_preconfigured_tls(rustls::ClientConfig::clone(&tls.mutual_client))
-            .no_proxy()
-            .build();
+        Self::with_tls(rustls::ClientConfig::clone(&tls.mutual_client))
+    }
+
+    /// One with an identity and a trust of its own.
+    pub fn with_tls(tls: rustls::ClientConfig) -> Client {
+        let client = reqwest::Client::builder().use_preconfigured_tls(tls).no_proxy().build();
         Client(client.expect("the TLS settings were checked when they were read"))
     }
 

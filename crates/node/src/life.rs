@@ -129,6 +129,7 @@ fn live(args: Args) -> Result<()> {
     instance.spawn("backup", move |instance| duties::backup::keep(instance, &keeper));
     let keeper = channel_list.clone();
     instance.spawn("backup-pruning", move |instance| duties::backup::prune(instance, &keeper));
+    instance.spawn("towers", duties::towers::keep);
     instance.spawn("strays", duties::strays::keep);
     let mut replica = Replica::new(
         (standing.shards(), standing.addresses()),

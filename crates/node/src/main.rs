@@ -39,6 +39,7 @@ mod seed;
 mod shared;
 mod side_by_side;
 mod takeover;
+mod tower;
 mod unsealing;
 mod upgrade;
 mod worker;
@@ -58,6 +59,7 @@ enum Command {
     Init(picket_config::init::Args),
     Store(picket_store::Args),
     Node(parent::Args),
+    Tower(tower::Args),
     Members(members::Args),
     Migrate(picket_migrate::Args),
     #[command(subcommand)]
@@ -88,6 +90,7 @@ fn main() -> ExitCode {
     let outcome = match command {
         Command::Init(args) => picket_config::init::run(args),
         Command::Store(args) => store(args),
+        Command::Tower(args) => tower::run(args),
         Command::Members(args) => members::run(args),
         Command::Migrate(args) => picket_migrate::run(args),
         Command::Node(args) => parent::run(args),

@@ -4,12 +4,13 @@
 //! the estimate, and for each block that leaves it out, rises by the factor that would bring it to
 //! half its stake at the deadline. It overpays by one such step at most.
 
-use bitcoin::{Amount, FeeRate, Weight};
+use bitcoin::transaction::predict_weight;
+use bitcoin::{Amount, FeeRate, Script, Transaction, TxOut, Weight};
 use picket_channel::Height;
 use serde::{Deserialize, Serialize};
 
 use crate::deadlines::CONFIRM;
-use crate::{Claim, Market};
+use crate::{Claim, Input, Market};
 
 /// With fewer blocks than this left, the estimate for the next blocks applies.
 const URGENT_WITHIN: u32 = 24;
@@ -90,6 +91,21 @@ impl Claim {
         // A bid that was never made could not be left out, and so would never rise.
         let floor = self.deadline.map_or(market.rates, |_| market.within_reason()).floor;
         (rate >= floor).then_some(Bid { rate, height })
+    }
+
+    /// A claim with a deadline that pays its own fee, signed to pay all the rest `to` one script.
+    pub fn pay_to(
+        &self,
+        to: &Script,
+        last: Option<Bid>,
+        height: Height,
+        market: &Market,
+    ) -> Option<(Transaction, Bid)> {
+        let weight = predict_weight(self.inputs.iter().map(Input::weight), [to.len()]);
+        let bid = self.bid(weight, last, height, false, market)?;
+        let value = self.stake.checked_sub(bid.rate.fee_vb(weight.to_vbytes_ceil())?)?;
+        let output = TxOut { value, script_pubkey: to.to_owned() };
+        (value >= to.minimal_non_dust()).then(|| (self.transaction(&[], vec![output]), bid))
     }
 }
 

@@ -6,12 +6,14 @@ use bitcoin::secp256k1::ecdsa::Signature;
 use bitcoin::secp256k1::{PublicKey, Secp256k1, SecretKey};
 use bitcoin::{Amount, OutPoint, ScriptBuf, Txid};
 use lightning::ln::chan_utils::{derive_private_key, derive_private_revocation_key};
+use lightning::ln::channel_keys::{DelayedPaymentBasepoint, DelayedPaymentKey};
 use picket_channel::commitment::{
     Commitment, CommitmentKeys, Keyring, anchor_script, htlc_script, htlc_secret, to_local_script,
     to_remote_script,
 };
 use picket_channel::{
-    Channel, ChannelSecrets, CommitmentNumber, Direction, Height, HtlcId, Keys, RetiredHtlc, curve,
+    Channel, ChannelSecrets, CommitmentNumber, Direction, Height, HtlcId, Keys, RetiredHtlc, Terms,
+    curve,
 };
 
 use crate::{CloseKind, Trail};
@@ -123,9 +125,8 @@ impl Layout {
         let (terms, funding) = (channel.terms(), channel.funding_of(&trail.tx));
         let keyring = Keyring::new(terms, funding, secrets);
         let keys = CommitmentKeys::remote(&keyring, curve::public_key(&secret), true);
-        let key =
-            derive_private_revocation_key(&Secp256k1::new(), &secret, &secrets.revocation_base);
-        let delayed = Delayed::new(to_local_script(&keys, terms.remote.delay), key);
+        let delayed = Delayed::revoked(terms, &secrets.revocation_base, &secret);
+        let key = delayed.key;
 
         let unretired = channel.unretired_htlcs();
         let candidates: HashMap<_, _> = (retired.iter().chain(&unretired))
@@ -159,6 +160,17 @@ impl Layout {
 }
 
 impl Delayed {
+    /// That of the peer's commitment that `secret` has revoked.
+    pub fn revoked(terms: &Terms, revocation_base: &SecretKey, secret: &SecretKey) -> Delayed {
+        let (context, point) = (Secp256k1::new(), curve::public_key(secret));
+        let key = derive_private_revocation_key(&context, secret, revocation_base);
+        let base = DelayedPaymentBasepoint(terms.remote.keys.delayed_payment.key());
+        let delayed = DelayedPaymentKey::from_basepoint(&context, &base, &point).0;
+        let keys =
+            CommitmentKeys { point, revocation: curve::public_key(&key), delayed, htlc: None };
+        Delayed::new(to_local_script(&keys, terms.remote.delay), key)
+    }
+
     fn new(script: ScriptBuf, key: SecretKey) -> Delayed {
         Delayed { script_pubkey: script.to_p2wsh(), script, key }
     }

@@ -19,6 +19,7 @@ mod pending;
 pub mod reserve;
 mod splices;
 mod trail;
+mod ward;
 
 pub use bid::{Bid, price_of_patience};
 pub use claim::{Claim, Input, Parent, is_rival};
@@ -29,3 +30,4 @@ pub use market::{HEADROOM, Market, Quote};
 pub use pending::PendingHtlc;
 pub use splices::Splices;
 pub use trail::{Spend, Trail, preimage_in};
+pub use ward::Ward;

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
-use bitcoin::{Amount, OutPoint, Script, Transaction, TxOut, Txid};
+use bitcoin::{Amount, OutPoint, Script, Transaction, Txid};
 use picket_chain::{Breaches, Retired};
 use picket_channel::{ChannelKey, Height, Keys};
 use picket_onchain::deadlines::{FINAL, is_buried};
@@ -18,7 +18,7 @@ use crate::ChannelList;
 use crate::case::{Case, Left, Preimages, Why, undone_forwards};
 use crate::old_data::OldData;
 use crate::purse::Purse;
-use crate::sweeper::{payout, weight};
+use crate::sweeper::payout;
 
 /// A height at which every HTLC has expired.
 const IN_THE_END: Height = Height(499_999_999);
@@ -231,12 +231,10 @@ impl<'a> Claimer<'a> {
     }
 
     fn offer(&mut self, claim: &Claim, tip: Height, market: &Market) -> Option<Transaction> {
-        let (first, weight) = (claim.inputs[0].outpoint, weight(&claim.inputs, self.to));
-        let bid = claim.bid(weight, self.bids.get(&first).copied(), tip, false, market)?;
+        let first = claim.inputs[0].outpoint;
+        let (tx, bid) = claim.pay_to(self.to, self.bids.get(&first).copied(), tip, market)?;
         self.bids.insert(first, bid);
-        let value = claim.stake.checked_sub(bid.rate.fee_vb(weight.to_vbytes_ceil())?)?;
-        let output = TxOut { value, script_pubkey: self.to.to_owned() };
-        (value >= self.to.minimal_non_dust()).then(|| claim.transaction(&[], vec![output]))
+        Some(tx)
     }
 
     /// Where the claims stand, once [`Claimer::claims`] has been called for `tip`.

@@ -20,7 +20,6 @@ use crate::old_data::OldData;
 use crate::purse::Purse;
 use crate::sweeper::Sweeper;
 
-const HASHES_AT_ONCE: usize = 100;
 /// A thousand times all coins. False blocks that pay more would overflow the sums.
 const MOST_FOUND_SAT: u64 = 1_000 * 21_000_000 * 100_000_000;
 
@@ -130,17 +129,6 @@ impl<'a> Reader<'a> {
         }
     }
 
-    /// How many of the blocks that were read are on the chain of `sources`.
-    fn shared_blocks(&self, sources: &Quorum) -> Result<usize> {
-        for (number, read) in self.read.chunks(HASHES_AT_ONCE).enumerate().rev() {
-            let theirs = sources.hashes(read.iter().map(|(height, _)| height.0))?;
-            if let Some(last) = read.iter().zip(theirs).rposition(|(ours, hash)| ours.1 == hash) {
-                return Ok(number * HASHES_AT_ONCE + last + 1);
-            }
-        }
-        Ok(0)
-    }
-
     /// Reads the chain of `sources` up to `tip`, or `until` then, and hands `all` what can be swept.
     /// `None` if it has not come to a new tip.
     pub fn follow(
@@ -167,7 +155,7 @@ impl<'a> Reader<'a> {
             }
             let Some(block) = block? else {
                 tracing::warn!("the chain has reorganised");
-                self.rewind(self.shared_blocks(sources)?);
+                self.rewind(sources.shared_blocks(&self.read)?);
                 return Ok(None);
             };
             self.read.push((height, block.block_hash()));

@@ -71,6 +71,8 @@ pub async fn status(mut session: Session, printer: Printer<'_>) -> Result<()> {
     printer.print(columns, cluster.hosts.iter().chain(&cluster.arbiters).map(row))?;
     let active = active_of(&cluster)?;
     active.activity.iter().for_each(|activity| super::limits::print_refusals(&activity.refusals));
+    let towers = active.activity.iter().flat_map(|activity| &activity.towers);
+    towers.for_each(|tower| eprintln!("{}", super::towers::describe(tower)));
     let (name, reason) = (&active.name, reason_of(active));
     ensure!(reason.is_empty(), "{name} is active, but {}", printable(reason));
     if is_table {

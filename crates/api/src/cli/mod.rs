@@ -18,6 +18,7 @@ mod receipt;
 mod session;
 mod shared;
 mod stopping;
+mod towers;
 
 use std::io::{self, Write};
 
@@ -26,6 +27,7 @@ use picket_config::{ConfigArg, HostId};
 
 use self::output::{Format, Printer};
 use self::session::Session;
+pub use self::towers::TowerCommand;
 use crate::access::Access;
 
 /// The commands, to be flattened into the program's own.
@@ -42,6 +44,9 @@ pub enum Command {
     /// `picket upgrade finish`
     #[command(skip)]
     FinishUpgrade(Common),
+    /// The subcommands of `picket tower`
+    #[command(skip)]
+    Tower(TowerCommand),
     /// Stop the node, so that all hosts can be shut down with no channel in doubt afterwards
     ///
     /// It then forwards nothing and does not watch the chain, across restarts too, until `picket start`.
@@ -212,6 +217,7 @@ async fn execute(command: Command, out: &mut dyn Write) -> Result<()> {
         Command::Invoices(With { common, .. }) | Command::Payments(With { common, .. }) => {
             (common, Access::Read)
         }
+        Command::Tower(command) => command.needs(),
         Command::Entry(With { common, own }) => (common, own.access()),
         Command::Import(With { common, own }) => (common, own.access()),
         Command::Fees(With { common, own }) => (common, own.access()),
@@ -227,6 +233,7 @@ async fn execute(command: Command, out: &mut dyn Write) -> Result<()> {
         Command::Status(_) => cluster::status(session, printer).await,
         Command::History(_) => cluster::history(session, printer).await,
         Command::Handover(with) => with.own.run(session, printer).await,
+        Command::Tower(command) => command.run(session, printer).await,
         Command::Entry(with) => with.own.run(session, printer).await,
         Command::FinishUpgrade(_) => cluster::finish_upgrade(session, printer).await,
         Command::Stop(with) => with.own.run(session, printer).await,

@@ -1,14 +1,16 @@
 //! This instance's state as Prometheus metrics. `monitoring/alerts.yml` holds rules for them.
 
+use std::sync::atomic::AtomicU64;
+
 use picket_channel::curve::Operation;
 use picket_log::{Offline, Role, Takeover};
 use picket_store::{Report, Waiting};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 
-use crate::proto::picket::{Activity, Entry, Stopped};
+use crate::proto::picket::{Activity, Entry, Stopped, Tower};
 use crate::verdict::Verdict;
 
 struct Metrics(Registry);
@@ -61,6 +63,7 @@ pub fn render(
     }
     if let Some(activity) = activity {
         add_activity(&mut metrics, activity);
+        add_towers(&mut metrics, &activity.towers);
     }
     metrics.encode()
 }
@@ -194,6 +197,21 @@ fn add_arbiters(m: &mut Metrics, arbiters: &[Option<Report>]) {
     m.gauge("arbiters_set_aside", "Those that have set a damaged disk aside", set_aside);
     let waiting = count(|it| it.is_lasting && it.waiting().is_some_and(|it| it != Waiting::Alone));
     m.gauge("arbiters_waiting", "Those that wait for a missing machine or an operator", waiting);
+}
+
+/// They serve no metrics of their own.
+fn add_towers(m: &mut Metrics, towers: &[Tower]) {
+    let [lag, blocks, behind]: [Family<_, Gauge<f64, AtomicU64>>; 3] = Default::default();
+    for tower in towers {
+        let name = [("tower", tower.name.clone())];
+        lag.get_or_create(&name).set(tower.lag_ms as f64 / 1e3);
+        blocks.get_or_create(&name).set(tower.blocks_behind.map_or(f64::INFINITY, |it| it as f64));
+        behind.get_or_create(&name).set(u8::from(tower.is_behind).into());
+    }
+    m.gauge("towers", "Towers that are enrolled", towers.len() as u64);
+    m.0.register("tower_lag_seconds", "Time since it last had all of the peers' secrets", lag);
+    m.0.register("tower_lag_blocks", "Blocks that it has yet to read", blocks);
+    m.0.register("tower_behind", "Whether it could leave a cheat unpunished", behind);
 }
 
 fn add_activity(m: &mut Metrics, activity: &Activity) {

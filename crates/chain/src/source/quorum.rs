@@ -9,6 +9,8 @@ use picket_channel::Height;
 
 use super::{Headers, Rpc};
 
+const HASHES_AT_ONCE: usize = 100;
+
 /// How many of so many `configured` sources must agree. Silence never lowers it.
 pub(crate) fn most_of(configured: usize) -> usize {
     configured / 2 + 1
@@ -95,6 +97,17 @@ impl Quorum {
     pub fn hashes(&self, heights: impl Iterator<Item = u32>) -> Result<Vec<BlockHash>> {
         let heights = Vec::from_iter(heights);
         self.ask(move |rpc| rpc.hashes(heights.iter().copied()))
+    }
+
+    /// How many of the blocks that were `read`, oldest first, are on the agreed chain.
+    pub fn shared_blocks(&self, read: &[(Height, BlockHash)]) -> Result<usize> {
+        for (number, read) in read.chunks(HASHES_AT_ONCE).enumerate().rev() {
+            let theirs = self.hashes(read.iter().map(|(height, _)| height.0))?;
+            if let Some(last) = read.iter().zip(theirs).rposition(|(ours, hash)| ours.1 == hash) {
+                return Ok(number * HASHES_AT_ONCE + last + 1);
+            }
+        }
+        Ok(0)
     }
 
     /// As [`Rpc::unspent`].

@@ -84,6 +84,11 @@ impl Channel {
         self.remote.revocations.get(number)
     }
 
+    /// The secrets of all the peer's revoked commitments.
+    pub fn revocations(&self) -> &crate::Revocations {
+        &self.remote.revocations
+    }
+
     /// The HTLC outputs of revoked commitments that are also in an unrevoked one, and so have had
     /// no [`Notice::Retired`](crate::Notice::Retired) yet.
     pub fn unretired_htlcs(&self) -> Vec<RetiredHtlc> {

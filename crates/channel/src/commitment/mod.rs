@@ -26,7 +26,9 @@ pub use keyring::Keyring;
 pub(crate) use keys::Derivation;
 pub use keys::{CommitmentKeys, HtlcKeys, htlc_secret};
 pub use revoked::RevokedCommitment;
-pub use scripts::{anchor_script, funding_script, htlc_script, to_local_script, to_remote_script};
+pub use scripts::{
+    anchor_script, funding_keys, funding_script, htlc_script, to_local_script, to_remote_script,
+};
 
 use self::scripts::P2wsh;
 use crate::{

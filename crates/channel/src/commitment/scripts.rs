@@ -42,6 +42,13 @@ pub fn funding_script(one: &Point, other: &Point) -> ScriptBuf {
         .into_script()
 }
 
+/// The keys of `script`, if it is a [`funding_script`]. They need not be on the curve.
+pub fn funding_keys(script: &bitcoin::Script) -> Option<[Point; 2]> {
+    let key = |at: usize| Some(Point(*script.as_bytes().get(at..)?.first_chunk()?));
+    let keys = [key(2)?, key(36)?];
+    (*funding_script(&keys[0], &keys[1]) == *script).then_some(keys)
+}
+
 /// Pays the commitment's owner after `delay` blocks, or the other side at once if it is revoked.
 pub fn to_local_script(keys: &CommitmentKeys, delay: u16) -> ScriptBuf {
     let (revocation, delayed) = (RevocationKey(keys.revocation), DelayedPaymentKey(keys.delayed));

@@ -41,6 +41,7 @@ pub async fn measure(instance: &Instance, active: &Active) -> Activity {
 
     activity.refusals = refusals(active).await;
     activity.held_up = held_up(active).await;
+    activity.towers = crate::duties::towers::standing(instance, activity.block_height);
     let unknown = active.workers.ask(own::HOME, |shard| shard.unknown_outcomes().len()).await;
 
     let inherited = active.floating.as_ref().map(Floating::inherited).unwrap_or_default();

@@ -27,5 +27,6 @@ mod sources;
 mod stalls;
 pub mod strays;
 mod succession;
+pub mod towers;
 mod trials;
 pub mod vigil;

@@ -6,6 +6,7 @@ mod disks;
 mod following;
 mod growth;
 mod threads;
+mod towers;
 mod work;
 mod workers;
 
@@ -49,6 +50,7 @@ pub struct Health {
     pub undeposited: Mutex<Vec<String>>,
     /// What the channels hold that this host's list has and the store lacks. Only the active knows.
     pub strays: Mutex<picket_recovery::Held>,
+    pub towers: towers::Towers,
     pub threads: Threads,
     pub disks: Arc<Disks>,
 }

@@ -2,7 +2,7 @@
 
 mod evidence;
 mod lookups;
-mod rights;
+pub(crate) mod rights;
 mod settlement;
 
 use std::collections::{HashMap, HashSet};

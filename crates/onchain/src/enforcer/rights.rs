@@ -4,16 +4,16 @@ use std::collections::{BTreeMap, HashMap};
 
 use bitcoin::absolute::LockTime;
 use bitcoin::{Amount, EcdsaSighashType, OutPoint, Sequence, TxOut, Txid, ecdsa};
-use picket_channel::{Channel, Direction, Height, Keys, Preimage};
+use picket_channel::{Channel, Direction, Height, Keys, Preimage, Terms};
 
-use crate::layout::{HtlcOutput, Layout, Path};
+use crate::layout::{Delayed, HtlcOutput, Layout, Path};
 use crate::{Claim, CloseKind, Input, Trail, deadlines};
 
 /// From 2 to this power of satoshis on, an output is worth claiming at any fee rate yet seen.
 const LARGE_BITS: u32 = 20;
 
 /// Our right to spend one output.
-pub(super) struct Right {
+pub(crate) struct Right {
     pub input: Input,
     /// The output that the peer's signature demands beside the input.
     pub paired: Option<TxOut>,
@@ -122,12 +122,23 @@ pub(super) fn on_balance(channel: &Channel, keys: &Keys, trail: &Trail) -> Optio
 
 /// The owner's balance and second-stage outputs: ours after the delay, or the cheat's before it.
 pub(super) fn on_delayed(channel: &Channel, layout: &Layout, trail: &Trail) -> Vec<Right> {
-    let (Some(delayed), terms) = (&layout.delayed, channel.terms()) else { return Vec::new() };
+    let Some(delayed) = &layout.delayed else { return Vec::new() };
+    let capacity = channel.funding_of(&trail.tx).capacity;
+    on_script(delayed, layout.kind == CloseKind::Breach, channel.terms(), capacity, trail)
+}
+
+/// The same, for a channel that holds no more than `capacity`.
+pub(crate) fn on_script(
+    delayed: &Delayed,
+    is_breach: bool,
+    terms: &Terms,
+    capacity: Amount,
+    trail: &Trail,
+) -> Vec<Right> {
     let outputs = trail.outputs().map(|(outpoint, output)| (outpoint, output, trail.height));
     // Only a false block gives more than the channel held and takes it away, which could overflow sums.
     let is_credible = |(at, output, _): &(OutPoint, &TxOut, _)| {
-        output.value <= channel.funding_of(&trail.tx).capacity
-            || trail.spends.get(at).is_none_or(|spend| spend.pays_us)
+        output.value <= capacity || trail.spends.get(at).is_none_or(|spend| spend.pays_us)
     };
     (outputs.chain(trail.second_stage().filter(is_credible)))
         .filter(|(_, output, _)| output.script_pubkey == delayed.script_pubkey)
@@ -141,7 +152,7 @@ pub(super) fn on_delayed(channel: &Channel, layout: &Layout, trail: &Trail) -> V
                 after: Some(branch.to_vec()),
                 script: delayed.script.clone(),
             };
-            if layout.kind == CloseKind::Breach {
+            if is_breach {
                 let deadline = Some(mined.plus(u32::from(terms.remote.delay) / 2));
                 let input = input(Sequence::ENABLE_RBF_NO_LOCKTIME, &[1]);
                 Right { class: Class::Penalty, deadline, ..sweep(input, mined) }
@@ -201,7 +212,7 @@ fn on_htlc(
 
 /// The claims that the next block could hold. Outputs that are out together stay together, and
 /// apart from the rest, since each change to a batch costs a higher rate on all of it.
-pub(super) fn batch(
+pub(crate) fn batch(
     rights: Vec<Right>,
     trail: &Trail,
     height: Height,

@@ -64,7 +64,11 @@ impl Enforcer {
         let gain = msat(held) - msat(channel.worth());
         match (layout.kind, number.and_then(|number| channel.contents_of(owner, number))) {
             (CloseKind::Cooperative, _) => cooperative(&mut settlement, channel, trail, &is_own),
-            (CloseKind::Breach, _) => settlement.add(Kind::Penalty, gain),
+            (CloseKind::Breach, _) => {
+                let by_towers = msat(taken_by_towers(channel, layout, trail));
+                settlement.add(Kind::Penalty, gain + by_towers);
+                settlement.add(Kind::Withdrawal, -by_towers);
+            }
             (CloseKind::LocalForce | CloseKind::RemoteForce, Some(contents)) => {
                 let is_held = |at: &OutPoint| rights.contains_key(at) && !is_taken(at);
                 balance(&mut settlement, channel, &contents);
@@ -96,6 +100,17 @@ impl Enforcer {
         settlement.items.retain(|_, change_msat| *change_msat != 0);
         Some(settlement)
     }
+}
+
+/// What has gone elsewhere than the wallet before the cheat's delay was over, which takes our secret.
+fn taken_by_towers(channel: &Channel, layout: &Layout, trail: &Trail) -> Amount {
+    let delay = channel.terms().remote.delay.into();
+    let rights = rights::on_delayed(channel, layout, trail).into_iter();
+    let taken = rights.filter(|right| {
+        let spend = trail.spends.get(&right.input.outpoint);
+        spend.is_some_and(|it| !it.pays_us && it.height < right.from.plus(delay))
+    });
+    taken.map(|right| right.input.value).sum()
 }
 
 fn cooperative(

@@ -1,0 +1,268 @@
+//! A tower's folder of settings, and the TLS between it and the hosts.
+//!
+//! The cluster's authority has no say here, since it also vouches for arbiters. The hosts show a key
+//! that derives from the seed, and the tower one whose certificate is in the log.
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use picket_kv::{Address, Endpoint};
+use rcgen::{CertificateParams, DnType, KeyPair, PKCS_ED25519};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, PrivatePkcs8KeyDer};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use serde::de::IgnoredAny;
+use serde::{Deserialize, Serialize};
+
+use crate::file::{self, Document};
+use crate::init::{quoted, split_chain_credentials, write_private};
+use crate::secrets::read_private;
+use crate::tls::{Calendar, provider, read_certificate};
+use crate::{ChainEndpoint, Config, FORMAT, Machines, Network, check};
+
+/// Where the Debian package looks for the file.
+pub const DEFAULT_PATH: &str = "/etc/picket/tower.toml";
+const FILE: &str = "tower.toml";
+const CERTIFICATE: &str = "tower.crt";
+const KEY: &str = "tower.key";
+const HOSTS_CERTIFICATE: &str = "hosts.crt";
+/// What comes before an Ed25519 secret in PKCS #8 (RFC 8410).
+const ED25519_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+
+/// Write a new tower's folder, and enrol it
+#[derive(Clone, clap::Args)]
+pub struct Args {
+    /// The address or DNS name of the tower's machine, which is neither a host nor an arbiter
+    pub address: Address,
+    /// The only address that its penalties will ever pay. Choose a cold one
+    #[arg(long, value_name = "ADDRESS")]
+    pub pay_to: String,
+    /// The tower's own bitcoind, as http://user:password@IP:PORT
+    #[arg(long, value_name = "URL", env = "PICKET_CHAIN", hide_env_values = true)]
+    pub chain: String,
+    /// The certificates, in PEM, that vouch for a --chain that starts with https://
+    #[arg(long, value_name = "FILE")]
+    pub chain_ca: Option<PathBuf>,
+    /// The folder to write
+    #[arg(long, value_name = "DIR")]
+    pub out: PathBuf,
+    /// The port at which the hosts call it
+    #[arg(long, default_value_t = 9741, value_parser = clap::value_parser!(u16).range(1..))]
+    pub port: u16,
+    /// Its data folder. A relative path starts from its tower.toml
+    #[arg(long, value_name = "PATH", default_value = "/var/lib/picket")]
+    pub data_dir: String,
+}
+
+/// A tower, as the log has it. Whoever has its key is given a secret that can steal.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Enrolment {
+    /// Its machine.
+    pub address: Address,
+    /// Where it listens there.
+    pub port: u16,
+    /// In PEM.
+    pub certificate: String,
+    /// The address that it must say that it pays.
+    pub pay_to: String,
+}
+
+/// A `tower.toml` that has been checked. Paths are absolute.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TowerConfig {
+    #[serde(rename = "format")]
+    _format: IgnoredAny,
+    /// The Bitcoin network.
+    pub network: Network,
+    /// Where it serves the hosts.
+    pub listen: SocketAddr,
+    pay_to: String,
+    /// Holds `tower/`.
+    pub data_dir: PathBuf,
+    /// Exactly one.
+    pub chain: Vec<ChainEndpoint>,
+    #[serde(skip)]
+    folder: PathBuf,
+}
+
+impl Args {
+    /// Writes the folder for the hosts that show `hosts_certificate`. One that these very flags have
+    /// written is kept, so that an enrolment can be asked for again.
+    pub fn write(&self, network: Network, hosts_certificate: &str) -> Result<Enrolment> {
+        let pay_to = parse_address("--pay-to", &self.pay_to, network)?.to_string();
+        let urls = std::slice::from_ref(&self.chain);
+        let (chain, mut files) = split_chain_credentials(urls, self.chain_ca.as_deref())?;
+        let ip = match self.address {
+            Address::Ip(ip) => ip,
+            Address::Name(_) => Ipv4Addr::UNSPECIFIED.into(),
+        };
+        let settings = format!(
+            include_str!("tower.template.toml"),
+            format = FORMAT,
+            network = network,
+            address = self.address,
+            listen = SocketAddr::new(ip, self.port),
+            pay_to = pay_to,
+            data_dir = quoted(&self.data_dir),
+            chain = chain,
+        );
+        let path = std::path::absolute(self.out.join(FILE))?;
+        Document::new(settings.as_bytes(), &path)
+            .and_then(|document| TowerConfig::parse(&document))
+            .context("these flags give an invalid configuration")?;
+        files.push((HOSTS_CERTIFICATE.into(), hosts_certificate.into()));
+        files.push((FILE.into(), settings));
+
+        let read = |name: &Path| std::fs::read_to_string(self.out.join(name));
+        if self.out.read_dir().is_ok_and(|mut entries| entries.next().is_some()) {
+            ensure!(
+                files.iter().all(|(name, text)| read(name).is_ok_and(|it| it == *text)),
+                "{} is not empty, and these flags did not write it; give another --out",
+                self.out.display()
+            );
+        } else {
+            let key = KeyPair::generate()?;
+            let certificate = self_signed("Picket tower", vec![self.address.to_string()], &key)?;
+            let own = [(KEY.into(), key.serialize_pem()), (CERTIFICATE.into(), certificate)];
+            for (name, text) in own.into_iter().chain(files) {
+                write_private(&self.out.join(name), text)?;
+            }
+        }
+        let (certificate, _) = read_certificate(CERTIFICATE, &self.out.join(CERTIFICATE))?;
+        Ok(Enrolment { address: self.address.clone(), port: self.port, certificate, pay_to })
+    }
+}
+
+impl TowerConfig {
+    /// Reads and checks a file.
+    pub fn load(path: &Path) -> Result<TowerConfig> {
+        ensure!(
+            path.try_exists().unwrap_or(true),
+            "there is no {} (`picket tower add` writes it; --config names it)",
+            path.display()
+        );
+        file::load(path, Self::parse)
+    }
+
+    fn parse(document: &Document) -> Result<TowerConfig> {
+        ensure!(
+            !document.is_arbiters,
+            "this is an arbiter's file, and no tower runs on an arbiter"
+        );
+        let mut config: TowerConfig = document.deserialize()?;
+        parse_address("`pay_to`", &config.pay_to, config.network)?;
+        check::chain(&config.chain)?;
+        ensure!(config.chain.len() == 1, "a tower has one `[[chain]]`; add more towers instead");
+        let TowerConfig { chain, data_dir, .. } = &mut config;
+        let ChainEndpoint { credentials_file, ca_file, .. } = &mut chain[0];
+        document.resolve(credentials_file.iter_mut().chain(ca_file).chain([data_dir]))?;
+        config.folder = document.path.parent().expect("a file has a folder").into();
+        Ok(config)
+    }
+
+    /// The only address that it pays.
+    pub fn pay_to(&self) -> bitcoin::Address {
+        parse_address("`pay_to`", &self.pay_to, self.network).expect("it has been checked")
+    }
+
+    /// Fails on a machine that has a member's settings or data.
+    pub fn ensure_alone(&self) -> Result<()> {
+        let signs = [self.folder.join("picket.toml"), self.data_dir.join("store")];
+        match signs.iter().find(|it| it.exists()) {
+            Some(sign) => bail!(
+                "this machine has {}, so it is an arbiter or a host; a tower needs one of its own",
+                sign.display()
+            ),
+            None => Ok(()),
+        }
+    }
+
+    /// Serves only those who have the node's seed.
+    pub fn tls(&self) -> Result<Arc<ServerConfig>> {
+        let read = |name| read_certificate(name, &self.folder.join(name));
+        let key = read_private(KEY, &self.folder.join(KEY))?;
+        let key = PrivateKeyDer::from_pem_slice(key.as_bytes()).ok();
+        let hosts = Arc::new(only(&read(HOSTS_CERTIFICATE)?.0).context(HOSTS_CERTIFICATE)?);
+        let hosts = WebPkiClientVerifier::builder_with_provider(hosts, provider()).build()?;
+        let server = ServerConfig::builder_with_details(provider(), Arc::new(Calendar))
+            .with_safe_default_protocol_versions()?
+            .with_client_cert_verifier(hosts)
+            .with_single_cert(vec![read(CERTIFICATE)?.1], key.context("tower.key has no PEM key")?)
+            .context("tower.key is not the key of tower.crt")?;
+        Ok(Arc::new(server))
+    }
+}
+
+impl Enrolment {
+    /// Where the hosts call it, which is also its name.
+    pub fn endpoint(&self) -> Endpoint {
+        Endpoint { address: self.address.clone(), port: self.port }
+    }
+
+    /// Stands for its certificate.
+    pub fn fingerprint(&self) -> String {
+        let digest = ring::digest::digest(&ring::digest::SHA256, self.certificate.as_bytes());
+        hex::encode(&digest.as_ref()[..16])
+    }
+
+    /// The TLS with which a host of `config` calls it, and nobody else.
+    pub fn tls(&self, config: &Config) -> Result<ClientConfig> {
+        let (certificate, key) = hosts_identity(config)?;
+        let certificate = CertificateDer::from_pem_slice(certificate.as_bytes())?;
+        Ok(ClientConfig::builder_with_details(provider(), Arc::new(Calendar))
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(only(&self.certificate).context("the tower's certificate")?)
+            .with_client_auth_cert(vec![certificate], key.into())?)
+    }
+}
+
+/// Fails if `address` is one of the cluster's `machines`. It blocks to look up a name.
+pub fn ensure_apart(address: &Address, machines: &Machines) -> Result<()> {
+    let found = (address.to_string(), 0).to_socket_addrs().into_iter().flatten();
+    let ips: Vec<IpAddr> = found.map(|it| it.ip().to_canonical()).collect();
+    for machine in machines.iter() {
+        let is_there = machines.ip_of(&machine.address).is_some_and(|ip| ips.contains(&ip));
+        ensure!(
+            machine.address != *address && !is_there,
+            "{address} is {}, and a tower needs a machine of its own",
+            machine.id
+        );
+    }
+    Ok(())
+}
+
+/// What every host shows a tower, in PEM. It is the same for as long as the seed is.
+pub fn hosts_certificate(config: &Config) -> Result<String> {
+    Ok(hosts_identity(config)?.0)
+}
+
+fn hosts_identity(config: &Config) -> Result<(String, PrivatePkcs8KeyDer<'static>)> {
+    let der = PrivatePkcs8KeyDer::from([ED25519_PREFIX, &config.seed()?.derive("towers")].concat());
+    let key = KeyPair::from_pkcs8_der_and_sign_algo(&der, &PKCS_ED25519)?;
+    Ok((self_signed("Picket hosts", Vec::new(), &key)?, der))
+}
+
+fn self_signed(subject: &str, names: Vec<String>, key: &KeyPair) -> Result<String> {
+    let mut params = CertificateParams::new(names)?;
+    params.distinguished_name.push(DnType::CommonName, subject);
+    Ok(params.self_signed(key)?.pem())
+}
+
+fn only(certificate: &str) -> Result<RootCertStore> {
+    let mut roots = RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_slice(certificate.as_bytes())?)?;
+    Ok(roots)
+}
+
+fn parse_address(name: &str, text: &str, network: Network) -> Result<bitcoin::Address> {
+    let parsed = text.trim().parse::<bitcoin::Address<_>>().ok();
+    let parsed = parsed.and_then(|it| it.require_network(network.bitcoin()).ok());
+    // Any miner could take what is paid to a kind of address that has no rules yet.
+    let is_known = |it: &bitcoin::Address| it.address_type() != Some(bitcoin::AddressType::P2a);
+    let parsed = parsed.filter(|it| it.address_type().is_some() && is_known(it));
+    parsed.with_context(|| format!("{name}: {text:?} is not a wallet's address on {network}"))
+}
