@@ -59,7 +59,7 @@ def lacking(trial: str, programs: dict[str, Path]) -> list[str]:
     if trial == "rebalancing":
         peers = ["ldk", "bos"]
     hub = ["lnd", "etcd"] if trial == "race-lnd" else ["picket"]
-    if trial in ("moving", "fixture"):
+    if trial in ("moving", "towers-imported", "fixture"):
         hub += ["lnd", "exporter"]
     if trial == "upgrade":
         hub += ["release"]

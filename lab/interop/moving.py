@@ -66,6 +66,22 @@ class Move:
             "a total loss, and recovery from the safe": self.total_loss,
         }
 
+    def before_cheats(self, revoked: dict[Peer, list[Channel]]) -> dict[str, Callable[[], str]]:
+        """A plain move. It fills in who keeps a state that was revoked while LND ran."""
+
+        def keep() -> str:
+            said = self.keep_old_states()
+            revoked.update({flows.a: channels for flows, channels in self.revoked.items()})
+            return said
+
+        return {
+            "LND's channels": partial(self.old.open, 0),
+            "LND forwards": self.old.forward,
+            "peers keep states with HTLCs": keep,
+            "keys and history, while LND runs": self.go_ahead,
+            "the move": self.move,
+        }
+
     def step(self, verb: str, folder: Path | None = None, census: Path | None = None) -> Json:
         return json.loads(run(*self.command(verb, folder, census)))[0]
 

@@ -32,6 +32,7 @@ from rival import LndCluster
 from splicing import Splicing
 from streams import Streams, give_quirk
 from takeovers import take_over
+from towers import Tower
 from wire import Wire
 
 KINDS: dict[str, type[Peer]] = {"lnd": Lnd, "cln": CoreLightning, "eclair": Eclair, "ldk": LdkNode}
@@ -215,7 +216,7 @@ def race(setup: Setup, name: str) -> Iterator[bool]:
             yield judge(what, measure)
 
 
-def moving(setup: Setup, _: str) -> Iterator[bool]:
+def moving(setup: Setup, trial: str) -> Iterator[bool]:
     kinds = {
         name: (KINDS[name], setup.programs[name]) for name in HOLDERS if name in setup.programs
     }
@@ -224,7 +225,20 @@ def moving(setup: Setup, _: str) -> Iterator[bool]:
     picket = Cluster(setup.programs["picket"], setup.out / "picket", True, True, moving_in=True)
     old = Incumbent(setup.programs, chain, peers, setup.out, setup.database)
     move = Move(old, Network(chain, picket, peers))
-    for what, step in move.all(setup.race.channels, setup.takeovers, setup.seed).items():
+    steps = move.all(setup.race.channels, setup.takeovers, setup.seed)
+    if trial == "towers-imported":
+        tower = Tower(move.network, setup.programs["bitcoind"], setup.out)
+        steps = move.before_cheats(tower.revoked) | {"a tower is added": tower.set_up}
+        steps |= tower.punishment()
+    for what, step in steps.items():
+        yield judge(what, step)
+
+
+def towers(setup: Setup, _: str) -> Iterator[bool]:
+    network = setup.network(setup.chain(), setup.picket(), ["lnd", "ldk"])
+    tower = Tower(network, setup.programs["bitcoind"], setup.out)
+    steps = {"a tower is added": tower.set_up, "peers keep old states": tower.keep_old_states}
+    for what, step in (steps | tower.punishment()).items():
         yield judge(what, step)
 
 
@@ -243,9 +257,10 @@ MEASUREMENTS = {
     "connections": connections,
     "simple-close": simple_close,
     "splicing": splicing,
+    "towers": towers,
     **dict.fromkeys(("streams", "chores", "upgrade"), streams),
     "race-picket": race,
     "race-lnd": race,
-    "moving": moving,
+    **dict.fromkeys(("moving", "towers-imported"), moving),
     "fixture": record_fixture,
 }

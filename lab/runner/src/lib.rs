@@ -19,6 +19,7 @@ mod report;
 mod run;
 mod scenario;
 mod sharing;
+mod tower;
 mod units;
 mod workload;
 
@@ -36,3 +37,4 @@ pub use workload::{Measure, Workload};
 
 /// The time between two blocks of the simulated chain.
 const BLOCK_INTERVAL: Seconds = 0.5;
+pub use tower::Tower;

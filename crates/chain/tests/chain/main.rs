@@ -32,6 +32,7 @@ mod sources;
 mod splicer;
 mod splices;
 mod tls;
+mod towers;
 mod tricks;
 mod twins;
 mod unconfirmed;

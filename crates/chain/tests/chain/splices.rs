@@ -23,7 +23,7 @@ const OUT: Resize = Resize::Out(AMOUNT, None);
 /// Enough for two splices, a forced close and its claims.
 const FEES: u64 = 2 * USUAL_FEES;
 
-fn lock(world: &mut World, splice: &Splice) {
+pub fn lock(world: &mut World, splice: &Splice) {
     world.mine(splice.depth);
     world.exchange();
     assert_eq!(
@@ -33,13 +33,13 @@ fn lock(world: &mut World, splice: &Splice) {
     world.funding = splice.funding.outpoint;
 }
 
-fn booked(world: &World, kind: Kind) -> i64 {
+pub fn booked(world: &World, kind: Kind) -> i64 {
     let lines = world.hosts[US].books().lines;
     lines.iter().filter(|it| it.kind == kind).map(|it| it.change_msat).sum::<i64>() / 1000
 }
 
 /// What `channel` of the peer's would broadcast.
-fn commitment(world: &World, mut channel: Channel) -> Transaction {
+pub fn commitment(world: &World, mut channel: Channel) -> Transaction {
     channel.force_close(&mut Default::default());
     channel.local_commitment(&world.hosts[PEER].keys).unwrap().signed
 }

@@ -39,6 +39,8 @@ pub enum Act {
     GossipRelay,
     /// 100 new peers, 8 with a channel, send 10,000 onion messages a second to the first 60 peers
     OnionFlood,
+    /// A tower starts empty, and then follows the node
+    Tower,
 }
 
 impl Act {
@@ -54,6 +56,7 @@ impl Act {
                 Self::Blocks => mine_blocks(cluster),
                 Self::GossipRelay => super::relaying::relay_gossip(cluster, end),
                 Self::OnionFlood => super::relaying::flood_onion_messages(cluster, end),
+                Self::Tower => follow_with_tower(cluster, end),
                 Self::Graph => super::graph::sync_and_rebalance(cluster, end),
             });
         });
@@ -96,6 +99,26 @@ fn flood_gossip(cluster: &Cluster, end: Instant) -> Result<String> {
         sleep(due - Instant::now());
     }
     Ok(format!("{sent} announcements offered, {} disconnections", guests.disconnections()))
+}
+
+fn follow_with_tower(cluster: &Cluster, end: Instant) -> Result<String> {
+    let mut tower = crate::Tower::add(cluster, 9741)?;
+    tower.restart()?;
+    let mut most_bytes = 0;
+    while Instant::now() < end {
+        sleep(Duration::from_millis(100));
+        most_bytes = most_bytes.max(tower.disk_bytes().unwrap_or(0));
+    }
+    let mut lags = tower.lags()?;
+    lags.sort_unstable_by(|a, b| b.cmp(a));
+    let (usual, worst) =
+        (lags.get(lags.len() / 2).context("it was told nothing")?, lags.iter().take(5));
+    Ok(format!(
+        "in {} writes, the tower was usually {usual:.0?} behind at most, and at worst {:.0?}; its \
+         disk held up to {most_bytes} bytes",
+        lags.len(),
+        Vec::from_iter(worst)
+    ))
 }
 
 fn open_channels(cluster: &Cluster) -> Result<String> {

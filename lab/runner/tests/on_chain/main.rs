@@ -24,4 +24,5 @@ mod small_store;
 mod stage;
 mod strays;
 mod total_loss;
+mod towers;
 mod vault;

@@ -1,0 +1,409 @@
+//! Cheats while our host is off. The tower is the real one, and is told over its real protocol.
+
+use std::path::PathBuf;
+
+use bitcoin::secp256k1::SecretKey;
+use bitcoin::{Address, Amount, Network, OutPoint, Script, ScriptBuf, Transaction};
+use picket_chain::Resize;
+use picket_channel::{Channel, Keys};
+use picket_config::tower::{Args, Enrolment, TowerConfig, hosts_certificate};
+use picket_config::{Config, init, loopback};
+use picket_history::Kind;
+use picket_simchain::Service;
+use picket_tower::{Link, News, Report, Tower};
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
+
+use crate::host::KEY;
+use crate::splices::{booked, commitment, lock, splice};
+use crate::world::{CAPACITY, PEER, US, World, eventually};
+
+/// The hosts' head start.
+const SIX: u32 = 6;
+
+struct Post {
+    tower: Option<Tower>,
+    config: TowerConfig,
+    enrolment: Enrolment,
+    host: Config,
+    runtime: Runtime,
+    folder: TempDir,
+}
+
+fn cold() -> ScriptBuf {
+    Script::from_bytes(b"cold").to_p2wsh()
+}
+
+fn new_host(folder: PathBuf) -> Config {
+    let args = init::Args::regtest(&folder, loopback::claim().unwrap(), "http://127.0.0.1:1");
+    let [host, ..] = init::write(&args).unwrap();
+    host
+}
+
+impl Post {
+    /// A tower that has the world's second endpoint, and has been told nothing.
+    fn new(world: &World) -> Post {
+        let folder = tempfile::tempdir().unwrap();
+        let (host, url) =
+            (new_host(folder.path().into()), &world.hosts[US].options.endpoints[1].url);
+        let args = Args {
+            address: loopback::claim().unwrap()[0].into(),
+            pay_to: Address::from_script(&cold(), Network::Regtest).unwrap().to_string(),
+            chain: format!("http://{}@{}", picket_simchain::CREDENTIALS, url.authority()),
+            chain_ca: None,
+            out: folder.path().join("tower"),
+            port: 9741,
+            data_dir: "data".into(),
+        };
+        let enrolment = args.write(host.network, &hosts_certificate(&host).unwrap()).unwrap();
+        let config = TowerConfig::load(&args.out.join("tower.toml")).unwrap();
+        let runtime = Runtime::new().unwrap();
+        let mut post = Post { tower: None, config, enrolment, host, runtime, folder };
+        post.restart();
+        post
+    }
+
+    fn restart(&mut self) {
+        self.tower = None;
+        self.tower = Some(Tower::start(&self.config).unwrap());
+        self.catch_up();
+    }
+
+    fn catch_up(&mut self) -> Report {
+        self.tower.as_mut().unwrap().catch_up()
+    }
+
+    fn link(&self) -> Link {
+        self.runtime.block_on(Link::open(&self.enrolment, &self.host)).unwrap()
+    }
+
+    /// Does what the active does. Returns how many changes that took.
+    fn tell(&self, world: &World) -> usize {
+        let (mut link, us) = (self.link(), &world.hosts[US]);
+        let (mut news, is_all) = link.held().lacks(us.channel.iter(), &us.keys);
+        us.service().with_state(|chain| news.iter_mut().for_each(|it| it.date(chain)));
+        let changes = news.len();
+        self.runtime.block_on(link.tell(news, is_all.then(std::time::Instant::now))).unwrap();
+        changes
+    }
+
+    fn file(&self) -> PathBuf {
+        self.config.data_dir.join("tower/records-1")
+    }
+
+    /// Mines blocks, and lets the tower act before and after each.
+    fn mine(&mut self, world: &mut World, blocks: u32) {
+        for _ in 0..blocks {
+            self.catch_up();
+            world.mine(1);
+        }
+        assert_eq!(self.catch_up(), Report { height: Some(world.height()), fault: None });
+    }
+
+    /// Mines until `output` has gone to the cold address, which must be before the cheat's delay is over.
+    #[track_caller]
+    fn punish(&mut self, world: &mut World, output: OutPoint) {
+        let mined = world.chain.transaction(output.txid).unwrap().unwrap().height.unwrap();
+        while !world.is_mined(output) {
+            assert!(
+                world.height().0 < mined + delay(world) / 2,
+                "{output} is not punished in time"
+            );
+            self.mine(world, 1);
+        }
+        let penalty = world.spender(output).unwrap().tx;
+        assert_eq!(Vec::from_iter(penalty.output.into_iter().map(|it| it.script_pubkey)), [cold()]);
+    }
+}
+
+fn delay(world: &World) -> u32 {
+    world.channel(US).terms().remote.delay.into()
+}
+
+/// The peer's own output, on a commitment that has no HTLC.
+fn balance(world: &World, tx: &Transaction) -> OutPoint {
+    let ours =
+        picket_channel::commitment::to_remote_script(&world.channel(US).terms().local.keys.payment);
+    let is_theirs =
+        |it: &bitcoin::TxOut| it.value.to_sat() > 330 && it.script_pubkey != ours.to_p2wsh();
+    OutPoint::new(tx.compute_txid(), tx.output.iter().position(is_theirs).unwrap() as u32)
+}
+
+/// Both hosts stop, and the peer's commitment `old` is mined. Returns its balance there.
+fn cheat(world: &mut World, old: Channel) -> OutPoint {
+    world.hosts.iter_mut().for_each(|host| host.crash());
+    let tx = commitment(world, old);
+    world.chain.mine_with(vec![tx.clone()]).unwrap();
+    balance(world, &tx)
+}
+
+/// The peer's state before a payment of its own.
+fn revoked(world: &mut World) -> Channel {
+    let old = world.channel(PEER).clone();
+    world.pay(PEER, 10_000);
+    old
+}
+
+#[test]
+fn a_cheat_of_any_age_is_punished_from_a_disk_that_does_not_grow_with_payments() {
+    let mut world = World::open(false);
+    let mut post = Post::new(&world);
+    assert_eq!(post.tell(&world), 0, "nothing is revoked");
+    let (mut states, mut sizes) = (Vec::new(), Vec::new());
+    for _ in 0..2 {
+        for _ in 0..32 {
+            states.push(revoked(&mut world));
+            assert_eq!([post.tell(&world), post.tell(&world)], [1, 0]);
+        }
+        post.restart();
+        sizes.push(post.file().metadata().unwrap().len());
+    }
+    assert!(sizes[1] <= sizes[0] + 8, "{sizes:?}");
+
+    // Each takes the place of the last, by a reorganisation.
+    for age in [0, 1, 30, 63] {
+        let before = world.height();
+        let output = cheat(&mut world, states[age].clone());
+        post.mine(&mut world, SIX - 1);
+        assert!(world.spender(output).is_none(), "the hosts have had no head start");
+        post.punish(&mut world, output);
+        world.chain.reorg(world.height().0 - before.0, Vec::new()).unwrap();
+        world.chain.clear_mempool().unwrap();
+    }
+}
+
+#[test]
+fn a_cheat_with_most_funds_in_htlcs_gains_nothing_through_a_fee_spike_and_a_reorganisation() {
+    let mut world = World::open(false);
+    let mut post = Post::new(&world);
+    let [first, second, unclaimed] =
+        [900_000, 700_000, 200_000].map(|sat| world.lock_in(US, sat, 500));
+    let timed_out = world.lock_in(PEER, 1_800_000, 40);
+    let old = world.channel(PEER).clone();
+    [first, second, unclaimed, timed_out].iter().for_each(|it| world.reveal(it));
+    world.exchange();
+    post.tell(&world);
+    let worth_msat = world.hosts[US].books().total_msat();
+    world.hosts[US].crash();
+    post.restart();
+
+    // The peer's own service plays the cheat, and takes all that it can as soon as it can.
+    world.hosts[PEER].channel = Some(old);
+    world.hosts[PEER].force_close();
+    let close = world.confirm(world.funding);
+    let second_stage = |world: &mut World, sat| {
+        let tx = world.confirm(World::output(&close, sat));
+        World::output(&tx, sat)
+    };
+    world.reveal(&first);
+    let mut outputs = vec![World::output(&close, 200_000), second_stage(&mut world, 900_000)];
+    let balances = close.output.iter().enumerate().filter(|(_, it)| it.value.to_sat() == 200_000);
+    let delayed =
+        world.spender(World::output(&close, 900_000)).unwrap().tx.output[0].script_pubkey.clone();
+    let balance =
+        balances.filter(|(_, it)| it.script_pubkey == delayed).map(|(vout, _)| vout as u32);
+    outputs[0].vout = balance.last().unwrap();
+
+    // The estimate stays at a fortieth of what blocks take, and the tower restarts as it bids.
+    world.set_fees(1, 80, 2);
+    post.mine(&mut world, 20);
+    assert!(outputs.iter().all(|it| world.spender(*it).is_some_and(|it| it.height.is_none())));
+    post.restart();
+    outputs.iter().for_each(|it| post.punish(&mut world, *it));
+    world.set_fees(1, 1, 1);
+    world.mine_to(timed_out.expiry);
+    outputs.push(second_stage(&mut world, 1_800_000));
+    world.reveal(&second);
+    outputs.push(second_stage(&mut world, 700_000));
+    outputs.iter().for_each(|it| post.punish(&mut world, *it));
+
+    // The last second stages and their penalties leave the chain, and the mempool is lost.
+    let found = |world: &World, at: &OutPoint| world.chain.transaction(at.txid).unwrap().unwrap();
+    let stages = Vec::from_iter(outputs[2..].iter().map(|at| found(&world, at).tx));
+    let depth = world.height().0 + 1 - found(&world, &outputs[3]).height.unwrap();
+    world.chain.reorg(depth, Vec::new()).unwrap();
+    world.chain.clear_mempool().unwrap();
+    post.catch_up();
+    world.chain.mine_with(stages[1..].to_vec()).unwrap();
+    assert!(world.spender(outputs[3]).is_none());
+    outputs.iter().for_each(|it| post.punish(&mut world, *it));
+    world.mine(2 * delay(&world));
+    post.catch_up();
+
+    // The host returns, and takes its balance and the HTLC that the cheat left.
+    world.hosts[US].take_over();
+    eventually("the channel to be resolved", || {
+        world.settle();
+        world.mine(if world.chain.mempool().unwrap().is_empty() { 100 } else { 1 });
+        world.hosts[US].is_resolved.then_some(())
+    });
+    let by_tower = 200_000 + 900_000 + 1_800_000 + 700_000;
+    assert_eq!(booked(&world, Kind::Withdrawal), -by_tower);
+    let gain_sat = (world.hosts[US].books().total_msat() - worth_msat) / 1000 + by_tower;
+    assert!((1_990_000..=2_000_000).contains(&gain_sat), "{gain_sat}");
+    assert_eq!(
+        world.hosts[US].books().total_msat(),
+        world.hosts[US].wallet().to_sat() as i64 * 1000
+    );
+}
+
+#[test]
+fn a_cheat_is_punished_on_any_funding_of_a_spliced_channel() {
+    // On the first while a splice waits, on the candidate, and on a splice that two others have followed.
+    for funding in 0..3 {
+        let mut world = World::open(false);
+        let (mut post, mut old) = (Post::new(&world), revoked(&mut world));
+        post.tell(&world);
+        let resize = Resize::In(Amount::from_sat(1_000_000));
+        let made = splice(&mut world, US, resize.clone(), 2);
+        match funding {
+            0 => world.chain.clear_mempool().unwrap(),
+            1 => {
+                old = revoked(&mut world).as_spliced(made.txid()).unwrap();
+                world.mine(1);
+            }
+            _ => {
+                lock(&mut world, &made);
+                let next = splice(&mut world, PEER, resize, 2);
+                lock(&mut world, &next);
+                old = revoked(&mut world);
+            }
+        }
+        post.tell(&world);
+        let output = cheat(&mut world, old);
+        post.punish(&mut world, output);
+    }
+}
+
+#[test]
+fn a_cheat_is_punished_on_a_channel_whose_secrets_were_imported() {
+    let mut world = World::new(false);
+    let (lnd, name) = (Keys::from_seed(&[9; 32]).channel(KEY), OutPoint::null());
+    let id = SecretKey::from_slice(&[9; 32]).unwrap();
+    let us = &mut world.hosts[US];
+    us.keys = us.keys.clone().with_imported(id, [(name, lnd)].into());
+    us.options.keys = us.keys.clone();
+    us.take_over();
+    world.select(world.hosts[US].keys.imported_key(name).unwrap());
+    world.funding = world.fund_with(Amount::from_sat(CAPACITY), |world, output| {
+        OutPoint::new(world.chain.fund(vec![output]).unwrap().compute_txid(), 0)
+    });
+    world.mine(6);
+    world.until("the channel", |world| {
+        [US, PEER].iter().all(|it| world.channel(*it).scid().is_some())
+    });
+    world.exchange();
+
+    let (mut post, old) = (Post::new(&world), revoked(&mut world));
+    post.tell(&world);
+    let output = cheat(&mut world, old);
+    post.punish(&mut world, output);
+}
+
+#[test]
+fn a_tower_that_is_empty_old_or_damaged_is_told_what_it_lacks_and_finds_a_cheat_that_it_passed() {
+    for disk in ["empty", "old", "damaged"] {
+        let mut world = World::open(false);
+        let mut post = Post::new(&world);
+        revoked(&mut world);
+        post.tell(&world);
+        let mut bytes = std::fs::read(post.file()).unwrap();
+        let (old, mut stale) = (revoked(&mut world), post.link());
+        post.tell(&world);
+        match disk {
+            "empty" => bytes.clear(),
+            "damaged" => bytes.iter_mut().step_by(100).for_each(|byte| *byte ^= 1),
+            _ => {}
+        }
+        // No penalty of the host's gets in meanwhile.
+        world.set_fees(1, 100_000, 1);
+        let output = cheat(&mut world, old);
+        world.mine(20);
+        post.tower = None;
+        std::fs::write(post.file(), bytes).unwrap();
+        post.restart();
+        assert!(world.spender(output).is_none());
+        assert!(
+            post.runtime.block_on(stale.tell(Vec::new(), None)).is_err(),
+            "it passes for whole"
+        );
+
+        world.hosts[US].take_over();
+        world.mine(0);
+        assert_eq!(post.tell(&world), 1);
+        world.hosts[US].crash();
+        world.chain.clear_mempool().unwrap();
+        world.set_fees(1, 1, 1);
+        post.restart();
+        post.punish(&mut world, output);
+    }
+}
+
+#[test]
+fn an_old_host_takes_nothing_back_and_only_a_final_close_ends_a_channel() {
+    let mut world = World::open(false);
+    let post = Post::new(&world);
+    revoked(&mut world);
+    let early = world.channel(US).revocations().clone();
+    revoked(&mut world);
+    post.tell(&world);
+    post.runtime.block_on(post.link().tell(vec![News::Revoked(KEY, early)], None)).unwrap();
+    assert_eq!(post.tell(&world), 0);
+    post.runtime.block_on(post.link().tell(vec![News::Ended(KEY)], None)).unwrap();
+    assert_eq!(post.link().held().keys().count(), 0);
+}
+
+#[test]
+fn it_sends_nothing_for_an_honest_close_by_either_side() {
+    for closer in [US, PEER] {
+        let mut world = World::open(false);
+        let mut post = Post::new(&world);
+        revoked(&mut world);
+        post.tell(&world);
+        world.hosts.iter_mut().for_each(|host| host.crash());
+        world.chain.mine_with(vec![world.commitment_of(closer)]).unwrap();
+        let sent = world.chain.broadcasts().unwrap().len();
+        post.mine(&mut world, 2 * SIX);
+        let is_trial = |tx: &Transaction| tx.output.iter().all(|it| it.script_pubkey != cold());
+        let later = world.chain.broadcasts().unwrap().split_off(sent);
+        assert!(later.iter().all(|it| it.rejection.is_some() && is_trial(&it.tx)));
+    }
+}
+
+#[test]
+fn two_towers_punish_a_cheat_once_and_one_whose_bitcoind_is_down_says_so() {
+    let mut world = World::open(false);
+    let (mut posts, old) = ([(); 2].map(|()| Post::new(&world)), revoked(&mut world));
+    posts.iter().for_each(|post| _ = post.tell(&world));
+    let output = cheat(&mut world, old);
+    world.chain.set_service(1, Service::WarmingUp).unwrap();
+    world.mine(SIX);
+    assert!(posts[0].catch_up().fault.is_some());
+    world.chain.set_service(1, Service::Normal).unwrap();
+    posts[1].catch_up();
+    let offered = world.spender(output).unwrap().fee;
+    posts[0].punish(&mut world, output);
+    assert_eq!(world.spender(output).unwrap().fee, offered, "they have bid against each other");
+}
+
+#[test]
+fn it_serves_only_its_hosts_pays_only_its_address_and_shares_no_machine() {
+    let world = World::new(false);
+    let mut post = Post::new(&world);
+    let opens = |tower: &Enrolment, host| post.runtime.block_on(Link::open(tower, host)).is_ok();
+    let (stranger, other) = (new_host(post.folder.path().join("other")), Post::new(&world));
+    assert!(opens(&post.enrolment, &post.host) && !opens(&post.enrolment, &stranger));
+    let certificate = other.enrolment.certificate.clone();
+    assert!(!opens(&Enrolment { certificate, ..post.enrolment.clone() }, &post.host));
+    let hot = world.hosts[US].service().new_address().unwrap().to_string();
+    assert!(!opens(&Enrolment { pay_to: hot.clone(), ..post.enrolment.clone() }, &post.host));
+
+    post.tower = None;
+    let refusal = |config: &TowerConfig| Tower::start(config).err().unwrap().to_string();
+    let path = post.folder.path().join("tower/tower.toml");
+    let edited = std::fs::read_to_string(&path).unwrap().replace(&post.enrolment.pay_to, &hot);
+    std::fs::write(&path, edited).unwrap();
+    assert!(refusal(&TowerConfig::load(&path).unwrap()).contains("was set up to pay"));
+    std::fs::create_dir(post.config.data_dir.join("store")).unwrap();
+    assert!(refusal(&post.config).contains("an arbiter or a host"));
+}

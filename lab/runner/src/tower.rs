@@ -1,0 +1,76 @@
+//! A `picket tower` beside a cluster, set up as an operator would.
+
+use std::fs::{self, File};
+use std::process::{Child, Command};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use bitcoin::{Address, Network, Script};
+use picket_testbed::{CHAIN_ADDRESS, LAB_ADDRESS};
+use tempfile::TempDir;
+
+use crate::Cluster;
+
+/// It runs at the lab's address, and ends when it is dropped.
+pub struct Tower {
+    /// Where its penalties go.
+    pub pay_to: Address,
+    command: Command,
+    process: Option<Child>,
+    folder: TempDir,
+}
+
+impl Tower {
+    /// Enrols one that will listen at `port`, and does not start it.
+    pub fn add(cluster: &Cluster, port: u16) -> Result<Tower> {
+        let (folder, pay_to) = (TempDir::new()?, Address::p2wsh(Script::new(), Network::Regtest));
+        let line = format!(
+            "tower add {LAB_ADDRESS} --port {port} --pay-to {pay_to} --data-dir data \
+             --chain http://{}@{CHAIN_ADDRESS}",
+            picket_simchain::CREDENTIALS
+        );
+        let mut add =
+            cluster.testbed.command(cluster.testbed.active(), &Vec::from_iter(line.split(' ')));
+        let added = add.arg("--out").arg(folder.path()).output()?;
+        ensure!(added.status.success(), "{}", String::from_utf8_lossy(&added.stderr));
+        let mut command = Command::new(add.get_program());
+        command.args(["tower", "--config"]).arg(folder.path().join("tower.toml"));
+        command.env("PICKET_LOG", "info,picket_tower=debug");
+        command.stderr(File::create(folder.path().join("log"))?);
+        Ok(Tower { pay_to, command, process: None, folder })
+    }
+
+    /// Kills it if it runs, and starts it. Returns its process id.
+    pub fn restart(&mut self) -> Result<u32> {
+        self.kill();
+        Ok(self.process.insert(self.command.spawn()?).id())
+    }
+
+    fn kill(&mut self) {
+        if let Some(mut process) = self.process.take() {
+            process.kill().and_then(|()| process.wait()).ok();
+        }
+    }
+
+    /// For each write, the longest that a secret in it can have waited, by the tower's own log.
+    pub fn lags(&self) -> Result<Vec<Duration>> {
+        let log = fs::read_to_string(self.folder.path().join("log"))?;
+        let lag = |rest: &str| {
+            let digits = rest.split(|it: char| !it.is_ascii_digit()).find(|it| !it.is_empty())?;
+            digits.parse().ok().map(Duration::from_millis)
+        };
+        Ok(log.split("lag_ms").skip(1).filter_map(lag).collect())
+    }
+
+    /// The size of its data.
+    pub fn disk_bytes(&self) -> Result<u64> {
+        let files = fs::read_dir(self.folder.path().join("data/tower"))?;
+        Ok(files.flatten().flat_map(|it| it.metadata()).map(|it| it.len()).sum())
+    }
+}
+
+impl Drop for Tower {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}
