@@ -63,6 +63,7 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [channel-engine](channel-engine.md) | Our own channel state machine, on LDK's parts |
 | [ldk-hub](ldk-hub.md) † | The design that we turned down, built for comparison |
 | [splices-on-chain](splices-on-chain.md) | The chain, the wallet, the books and recovery for a channel with several fundings, and what they lack |
+| [towers](towers.md) | A tower with constant space, which costs a forward nothing and holds a secret that can steal |
 | [simple-close](simple-close.md) | Closes that either side can raise, with no record of their versions |
 | [fundings](fundings.md) | A channel's fixed terms and its fundings, as separate types |
 | [splicing](splicing.md) | The protocol of splicing, with every step logged, and what the node still lacks for it |

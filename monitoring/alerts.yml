@@ -202,6 +202,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "A setting or token in the files on {{ $labels.instance }} is not the cluster's, or it cannot save its mark or backup."
+      - alert: PicketTowerBehind
+        expr: max by (tower) (picket_tower_behind) == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "The tower {{ $labels.tower }} could leave a cheat unpunished. `picket status` says why."
       - alert: PicketLogLinesLost
         expr: increase(picket_log_lines_lost_total[10m]) > 0
         labels: { severity: warning }
