@@ -2,6 +2,7 @@
 
 import hashlib
 import os
+import re
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -122,8 +123,7 @@ class Tower:
         until("the tower", self.is_level)
         for host in self.picket.hosts:
             host.lose_power()
-        self.machine.kill("tower")
-        self.start()
+        self.restart()
         self.read_to = self.chain.height()
         together(self.close_from_copy, list(self.revoked))
         self.mine(1)
@@ -273,6 +273,24 @@ class Tower:
         until("the tower", self.is_level)
         return f"{booked_sat} sat are booked as withdrawn"
 
+    def forget(self) -> str:
+        """It says how many channels it has when it starts."""
+        before = self.restart()
+        # The active first looks a minute after it has reached a tower.
+        time.sleep(70)
+        after = self.restart()
+        expect(before - after == len(self.closes()), f"it had {before} channels, and has {after}")
+        return f"{after} are left"
+
+    def restart(self) -> int:
+        def counts() -> list[str]:
+            return re.findall(r'"channels":(\d+)', (self.machine.folder / "tower.log").read_text())
+
+        starts = len(counts())
+        self.machine.kill("tower")
+        self.start()
+        return int(until("the tower to start", lambda: counts()[starts:])[0])
+
     def punishment(self) -> dict[str, Callable[[], str]]:
         return {
             "all hosts go off, and the peers cheat": self.cheat,
@@ -280,6 +298,7 @@ class Tower:
             "a reorganisation undoes that": self.reorganise,
             "the cheats gain nothing": self.outlast,
             "the hosts return, and their books add up": self.come_back,
+            "the tower forgets their channels": self.forget,
         }
 
 
