@@ -43,6 +43,8 @@ class Tower:
         # Each spend in a block since the cheats, by the output that it spends.
         self.spends: dict[str, Json] = {}
         self.read_to = 0
+        # The shortest that a cheat must wait. This is what LND asks on a channel that moves in.
+        self.delay = 360
 
     def set_up(self) -> str:
         self.machine = machine = Machine("tower", 8, self.out / "tower")
@@ -72,7 +74,8 @@ class Tower:
 
     def keep_old_states(self) -> str:
         """Of each program, one keeps its first state, and one a state that is mostly HTLCs."""
-        peers = self.network.peers
+        peers, self.delay = self.network.peers, 144
+        self.picket.ask("settings", "set", f"channels.contest_delay_blocks={self.delay}")
         for peer in peers:
             self.picket.open(peer, CAPACITY_SAT, PUSH_SAT)
         until("the fundings", lambda: len(self.chain.call("getrawmempool")) >= len(peers))
@@ -204,7 +207,7 @@ class Tower:
         """The tower's bitcoind has no estimate, so only its rising bids can get in."""
         start = self.chain.height()
         while self.balances_punished() < len(self.closes()):
-            expect(self.chain.height() < start + 72, "a balance is not punished in half its delay")
+            expect(self.chain.height() < start + self.delay // 2, "a balance is not punished in half its delay")
             self.mine(1, SPIKE_SAT_PER_VBYTE)
         self.penalties_from = min(
             self.spends[point]["height"] for point, _ in self.outputs() if self.is_punished(point)
