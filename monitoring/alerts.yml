@@ -203,11 +203,11 @@ groups:
         annotations:
           summary: "A setting or token in the files on {{ $labels.instance }} is not the cluster's, or it cannot save its mark or backup."
       - alert: PicketTowerBehind
-        expr: max by (tower) (picket_tower_behind) == 1
+        expr: max(picket_towers_behind) > 0
         for: 2m
         labels: { severity: warning }
         annotations:
-          summary: "The tower {{ $labels.tower }} could leave a cheat unpunished. `picket status` says why."
+          summary: A tower could leave a cheat unpunished. `picket status` says which, and why.
       - alert: PicketLogLinesLost
         expr: increase(picket_log_lines_lost_total[10m]) > 0
         labels: { severity: warning }

@@ -302,7 +302,7 @@ mod tests {
                       ChannelAcceptor HtlcInterceptor DisconnectPeer UpdateChannelPolicy \
                       UpdateChanStatus SetFees SetPeerLimits ChangeSettings ResetMissionControl \
                       ReleaseOutput BookDeposit WriteOffHistory FinishUpgrade Handover Import \
-                      MoveEntry Start Stop Vouch EndPayment";
+                      MoveEntry Start Stop Vouch EndPayment AddTower RemoveTower";
         for &(path, call, _) in METHODS.iter().filter(|row| !row.1.is_read()) {
             let is_exempt = exempt.split(' ').any(|name| path.rsplit('/').next() == Some(name));
             assert_eq!(moves_money(call, path), !is_exempt, "{path}");

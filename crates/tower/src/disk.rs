@@ -100,7 +100,7 @@ mod tests {
     #[test]
     fn any_damaged_byte_or_torn_end_loses_only_the_records_that_it_touches() {
         let folder = tempfile::tempdir().unwrap();
-        let records = Vec::from_iter((0..5).map(|number| (number, vec![0, 7, 0, number])));
+        let records = Vec::from_iter((0..5_u8).map(|number| (number, vec![0, 7, 0, number])));
         let (mut disk, ..) = Disk::open::<Record>(folder.path()).unwrap();
         disk.write(&[], || records[..2].to_vec()).unwrap();
         disk.write(&records[2..], || unreachable!()).unwrap();
@@ -126,8 +126,8 @@ mod tests {
     fn the_file_grows_with_what_it_holds_and_not_with_the_writes() {
         let folder = tempfile::tempdir().unwrap();
         let (mut disk, ..) = Disk::open::<Record>(folder.path()).unwrap();
-        for number in 0..50 {
-            let record = [(number, vec![1; 100_000])];
+        for number in 0..50_u8 {
+            let record = [(number, vec![1_u8; 100_000])];
             disk.write(&record, || record.to_vec()).unwrap();
             assert!(fs::metadata(folder.path().join(FILE)).unwrap().len() < SLACK_BYTES + 210_000);
         }

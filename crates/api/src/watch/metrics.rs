@@ -201,17 +201,17 @@ fn add_arbiters(m: &mut Metrics, arbiters: &[Option<Report>]) {
 
 /// They serve no metrics of their own.
 fn add_towers(m: &mut Metrics, towers: &[Tower]) {
-    let [lag, blocks, behind]: [Family<_, Gauge<f64, AtomicU64>>; 3] = Default::default();
+    let [lag, blocks]: [Family<_, Gauge<f64, AtomicU64>>; 2] = Default::default();
     for tower in towers {
         let name = [("tower", tower.name.clone())];
         lag.get_or_create(&name).set(tower.lag_ms as f64 / 1e3);
         blocks.get_or_create(&name).set(tower.blocks_behind.map_or(f64::INFINITY, |it| it as f64));
-        behind.get_or_create(&name).set(u8::from(tower.is_behind).into());
     }
     m.gauge("towers", "Towers that are enrolled", towers.len() as u64);
+    let behind = towers.iter().filter(|it| it.is_behind).count() as u64;
+    m.gauge("towers_behind", "Those that could leave a cheat unpunished", behind);
     m.0.register("tower_lag_seconds", "Time since it last had all of the peers' secrets", lag);
     m.0.register("tower_lag_blocks", "Blocks that it has yet to read", blocks);
-    m.0.register("tower_behind", "Whether it could leave a cheat unpunished", behind);
 }
 
 fn add_activity(m: &mut Metrics, activity: &Activity) {
