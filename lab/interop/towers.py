@@ -126,7 +126,7 @@ class Tower:
         until("the tower", self.is_level)
         for host in self.picket.hosts:
             host.lose_power()
-        self.restart()
+        self.channels = self.restart()
         self.read_to = self.chain.height()
         together(self.close_from_copy, list(self.revoked))
         self.mine(1)
@@ -207,7 +207,10 @@ class Tower:
         """The tower's bitcoind has no estimate, so only its rising bids can get in."""
         start = self.chain.height()
         while self.balances_punished() < len(self.closes()):
-            expect(self.chain.height() < start + self.delay // 2, "a balance is not punished in half its delay")
+            expect(
+                self.chain.height() < start + self.delay // 2,
+                "a balance is not punished in half its delay",
+            )
             self.mine(1, SPIKE_SAT_PER_VBYTE)
         self.penalties_from = min(
             self.spends[point]["height"] for point, _ in self.outputs() if self.is_punished(point)
@@ -277,15 +280,16 @@ class Tower:
         return f"{booked_sat} sat are booked as withdrawn"
 
     def forget(self) -> str:
-        """It says how many channels it has when it starts."""
-        before = self.restart()
-        # The active first looks a minute after it has reached a tower.
-        time.sleep(70)
+        before, log = self.channels, self.machine.folder / "tower.log"
+        # An active first looks a minute after it has reached a tower.
+        until("the tower to forget", lambda: "has forgotten" in log.read_text(), 300)
         after = self.restart()
         expect(before - after == len(self.closes()), f"it had {before} channels, and has {after}")
         return f"{after} are left"
 
     def restart(self) -> int:
+        """Returns how many channels it has loaded."""
+
         def counts() -> list[str]:
             return re.findall(r'"channels":(\d+)', (self.machine.folder / "tower.log").read_text())
 

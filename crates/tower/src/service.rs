@@ -14,7 +14,7 @@ use tokio::runtime::{Builder, Runtime};
 use tracing::{debug, error, info};
 
 use crate::memory::Memory;
-use crate::protocol::{INVENTORY_PATH, Inventory, ROUND_PATH, Report, Round, encode};
+use crate::protocol::{INVENTORY_PATH, Inventory, News, ROUND_PATH, Report, Round, encode};
 use crate::watcher::Watcher;
 
 const POLL_EVERY: Duration = Duration::from_millis(250);
@@ -108,10 +108,14 @@ async fn round(State(shared): State<Arc<Shared>>, body: Bytes) -> Answer {
     if life != shared.life {
         return Err((StatusCode::CONFLICT, "the tower has restarted".into()));
     }
+    let ended = news.iter().filter(|it| matches!(it, News::Ended(_))).count();
     let (changes, mut memory) = (news.len(), shared.memory.lock());
     memory.learn(news).map_err(unwritten)?;
     let height = memory.seen().height();
     drop(memory);
+    if ended > 0 {
+        info!(ended, "the tower has forgotten channels whose closes are final");
+    }
 
     let as_of = age.and_then(|age| came.checked_sub(age));
     let before = as_of.and_then(|it| shared.as_of.lock().replace(it));
