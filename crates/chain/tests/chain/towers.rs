@@ -15,7 +15,8 @@ use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
 use crate::host::KEY;
-use crate::splices::{booked, commitment, lock, splice};
+use crate::splicer::splice;
+use crate::splices::{booked, commitment, lock};
 use crate::world::{CAPACITY, PEER, US, World, eventually};
 
 /// The hosts' head start.
