@@ -197,13 +197,11 @@ fn a_cheat_with_most_funds_in_htlcs_gains_nothing_through_a_fee_spike_and_a_reor
         World::output(&tx, sat)
     };
     world.reveal(&first);
-    let mut outputs = vec![World::output(&close, 200_000), second_stage(&mut world, 900_000)];
-    let balances = close.output.iter().enumerate().filter(|(_, it)| it.value.to_sat() == 200_000);
-    let delayed =
-        world.spender(World::output(&close, 900_000)).unwrap().tx.output[0].script_pubkey.clone();
-    let balance =
-        balances.filter(|(_, it)| it.script_pubkey == delayed).map(|(vout, _)| vout as u32);
-    outputs[0].vout = balance.last().unwrap();
+    let claimed = second_stage(&mut world, 900_000);
+    let claim = world.spender(World::output(&close, 900_000)).unwrap().tx;
+    let delayed = &claim.output[claimed.vout as usize].script_pubkey;
+    let balance = close.output.iter().position(|it| it.script_pubkey == *delayed).unwrap();
+    let mut outputs = vec![OutPoint::new(close.compute_txid(), balance as u32), claimed];
 
     // The estimate stays at a fortieth of what blocks take, and the tower restarts as it bids.
     world.set_fees(1, 80, 2);
