@@ -8,8 +8,11 @@ use std::collections::BTreeMap;
 use bitcoin::amount::serde::as_sat;
 use bitcoin::{OutPoint, SignedAmount, TxOut, Txid};
 use picket_channel::{ChannelKey, Funding, Height, ShortChannelId, Splice};
+use picket_onchain::CloseKind;
 use picket_onchain::deadlines::{REORG, is_buried};
 use serde::{Deserialize, Serialize};
+
+use crate::State;
 
 /// All that the chain's side needs of a splice. It is stored, from level 4.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -53,6 +56,18 @@ struct Descent {
     /// The sum of the changes of all that are in the chain.
     #[serde(with = "as_sat")]
     change: SignedAmount,
+}
+
+impl State {
+    /// The channels that seem spliced by a state which the log has lost, and in which block.
+    pub fn lost_splices(&self) -> BTreeMap<ChannelKey, Height> {
+        let is_unknown = |key| {
+            self.closes.get(key).is_some_and(|it| it.progress.kind == Some(CloseKind::Unknown))
+        };
+        // BOLT 3 gives a commitment a lock time in seconds.
+        let spliced = self.trails.iter().filter(|(_, it)| it.tx.lock_time.is_block_height());
+        spliced.filter(|(key, _)| is_unknown(*key)).map(|(key, it)| (*key, it.height)).collect()
+    }
 }
 
 impl Resizings {

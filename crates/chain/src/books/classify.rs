@@ -285,6 +285,9 @@ impl<'a> Classifier<'a> {
         let (mut lines, mut fee_sat) = (Vec::new(), None);
         let kind = if let Some(key) = self.closings.get(&txid) {
             lines.push(self.moved(Kind::Close, received, txid, *key));
+            // Only a splice that the log has lost spends coins as well.
+            let spent = self.line(Kind::UnknownClose, -msat(sent), txid, Some(*key));
+            lines.extend((sent > Amount::ZERO).then_some(spent));
             Kind::Close
         } else if !splices.is_empty() {
             let ours = splices.iter().flat_map(|it| &it.outputs).filter(|it| self.wallet.owns(it));

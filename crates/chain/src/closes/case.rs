@@ -28,7 +28,6 @@ pub(super) struct Case {
     /// As last reported. A successor's shard also waits to hear that there is none.
     evidence: Option<Option<Evidence>>,
     is_reported_resolved: bool,
-    is_reported_spliced: bool,
     /// The closing transactions that are out, and the tip at which each was last broadcast.
     sent: HashMap<Txid, Height>,
     /// When this instance began to look for spends of the funding in the mempools.
@@ -48,7 +47,6 @@ impl Case {
             claimed: Vec::new(),
             evidence: None,
             is_reported_resolved: false,
-            is_reported_spliced: false,
             sent: HashMap::new(),
             watched_since: None,
             is_withheld: false,
@@ -137,13 +135,10 @@ impl Case {
             journal.node.report(key, Finding::Ahead(number));
             (plan.outcomes, plan.is_resolved) = (Vec::new(), false);
         }
-        // Its HTLCs live on in the new funding. It also stays in the list, for `picket recover` to follow.
-        if let Some(trail) = trail.filter(|it| self.enforcer.may_be_lost_splice(&it.tx)) {
+        // Its HTLCs live on in the new funding. It also stays in the list, from which it is followed.
+        if trail.is_some_and(|it| self.enforcer.may_be_lost_splice(&it.tx)) {
             (plan.outcomes, plan.is_resolved) = (Vec::new(), false);
-            if !std::mem::replace(&mut self.is_reported_spliced, true) {
-                let (funding, txid) = (self.enforcer.channel().funding().outpoint, trail.txid);
-                error!(%funding, %txid, "a channel seems spliced by a state that the log has lost");
-            }
+            plan.progress.kind = Some(CloseKind::Unknown);
         }
         let delivery = self.enforcer.channel().delivery_script();
         let paid = trail.iter().flat_map(|trail| &trail.tx.output);
@@ -346,7 +341,7 @@ fn announce(Close { funding, peer, progress, .. }: &Close) {
             error!(%funding, %peer, "the peer broadcast a revoked commitment")
         }
         Some(CloseKind::Unknown) => {
-            error!(%funding, %peer, "a commitment that the log has no record of closed a channel");
+            error!(%funding, %peer, "a commitment or a splice that the log has no record of spent a funding");
         }
         Some(kind) => info!(%funding, %peer, ?kind, "a channel closed"),
     }

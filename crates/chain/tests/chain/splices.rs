@@ -229,17 +229,22 @@ fn one_source_is_enough_to_punish_a_cheat_on_a_candidate_but_not_to_lock_one() {
 
 #[test]
 fn a_splice_that_an_old_state_lacks_fails_no_htlc_and_is_never_forgotten() {
-    let mut world = World::open(false);
-    let payment = world.lock_in(US, 50_000, 500);
-    let old = world.channel(US).clone();
-    splice(&mut world, PEER, IN, 2);
-    world.hosts.iter_mut().for_each(|host| host.crash());
-    world.hosts[US].channel = Some(old);
-    world.hosts[US].take_over();
-    world.mine(1);
-    world.until_closing();
-    world.mine(300);
-    assert_eq!((world.outcome(&payment), world.hosts[US].is_resolved), (None::<&Outcome>, false));
+    for (host, resize) in [(PEER, IN), (US, IN), (US, OUT)] {
+        let mut world = World::open(false);
+        let payment = world.lock_in(US, 50_000, 500);
+        let old = world.channel(US).clone();
+        splice(&mut world, host, resize, 2);
+        world.hosts.iter_mut().for_each(|host| host.crash());
+        world.hosts[US].channel = Some(old);
+        world.hosts[US].take_over();
+        world.mine(1);
+        let lost = [(KEY, world.height())].into();
+        world.until_closing();
+        world.mine(300);
+        let us = &world.hosts[US];
+        assert_eq!((world.outcome(&payment), us.is_resolved), (None::<&Outcome>, false));
+        assert_eq!(us.service().with_state(|state| state.lost_splices()), lost);
+    }
 }
 
 #[test]

@@ -1,6 +1,7 @@
-//! Watches the channels that this host's list has and the store lacks, and sweeps their closes.
+//! Watches the channels that this host's list has and the store lacks, or whose splices it lacks, and
+//! sweeps their closes.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant, SystemTime};
@@ -24,8 +25,8 @@ pub fn keep(instance: &Arc<Instance>) {
     let active = instance.active.wait();
     let mut began = active.chain.with_state(|chain| chain.tip()).map(|(height, _)| height);
     let keys = instance.config.keys().expect("the takeover has read them");
-    let (known, stamp, rests_until) = (HashSet::new(), None, Instant::now());
-    let mut file = File { instance, active, keys: &keys, known, stamp, rests_until };
+    let ((known, spliced, stamp), rests_until) = (Default::default(), Instant::now());
+    let mut file = File { instance, active, keys: &keys, known, spliced, stamp, rests_until };
     background::report(|| {
         let mut list = ChannelList::default();
         loop {
@@ -40,7 +41,8 @@ pub fn keep(instance: &Arc<Instance>) {
 fn follow(file: &mut File, list: &ChannelList, began: Option<Height>) -> ChannelList {
     let (instance, chain) = (file.instance, &file.active.chain);
     let (tip, to) = chain.with_state(|it| (it.tip().map(|it| it.0), it.payout().to_owned()));
-    let mut strays = Strays::new(list, file.keys, &to, began.or(tip).unwrap_or_default());
+    let from = file.spliced.values().copied().chain(began.or(tip)).min();
+    let mut strays = Strays::new(list, file.keys, &to, from.unwrap_or_default());
     let mut reached = None;
     *instance.health.strays.lock() = Held::default();
     loop {
@@ -82,19 +84,23 @@ struct File<'a> {
     keys: &'a Keys,
     /// Every channel that this instance has been seen to have.
     known: HashSet<ChannelKey>,
+    /// Those of them that have moved on to a funding which the store lacks, and in which block.
+    spliced: BTreeMap<ChannelKey, Height>,
     stamp: Option<SystemTime>,
     rests_until: Instant,
 }
 
 impl File<'_> {
-    /// Its channels that the store lacks, if it has changed since the last call.
+    /// Its channels that the store lacks, if they may have changed since the last call.
     fn news(&mut self) -> Result<Option<ChannelList>> {
         let (config, start) = (&self.instance.config, Instant::now());
         let path = config.node_dir().join(FILE_NAME);
         let stamp = Some(path.metadata()?.modified()?);
-        if start < self.rests_until || stamp == self.stamp {
+        let spliced = self.active.chain.with_state(|chain| chain.lost_splices());
+        if start < self.rests_until || stamp == self.stamp && spliced == self.spliced {
             return Ok(None);
         }
+        (self.spliced, self.stamp) = (spliced, None);
         self.note_known();
         let list = ChannelList::beside(&self.known, &path, &config.cluster.id, self.keys);
         self.rests_until = Instant::now() + start.elapsed() * REST_PER_READING;
@@ -112,5 +118,6 @@ impl File<'_> {
         let open = self.instance.runtime.block_on(self.active.workers.ask_each(keys));
         self.known.extend(open.concat());
         self.active.chain.with_state(|chain| self.known.extend(chain.closes().keys()));
+        self.known.retain(|key| !self.spliced.contains_key(key));
     }
 }
