@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use bitcoin::{BlockHash, OutPoint, Txid};
 pub use picket_channel::commitment::Htlc;
@@ -48,7 +49,7 @@ pub struct Channel {
     /// The other end.
     pub peer: NodeId,
     /// What was agreed when it opened.
-    pub terms: Terms,
+    pub terms: Arc<Terms>,
     /// The funding that is in force.
     pub funding: Funding,
     /// Its place in the chain, once it is deep enough.

@@ -8,7 +8,8 @@ use lightning::ln::msgs::{
 use lightning::routing::gossip::NodeId;
 use lightning::types::features::ChannelFeatures;
 use picket_channel::{
-    AnnouncementProof, Channel, ChannelId, ChannelKey, Height, Keys, Point, ShortChannelId, encode,
+    AnnouncementProof, Channel, ChannelId, ChannelKey, Funding, Height, Keys, Point,
+    ShortChannelId, encode,
 };
 
 use crate::signed;
@@ -24,17 +25,37 @@ pub fn is_announceable(channel: &Channel, tip: Height) -> bool {
 /// What both ends of a public channel sign.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Announcement {
-    pub(crate) key: ChannelKey,
+    key: ChannelKey,
     contents: UnsignedChannelAnnouncement,
+}
+
+/// All that an [`Announcement`] takes from its channel, in half the room.
+#[derive(Debug)]
+pub(crate) struct Subject {
+    pub key: ChannelKey,
+    pub scid: ShortChannelId,
+    pub peer: Point,
+    local_key: Point,
+    remote_key: Point,
+}
+
+impl Subject {
+    pub fn of(channel: &Channel) -> Option<Subject> {
+        let scid = channel.scid().filter(|_| channel.terms().public)?;
+        let &Funding { local_key, remote_key, .. } = channel.funding();
+        Some(Subject { key: channel.key(), scid, peer: channel.peer(), local_key, remote_key })
+    }
 }
 
 impl Announcement {
     /// The announcement of a public channel whose funding has confirmed.
     pub fn of(channel: &Channel, keys: &Keys, chain_hash: ChainHash) -> Option<Announcement> {
-        let (terms, funding) = (channel.terms(), channel.funding());
-        let scid = channel.scid().filter(|_| terms.public)?;
-        let ours = (keys.node_id(), funding.local_key);
-        let theirs = (channel.peer(), funding.remote_key);
+        Some(Announcement::new(&Subject::of(channel)?, keys, chain_hash))
+    }
+
+    pub(crate) fn new(subject: &Subject, keys: &Keys, chain_hash: ChainHash) -> Announcement {
+        let &Subject { key, scid, peer, local_key, remote_key } = subject;
+        let (ours, theirs) = ((keys.node_id(), local_key), (peer, remote_key));
         let (first, second) = (ours.min(theirs), ours.max(theirs));
         let contents = UnsignedChannelAnnouncement {
             features: ChannelFeatures::empty(),
@@ -46,7 +67,7 @@ impl Announcement {
             bitcoin_key_2: name(second.1),
             excess_data: Vec::new(),
         };
-        Some(Announcement { key: channel.key(), contents })
+        Announcement { key, contents }
     }
 
     /// The channel that it announces.
@@ -105,9 +126,13 @@ impl Announcement {
     }
 
     /// The `channel_announcement` with all four signatures.
-    pub(crate) fn complete(&self, keys: &Keys, proof: &AnnouncementProof) -> Vec<u8> {
-        let mut ends =
-            [self.sign(keys), (proof.node_signature.into(), proof.funding_signature.into())];
+    pub(crate) fn complete(
+        &self,
+        keys: &Keys,
+        ours: (Signature, Signature),
+        proof: &AnnouncementProof,
+    ) -> Vec<u8> {
+        let mut ends = [ours, (proof.node_signature.into(), proof.funding_signature.into())];
         if self.contents.node_id_1 != name(keys.node_id()) {
             ends.reverse();
         }
@@ -122,7 +147,7 @@ impl Announcement {
         })
     }
 
-    fn sign(&self, keys: &Keys) -> (Signature, Signature) {
+    pub(crate) fn sign(&self, keys: &Keys) -> (Signature, Signature) {
         let sign = |secret| signed::sign(&self.contents, &secret);
         (sign(keys.node_secret()), sign(keys.channel(self.key).funding))
     }

@@ -3,45 +3,41 @@
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::RangeBounds;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use bitcoin::constants::ChainHash;
-use picket_channel::{AnnouncementProof, Channel, ChannelKey, Keys, NodeId, ShortChannelId};
+use bitcoin::secp256k1::ecdsa::Signature;
+use lightning::ln::msgs::ChannelUpdate;
+use picket_channel::{AnnouncementProof, Channel, ChannelKey, Keys, ShortChannelId, encode};
 
-use crate::{Announcement, PeerUpdate, RENEW_AFTER_S, Relayable, Update, is_out_of_reach};
+use crate::announcement::Subject;
+use crate::{Announcement, PeerUpdate, RENEW_AFTER_S, Relayable, Update, is_out_of_reach, signed};
 
 /// Counts the changes to a [`Catalog`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Revision(u64);
 
-/// All the gossip about one channel.
+/// All the gossip about one channel. It shares what the channel has, and keeps no whole message.
 #[derive(Debug)]
 pub struct Listing {
-    announcement: Announcement,
-    proof: AnnouncementProof,
-    pub(crate) peer: NodeId,
+    pub(crate) subject: Subject,
+    proof: Arc<AnnouncementProof>,
     ours: Update,
     theirs: Option<PeerUpdate>,
     is_closed: bool,
     is_news: bool,
     /// The change that brought `ours`. It is before the first if a predecessor made that update.
     made_at: Revision,
-    /// The announcement and our update, once somebody has asked for them.
-    signed: OnceLock<[Vec<u8>; 2]>,
+    /// Our signatures of the announcement and of our update, once somebody has asked for them.
+    signed: OnceLock<Box<((Signature, Signature), Signature)>>,
 }
 
 impl Listing {
     /// The listing of a channel whose peer has signed its announcement, if `ours` is public.
-    pub fn new(
-        channel: &Channel,
-        (keys, chain_hash): (&Keys, ChainHash),
-        ours: Update,
-        theirs: Option<&PeerUpdate>,
-    ) -> Option<Listing> {
+    pub fn new(channel: &Channel, ours: Update, theirs: Option<&PeerUpdate>) -> Option<Listing> {
         Some(Listing {
             proof: channel.announcement().filter(|_| ours.public)?.clone(),
-            announcement: Announcement::of(channel, keys, chain_hash)?,
-            peer: channel.peer(),
+            subject: Subject::of(channel)?,
             ours,
             theirs: theirs.cloned(),
             is_closed: channel.is_closed(),
@@ -58,7 +54,7 @@ impl Listing {
 
     /// Whose it is.
     pub fn channel(&self) -> ChannelKey {
-        self.announcement.key
+        self.subject.key
     }
 
     /// The `channel_announcement`, followed by each update whose timestamp is `wanted`, and by ours
@@ -72,26 +68,24 @@ impl Listing {
         let theirs = self.theirs.as_ref().filter(|theirs| {
             let contents = theirs.contents();
             let Update { public, scid, timestamp, .. } = Update::from(&contents);
-            public
-                && scid == self.announcement.scid()
-                && wanted(timestamp)
-                && contents.is_fit_to_relay()
+            public && scid == self.subject.scid && wanted(timestamp) && contents.is_fit_to_relay()
         });
         let wants_ours = wanted(self.ours.timestamp) || self.made_at > news_after;
         if !wants_ours && theirs.is_none() {
             return Vec::new();
         }
-        let [announcement, ours] = self.signed.get_or_init(|| {
-            let update = self.ours.sign(keys, chain_hash, self.peer);
-            [self.announcement.complete(keys, &self.proof), update]
+        let announcement = Announcement::new(&self.subject, keys, chain_hash);
+        let contents = self.ours.contents(keys, chain_hash, self.subject.peer);
+        let (signatures, signature) = **self.signed.get_or_init(|| {
+            Box::new((announcement.sign(keys), signed::sign(&contents, &keys.node_secret())))
         });
+        let ours = wants_ours.then(|| encode(&ChannelUpdate { signature, contents }));
         // Its funding may be spent before we hear of it, and LND bans a node that announces such.
         if self.is_closed {
-            return Vec::from_iter(wants_ours.then(|| ours.clone()));
+            return Vec::from_iter(ours);
         }
-        let updates =
-            wants_ours.then_some(&ours[..]).into_iter().chain(theirs.map(PeerUpdate::message));
-        [&announcement[..]].into_iter().chain(updates).map(Vec::from).collect()
+        let updates = ours.into_iter().chain(theirs.map(|it| it.message().to_vec()));
+        [announcement.complete(keys, signatures, &self.proof)].into_iter().chain(updates).collect()
     }
 }
 

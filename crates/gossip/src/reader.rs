@@ -169,7 +169,7 @@ impl Reader {
                     return Vec::new();
                 };
                 query.found_any = true;
-                query.peers.extend(self.edition.map(|_| listing.peer));
+                query.peers.extend(self.edition.map(|_| listing.subject.peer));
                 return listing.messages(node, |_| true, catalog.revision());
             }
             let ours = catalog.node().filter(|_| query.found_any).map(|(_, bytes)| bytes.to_vec());

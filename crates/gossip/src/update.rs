@@ -1,9 +1,11 @@
 //! `channel_update`: the terms on which one end of a channel forwards over it.
 
+use std::sync::Arc;
+
 use bitcoin::constants::ChainHash;
 use lightning::ln::msgs::{ChannelUpdate, DecodeError, UnsignedChannelUpdate};
 use picket_channel::{Channel, Extras, Keys, Msat, NodeId, ShortChannelId, encode, read};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{RENEW_AFTER_S, signed};
 
@@ -58,11 +60,21 @@ impl Update {
 
     /// The signed message, for our channel with `peer`.
     pub fn sign(&self, keys: &Keys, chain_hash: ChainHash, peer: NodeId) -> Vec<u8> {
+        let contents = self.contents(keys, chain_hash, peer);
+        encode(&ChannelUpdate { signature: signed::sign(&contents, &keys.node_secret()), contents })
+    }
+
+    pub(crate) fn contents(
+        &self,
+        keys: &Keys,
+        chain_hash: ChainHash,
+        peer: NodeId,
+    ) -> UnsignedChannelUpdate {
         let flag = |is_set, flag| if is_set { flag } else { 0 };
         let fee = [self.inbound.0, self.inbound.1].map(i32::to_be_bytes).concat();
         // Also if it is zero, or LND goes on with the last one that it heard.
         let inbound = Some((INBOUND_FEE, &fee[..]));
-        let contents = UnsignedChannelUpdate {
+        UnsignedChannelUpdate {
             chain_hash,
             short_channel_id: self.scid.0,
             timestamp: self.timestamp,
@@ -74,8 +86,7 @@ impl Update {
             fee_base_msat: self.base_msat,
             fee_proportional_millionths: self.rate_ppm,
             excess_data: Extras::new(inbound).bytes().to_vec(),
-        };
-        encode(&ChannelUpdate { signature: signed::sign(&contents, &keys.node_secret()), contents })
+        }
     }
 }
 
@@ -111,9 +122,19 @@ pub(crate) fn read_records(mut records: &[u8]) -> Result<Option<(i32, i32)>, Dec
     Ok(fee)
 }
 
-/// A verified `channel_update` of a peer's, as it came.
+/// A verified `channel_update` of a peer's, as it came. Its channel and the catalog share it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PeerUpdate(#[serde(with = "serde_bytes")] Vec<u8>);
+pub struct PeerUpdate(
+    #[serde(serialize_with = "write_bytes", deserialize_with = "read_bytes")] Arc<[u8]>,
+);
+
+fn write_bytes<S: Serializer>(bytes: &[u8], output: S) -> Result<S::Ok, S::Error> {
+    output.serialize_bytes(bytes)
+}
+
+fn read_bytes<'de, D: Deserializer<'de>>(input: D) -> Result<Arc<[u8]>, D::Error> {
+    serde_bytes::deserialize::<Vec<u8>, D>(input).map(Arc::from)
+}
 
 impl PeerUpdate {
     /// `update`, if the peer of `channel` signed it for its own end, and it is newer than `last`.
@@ -126,7 +147,7 @@ impl PeerUpdate {
         last: Option<&PeerUpdate>,
         unix_s: u32,
     ) -> Option<PeerUpdate> {
-        let (contents, new) = (&update.contents, PeerUpdate(encode(update)));
+        let (contents, new) = (&update.contents, PeerUpdate(encode(update).into()));
         let announced = channel.scid().filter(|_| channel.terms().public);
         let rank = |of: Update| (of.public && Some(of.scid) == announced, of.timestamp);
         let is_valid = contents.chain_hash == chain_hash

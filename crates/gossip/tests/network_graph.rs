@@ -118,7 +118,7 @@ fn listing(peer: u8, scid: ShortChannelId, timestamp: u32) -> Option<Listing> {
     let (channel, node) = (announced(peer, scid), (&keys(0), CHAIN));
     let theirs = update_of(peer, update(scid, timestamp));
     let theirs = PeerUpdate::verify(&theirs, &channel, node, None, now()).unwrap();
-    Listing::new(&channel, node, update(scid, timestamp), Some(&theirs))
+    Listing::new(&channel, update(scid, timestamp), Some(&theirs))
 }
 
 /// Channels with peers 1 to 6, in blocks 101 to 106, updated that many minutes ago.
@@ -246,7 +246,7 @@ fn a_peers_update_that_lnd_would_hold_against_us_is_not_passed_on() {
         theirs.signature = curve::sign(digest.to_byte_array(), &keys(1).node_secret());
         let theirs = PeerUpdate::verify(&theirs, &channel, node, None, now()).unwrap();
         let mut catalog = Catalog::default();
-        catalog.set(id, Listing::new(&channel, node, update(id, now()), Some(&theirs)));
+        catalog.set(id, Listing::new(&channel, update(id, now()), Some(&theirs)));
         assert_eq!(answer(&catalog, filter(0, u32::MAX)).len(), 1 + updates, "{records:?}");
     }
 }
@@ -268,8 +268,7 @@ fn a_query_by_id_is_answered_for_the_channels_that_are_listed() {
 fn replies_to_a_range_query_cover_it_in_order_and_fit_in_a_message() {
     let (mut catalog, channel) = (Catalog::default(), announced(1, scid(1, 1)));
     let ids: Vec<_> = (0..20_000).map(|index| scid(100 + index / 3_000, index)).collect();
-    let node = (&keys(0), CHAIN);
-    ids.iter().for_each(|&id| catalog.set(id, Listing::new(&channel, node, update(id, 0), None)));
+    ids.iter().for_each(|&id| catalog.set(id, Listing::new(&channel, update(id, 0), None)));
 
     for (first_blocknum, number_of_blocks) in [(0, u32::MAX), (101, 4), (7, 1), (u32::MAX, 9)] {
         let query = msgs::QueryChannelRange { chain_hash: CHAIN, first_blocknum, number_of_blocks };

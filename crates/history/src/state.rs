@@ -89,8 +89,8 @@ pub enum Saving {
 pub struct History {
     pub(crate) tip: Tip,
     pub(crate) unsaved: Vec<Segment>,
-    #[serde(with = "serde_bytes")]
-    pub(crate) open: Vec<u8>,
+    /// Shared, since many threads each take a copy of the history several times a second.
+    pub(crate) open: Arc<serde_bytes::ByteBuf>,
     /// [`Change::FoldingImage`] stores it beside the rest, whose form is level 1's.
     #[serde(skip)]
     pub(crate) folding: Option<Arc<Folding>>,
@@ -154,10 +154,11 @@ impl History {
         {
             self.folding_mut().lost.insert(loss.segment, sealed);
         }
-        postcard::to_io(entry, &mut self.open).expect("writing to memory succeeds");
+        postcard::to_io(entry, &mut **Arc::make_mut(&mut self.open))
+            .expect("writing to memory succeeds");
         if self.open.len() >= SEGMENT_BYTES {
             let segment = Segment::seal(self.tip, &self.open);
-            self.open.clear();
+            Arc::make_mut(&mut self.open).clear();
             self.tip = segment.tip();
             if let Some(Folding { sealed, .. }) = self.folding.as_mut().map(Arc::make_mut) {
                 sealed.push_back(Sealed::of(&segment));

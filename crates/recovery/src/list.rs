@@ -5,6 +5,7 @@ use std::fs;
 use std::io::{self, BufWriter, Write};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use bitcoin::OutPoint;
@@ -50,7 +51,7 @@ pub struct Listed {
     /// No block below this height holds its funding. Zero until that is known.
     pub since: Height,
     /// Its public keys and limits.
-    pub terms: Terms,
+    pub terms: Arc<Terms>,
     /// Its first funding output.
     pub funding: Funding,
     /// Those that splices have made, or may. An old list lacks some.
@@ -67,7 +68,7 @@ impl Listed {
         Listed {
             peer: channel.peer(),
             since,
-            terms: channel.terms().clone(),
+            terms: channel.shared_terms(),
             funding: *channel.first_funding(),
             spliced: Self::spliced(channel).collect(),
         }
@@ -260,7 +261,10 @@ impl ChannelList {
             bases.into_iter().chain(spliced.iter().flat_map(|it| [it.local_key, it.remote_key]));
         let is_usable = keys.is_none() || bases.all(|base| base.parse().is_some());
         ensure!(is_usable, "one of the peer's keys is no public key");
-        self.add_version(key, Listed { peer, since: Height(row.since), terms, funding, spliced })?;
+        self.add_version(
+            key,
+            Listed { peer, since: Height(row.since), terms: terms.into(), funding, spliced },
+        )?;
         let known = self.addresses.entry(peer).or_default();
         known.retain(|address| !addresses.contains(address));
         known.extend(addresses);
@@ -321,7 +325,8 @@ impl ChannelList {
         spliced.append(&mut listed.spliced);
         listed.spliced = spliced.split_off(spliced.len().saturating_sub(MOST_SPLICES));
         let is_news = self.channels.get(&key).is_none_or(|known| **known != listed);
-        self.channels.extend(is_news.then(|| (key, Box::new(listed))));
+        // Even if it is not, since the log's terms are shared with the channel and a file's are a copy.
+        self.channels.insert(key, Box::new(listed));
         is_news
     }
 

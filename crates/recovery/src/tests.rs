@@ -7,6 +7,8 @@ mod own_commitments;
 mod reorganisations;
 mod splices;
 
+use std::sync::Arc;
+
 use bitcoin::absolute::LockTime;
 use bitcoin::transaction::Version;
 use bitcoin::{
@@ -67,7 +69,13 @@ pub fn listed(key: ChannelKey, outpoint: OutPoint) -> Box<Listed> {
         local: party(&keys()),
         remote: party(&peer),
     };
-    Box::new(Listed { peer: peer.node_id(), since: Height(1), terms, funding, spliced: Vec::new() })
+    Box::new(Listed {
+        peer: peer.node_id(),
+        since: Height(1),
+        terms: terms.into(),
+        funding,
+        spliced: Vec::new(),
+    })
 }
 
 fn encode(list: &ChannelList) -> Vec<u8> {
@@ -393,13 +401,13 @@ fn a_damaged_copy_never_overrules_a_sound_one() {
     let ours = spend(output.outpoint, vec![paying(500_000, &to_local_script(&local, DELAY))]);
     let damages: [fn(&mut Listed); 8] = [
         |it| it.funding.remote_key.0[0] ^= 4,
-        |it| it.terms.remote.keys.payment.0[0] ^= 4,
+        |it| Arc::make_mut(&mut it.terms).remote.keys.payment.0[0] ^= 4,
         |it| it.funding.remote_key.0[0] ^= 1,
-        |it| it.terms.remote.keys.payment.0[0] ^= 1,
-        |it| it.terms.remote.keys.revocation.0[0] ^= 4,
+        |it| Arc::make_mut(&mut it.terms).remote.keys.payment.0[0] ^= 1,
+        |it| Arc::make_mut(&mut it.terms).remote.keys.revocation.0[0] ^= 4,
         |it| it.funding.capacity += Amount::ONE_SAT,
-        |it| it.terms.local.delay ^= 1,
-        |it| it.terms.funder = Side::Local,
+        |it| Arc::make_mut(&mut it.terms).local.delay ^= 1,
+        |it| Arc::make_mut(&mut it.terms).funder = Side::Local,
     ];
     for bad in damages.map(|damage| damaged(&sound, damage)) {
         for (list, _) in [merged(&[&sound, &bad]), merged(&[&bad, &sound])] {
@@ -425,7 +433,7 @@ fn an_only_entry_that_does_not_match_its_output_is_named_or_awaited_and_its_clos
     let ((sound, funding), keys, to) = (one_channel(), keys(), to());
     for funder in [Side::Local, Side::Remote] {
         let mut list = damaged(&sound, |it| it.funding.remote_key.0[0] ^= 1);
-        list.channels.get_mut(&KEY).unwrap().terms.funder = funder;
+        Arc::make_mut(&mut list.channels.get_mut(&KEY).unwrap().terms).funder = funder;
         let mut sweeper = Sweeper::new(&list, &keys, &to);
         mine(&mut sweeper, 1, vec![funding.clone()]);
         let counts = (sweeper.open_channels().count(), sweeper.mismatched_channels().count());
@@ -538,7 +546,7 @@ fn a_pending_payment_that_is_in_no_copy_of_the_data_is_taken_back() {
 fn strays_after(blocks: u32, change: impl FnOnce(&mut picket_channel::Terms)) -> usize {
     let server = chain(blocks);
     let mut list = funded_on(&server);
-    change(&mut list.channels.get_mut(&KEY).unwrap().terms);
+    change(Arc::make_mut(&mut list.channels.get_mut(&KEY).unwrap().terms));
     let url = format!("http://{}", server.addresses()[0]);
     let credentials = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&credentials, picket_simchain::CREDENTIALS).unwrap();

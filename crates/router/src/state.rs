@@ -1,5 +1,6 @@
 //! The durable state, and the one `apply` that builds it on the active, a standby and a cold start.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
@@ -171,7 +172,14 @@ impl State {
                 link.outcomes.remove(&source);
                 link.outcome_extras.remove(&source);
             }),
-            Item::Link(link) => drop(self.links.insert(link.channel.key(), link)),
+            Item::Link(mut link) => match self.links.entry(link.channel.key()) {
+                Entry::Vacant(place) => _ = place.insert(link),
+                Entry::Occupied(mut earlier) => {
+                    link.channel.keep_terms_of(&earlier.get().channel);
+                    // In place, or each checkpoint would leave the allocator's pages half empty.
+                    **earlier.get_mut() = *link;
+                }
+            },
             Item::Policy(key, policy, unix_s) => {
                 self.change(key, |link| link.policies.replace(policy, unix_s));
             }

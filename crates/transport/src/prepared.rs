@@ -37,7 +37,7 @@ const HIGHEST_FILES: usize = 16;
 pub struct Prepared {
     pub(crate) index: usize,
     pub(crate) poll: Poll,
-    pub(crate) arrivals: Receiver<Connection>,
+    pub(crate) arrivals: Receiver<Box<Connection>>,
     pub(crate) shared: Arc<Shared>,
 }
 
@@ -58,7 +58,8 @@ pub(crate) struct Shared {
 
 /// How to pass a worker a connection that turned out to be from one of its peers.
 pub(crate) struct Worker {
-    pub arrivals: Sender<Connection>,
+    /// Boxed, since a bounded channel takes the memory for all its places at once.
+    pub arrivals: Sender<Box<Connection>>,
     pub waker: Arc<Waker>,
     /// How many connections it has.
     pub sockets: AtomicUsize,

@@ -162,8 +162,10 @@ fn a_false_channel_is_not_listed_under_a_real_ones_point() {
     cluster.world.lock().edit = Some(|it| {
         for (impostor, real) in [(1, 0), (2, 3)] {
             it.channels[impostor].funding.outpoint = it.channels[real].funding.outpoint;
-            it.channels[impostor].terms.funder = picket_channel::Side::Remote;
-            it.channels[real].terms.funder = picket_channel::Side::Local;
+            std::sync::Arc::make_mut(&mut it.channels[impostor].terms).funder =
+                picket_channel::Side::Remote;
+            std::sync::Arc::make_mut(&mut it.channels[real].terms).funder =
+                picket_channel::Side::Local;
         }
     });
     let pending = cluster.json("channels --pending");

@@ -441,7 +441,7 @@ fn channel(index: u64, stage: Stage, fees: Fees) -> Channel {
         key: ChannelKey(index),
         peer: node_id(index as u8 + 1),
         funding: picket_channel::Funding { outpoint, capacity, local_key: key, remote_key: key },
-        terms: Terms {
+        terms: Arc::new(Terms {
             id: picket_channel::ChannelId::of_funding(outpoint),
             first_capacity: capacity,
             funder: Side::Local,
@@ -451,7 +451,7 @@ fn channel(index: u64, stage: Stage, fees: Fees) -> Channel {
             minimum_depth: 3,
             local: party(10_000),
             remote: party(20_000),
-        },
+        }),
         scid: (stage != Stage::Opening).then_some(ShortChannelId(scid(index))),
         alias: ShortChannelId(u64::MAX - index),
         peer_alias: None,

@@ -1,5 +1,7 @@
 //! What LND's calls answer.
 
+use std::sync::Arc;
+
 use bitcoin::Amount;
 use picket_api::model::{Fees, Stage};
 use picket_api::proto::lnrpc::*;
@@ -43,7 +45,10 @@ fn a_channels_parts_add_up_as_in_lnd() {
 fn a_closed_channel_that_its_peer_has_not_funded_holds_nothing_in_limbo() {
     let cluster = Cluster::start(&[Stage::Closed; 2]);
     cluster.world.lock().edit = Some(|snapshot| {
-        snapshot.channels.iter_mut().for_each(|channel| channel.terms.funder = Side::Remote);
+        snapshot
+            .channels
+            .iter_mut()
+            .for_each(|channel| Arc::make_mut(&mut channel.terms).funder = Side::Remote);
         snapshot.channels[0].scid = None;
     });
     let pending =

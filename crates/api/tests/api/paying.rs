@@ -295,8 +295,9 @@ fn a_payment_in_parts_can_take_nearly_all_that_its_channels_can_send() {
     cluster.world.lock().edit = Some(|snapshot| {
         one_peer(snapshot);
         for (channel, sat) in snapshot.channels.iter_mut().zip([313_000, 197_000, 71_000]) {
-            channel.terms.local.reserve = bitcoin::Amount::from_sat(600_000 - sat);
-            channel.terms.funder = picket_channel::Side::Remote;
+            Arc::make_mut(&mut channel.terms).local.reserve =
+                bitcoin::Amount::from_sat(600_000 - sat);
+            Arc::make_mut(&mut channel.terms).funder = picket_channel::Side::Remote;
         }
     });
     cluster.world.lock().till.network = Some(|_, _| PAID);
@@ -339,7 +340,8 @@ fn no_part_is_sent_unless_each_has_a_slot() {
         ..request(parts * 20_000)
     };
     let cluster = Cluster::start(&[Stage::Active]);
-    cluster.world.lock().edit = Some(|it| it.channels[0].terms.remote.max_accepted_htlcs = 5);
+    cluster.world.lock().edit =
+        Some(|it| Arc::make_mut(&mut it.channels[0].terms).remote.max_accepted_htlcs = 5);
     cluster.world.lock().till.network = Some(|_, _| PAID);
     start(&cluster, request(6));
     assert_eq!(refusal(&cluster), Reason::NoRoute);
@@ -387,7 +389,7 @@ fn an_invoice_names_private_channels_whose_peers_are_away_after_the_others() {
     use Stage::*;
     let cluster = Cluster::start(&[Inactive, InDoubt, ShuttingDown, Closed, Active]);
     cluster.world.lock().edit = Some(|it| {
-        it.channels.iter_mut().for_each(|channel| channel.terms.public = false);
+        it.channels.iter_mut().for_each(|channel| Arc::make_mut(&mut channel.terms).public = false);
         it.peers.get_mut(&node_id(1)).unwrap().is_absent = true;
     });
     let request = picket_api::proto::lnrpc::Invoice { private: true, ..Default::default() };
@@ -431,7 +433,7 @@ fn a_loop_comes_back_by_the_alias_that_the_peer_chose() {
     cluster.world.lock().edit = Some(|snapshot| {
         one_peer(snapshot);
         for channel in &mut snapshot.channels {
-            (channel.terms.alias_only, channel.peer_alias) =
+            (Arc::make_mut(&mut channel.terms).alias_only, channel.peer_alias) =
                 (true, Some(ShortChannelId(70 + channel.key.0)));
         }
     });
@@ -445,7 +447,7 @@ fn a_loop_comes_back_by_the_peers_alias_over_any_private_channel() {
     cluster.world.lock().edit = Some(|snapshot| {
         one_peer(snapshot);
         for channel in &mut snapshot.channels {
-            (channel.terms.public, channel.peer_alias) =
+            (Arc::make_mut(&mut channel.terms).public, channel.peer_alias) =
                 (false, Some(ShortChannelId(70 + channel.key.0)));
         }
     });
@@ -550,7 +552,7 @@ fn pay_cannot_tell_after_any_error_that_follows_the_payments_start() {
 fn an_invoice_names_a_public_channel_until_it_can_be_announced() {
     let cluster = Cluster::start(&[Stage::Active; 2]);
     cluster.world.lock().edit = Some(|it| {
-        it.channels[1].terms.public = true;
+        Arc::make_mut(&mut it.channels[1].terms).public = true;
         it.channels[1].scid = Some(ShortChannelId::new(Height(it.tip.height.0 - 4), 1, 0));
     });
     let request = picket_api::proto::lnrpc::Invoice { private: true, ..Default::default() };
@@ -562,7 +564,9 @@ fn an_invoice_names_a_public_channel_until_it_can_be_announced() {
 fn the_balance_with_which_a_channel_moved_in_is_not_shown_as_pushed() {
     let cluster = Cluster::start(&[Stage::Active; 2]);
     cluster.world.lock().edit = Some(|it| {
-        it.channels.iter_mut().for_each(|it| it.terms.pushed = picket_channel::Msat(7_000));
+        it.channels
+            .iter_mut()
+            .for_each(|it| Arc::make_mut(&mut it.terms).pushed = picket_channel::Msat(7_000));
         it.channels[1].is_imported = true;
     });
     let request = picket_api::proto::lnrpc::ListChannelsRequest::default();

@@ -57,7 +57,7 @@ impl Channel {
                 self.remote.next_point = Some(*next_point);
                 self.peer_alias = *alias;
             }
-            Event::Announced(proof) => self.announcement = Some(proof.clone()),
+            Event::Announced(proof) => self.announcement = Some(proof.clone().into()),
             Event::Shutdown(script) => self.shutdown = Some(script.clone()),
             Event::CloseTerms(terms) => self.close_terms = *terms,
             Event::PeerShutdown(script) => self.peer_shutdown = Some(script.clone()),

@@ -129,7 +129,8 @@ impl Channel {
 
     /// Asks for the keys of the next commitment that we sign, if its point is known.
     pub fn delegate_keys(&mut self) -> Option<Weak<Errand>> {
-        let point = self.session.peer_point.filter(|_| !self.awaits_revocation())?;
+        let point =
+            self.session.peer_point.as_deref().copied().filter(|_| !self.awaits_revocation())?;
         Some(ask(&mut self.session.derivation, Asked::Derive(Derivation::new(&self.terms, point))))
     }
 

@@ -26,7 +26,7 @@ impl Channel {
         Channel {
             key,
             peer,
-            terms,
+            terms: terms.into(),
             in_force: SignedFunding { funding, signature, htlc_signatures: Vec::new() }.into(),
             splices: None,
             alias: keys.alias(key),

@@ -156,7 +156,7 @@ impl Channel {
             && self.local.feerate == self.remote.feerate;
         (is_quiet && !self.is_shutting_down() && !self.is_closed()).then_some(Parts {
             peer: self.peer,
-            terms: self.terms.clone(),
+            terms: self.terms().clone(),
             funding: *self.funding(),
             scid: self.scid?,
             alias: Some(self.alias),

@@ -57,14 +57,14 @@ pub use work::{Owed, Work};
 pub struct Channel {
     key: ChannelKey,
     peer: NodeId,
-    terms: Terms,
+    terms: Arc<Terms>,
     in_force: Box<SignedFunding>,
     /// `None` unless a splice is under way or has taken force.
     splices: Option<Box<splicing::Splices>>,
     alias: ShortChannelId,
     peer_alias: Option<ShortChannelId>,
     scid: Option<ShortChannelId>,
-    announcement: Option<Box<AnnouncementProof>>,
+    announcement: Option<Arc<AnnouncementProof>>,
     /// Our share, leaving aside the HTLCs in the two lists below.
     balance: Msat,
     /// Both lists are in order of id.
@@ -149,9 +149,9 @@ struct Session {
     is_closing_fee_refused: bool,
     closing: simple_close::Offers,
     /// Our per-commitment point that the peer was last sent, which its next signature uses.
-    next_point: Option<(CommitmentNumber, PublicKey)>,
+    next_point: Option<Box<(CommitmentNumber, PublicKey)>>,
     /// The per-commitment point that the peer last sent, parsed.
-    peer_point: Option<PublicKey>,
+    peer_point: Option<Box<PublicKey>>,
     keyring: Option<Arc<Keyring>>,
     /// The errands for the peer's next signature, and for ours.
     check: Option<Arc<Errand>>,
@@ -244,6 +244,18 @@ impl Channel {
         &self.terms
     }
 
+    /// The same, for whoever keeps them for every channel. They are a third of an idle one.
+    pub fn shared_terms(&self) -> Arc<Terms> {
+        self.terms.clone()
+    }
+
+    /// Goes on with the copy of its terms that an `earlier` image of it has shared.
+    pub fn keep_terms_of(&mut self, earlier: &Channel) {
+        if self.terms == earlier.terms {
+            self.terms = earlier.shared_terms();
+        }
+    }
+
     /// The funding that is in force.
     pub fn funding(&self) -> &Funding {
         &self.in_force.funding
@@ -278,8 +290,8 @@ impl Channel {
     }
 
     /// The peer's signatures on the channel's announcement, once it has sent them.
-    pub fn announcement(&self) -> Option<&AnnouncementProof> {
-        self.announcement.as_deref()
+    pub fn announcement(&self) -> Option<&Arc<AnnouncementProof>> {
+        self.announcement.as_ref()
     }
 
     /// Running totals.

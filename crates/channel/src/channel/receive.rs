@@ -263,7 +263,8 @@ impl Channel {
         let candidates = self.verify_candidates(env, &contents, batch)?;
         let mut ahead = Vec::new().into_iter();
         if let Some(checked) = self.take_checked(&contents, signed) {
-            self.session.next_point = Some((contents.number.next(), checked.next_point.0));
+            self.session.next_point =
+                Some(Box::new((contents.number.next(), checked.next_point.0)));
             ahead = checked.onions.into_iter();
         } else {
             let keyring = self.keyring(env);
@@ -338,7 +339,7 @@ impl Channel {
                 && self.remote.revocations.accepts(&secret),
             "the secret for commitment {number} is wrong"
         );
-        self.session.peer_point = Some(revoke.next_per_commitment_point);
+        self.session.peer_point = Some(Box::new(revoke.next_per_commitment_point));
         let next_point = revoke.next_per_commitment_point.into();
         self.emit(Event::PeerRevoked { number, secret, next_point }, effects);
         Ok(())

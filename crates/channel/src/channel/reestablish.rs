@@ -65,7 +65,7 @@ impl Channel {
 
     /// Forgets the peer's unsigned updates, as the peer does.
     pub fn disconnected(&mut self) {
-        let Session { next_point, is_closing_fee_refused, .. } = self.session;
+        let Session { next_point, is_closing_fee_refused, .. } = std::mem::take(&mut self.session);
         self.session = Session { next_point, is_closing_fee_refused, ..Session::default() };
     }
 
@@ -132,7 +132,8 @@ impl Channel {
         self.resume(effects);
         self.session.link = Link::Up;
         if picket_sabotage::sabotaged("resign_differently") {
-            (self.terms.local.delay, self.terms.remote.delay) = (1, 1);
+            let terms = std::sync::Arc::make_mut(&mut self.terms);
+            (terms.local.delay, terms.remote.delay) = (1, 1);
         }
 
         let is_unspliced = !self.has_spliced() && reestablish.next_funding.is_none();

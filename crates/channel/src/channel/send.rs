@@ -273,7 +273,7 @@ impl Channel {
         }
         let (keyring, point) = (self.keyring(env), self.remote_point(contents.number));
         Signing {
-            terms: self.terms.clone(),
+            terms: self.shared_terms(),
             keyring,
             candidates: (self.candidates().iter())
                 .map(|it| (it.funding, self.backing_of(it).contents(&contents)))
@@ -328,7 +328,7 @@ impl Channel {
         let (revoked, next) = (CommitmentNumber(self.local.number.0 - 1), self.local.number.next());
         let revoked = if picket_sabotage::sabotaged("wrong_secret") { next } else { revoked };
         let point = self.local_point(&keyring, next);
-        self.session.next_point = Some((next, point));
+        self.session.next_point = Some(Box::new((next, point)));
         effects.messages.push(encode(&msgs::RevokeAndACK {
             channel_id: self.id().into(),
             per_commitment_secret: keyring.commitment_secret(revoked).secret_bytes(),

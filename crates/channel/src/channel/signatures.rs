@@ -23,7 +23,7 @@ const MAX_THREADS: usize = 8;
 /// signatures, which anyone with the seed can make again.
 #[must_use = "the peer waits for this signature"]
 pub struct Signing {
-    pub(super) terms: Terms,
+    pub(super) terms: Arc<Terms>,
     pub(super) keyring: Arc<Keyring>,
     pub(super) contents: Contents,
     /// The same commitment on each candidate of a splice.
@@ -143,7 +143,7 @@ impl Channel {
 
     /// Our per-commitment point for `number`.
     pub(super) fn local_point(&self, keyring: &Keyring, number: CommitmentNumber) -> PublicKey {
-        match self.session.next_point {
+        match self.session.next_point.as_deref().copied() {
             Some((cached, point)) if cached == number => point,
             _ => curve::public_key(&keyring.commitment_secret(number)),
         }
@@ -154,7 +154,8 @@ impl Channel {
         let is_oldest = number == self.remote.revocations.next();
         let point = if is_oldest { Some(self.remote.point) } else { self.remote.next_point };
         let point = point.expect("we sign only after `channel_ready`");
-        let parsed = self.session.peer_point.filter(|&key| Point::from(key) == point);
+        let parsed =
+            self.session.peer_point.as_deref().copied().filter(|&key| Point::from(key) == point);
         parsed.unwrap_or_else(|| point.key())
     }
 

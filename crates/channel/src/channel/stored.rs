@@ -4,6 +4,8 @@
 
 mod terms;
 
+use std::sync::Arc;
+
 use bitcoin::ScriptBuf;
 use picket_format::{Frozen, frozen};
 use serde::{Deserialize, Serialize};
@@ -50,7 +52,7 @@ pub struct Channel {
     alias: ShortChannelId,
     peer_alias: Option<ShortChannelId>,
     scid: Option<ShortChannelId>,
-    announcement: Option<Box<AnnouncementProof>>,
+    announcement: Option<Arc<AnnouncementProof>>,
     balance: Msat,
     incoming: Vec<IncomingHtlc>,
     outgoing: Vec<OutgoingHtlc>,
@@ -108,7 +110,7 @@ impl From<Channel> for super::Channel {
         super::Channel {
             key: base.key,
             peer: base.peer,
-            terms,
+            terms: terms.into(),
             in_force: SignedFunding { funding, signature, htlc_signatures }.into(),
             splices: None,
             alias: base.alias,
@@ -197,8 +199,9 @@ impl ChannelField {
             Self::Splices(splices) => {
                 channel.splices = Some(splices);
                 let first = *channel.first_funding();
-                channel.terms.id = ChannelId::of_funding(first.outpoint);
-                channel.terms.first_capacity = first.capacity;
+                let terms = Arc::make_mut(&mut channel.terms);
+                terms.id = ChannelId::of_funding(first.outpoint);
+                terms.first_capacity = first.capacity;
             }
             Self::Hold(id, it) => channel.incoming_mut(id).hold = Some(it),
         }

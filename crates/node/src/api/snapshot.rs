@@ -143,7 +143,7 @@ fn channel(shard: &Shard, link: &Link) -> Channel {
     Channel {
         key: channel.key(),
         peer: channel.peer(),
-        terms: channel.terms().clone(),
+        terms: channel.shared_terms(),
         funding: *channel.funding(),
         scid: channel.scid(),
         alias: channel.alias(),

@@ -85,7 +85,7 @@ fn a_claim_takes_no_coin_from_an_unconfirmed_withdrawal_and_asks_for_more_if_it_
 fn the_commitment_of_a_peer_that_copied_our_payment_key_is_not_taken_for_ours() {
     let (list, _) = one_channel();
     let (mut terms, mut close) =
-        (list.channels[&KEY].terms.clone(), peers_commitment(&list, 500_000));
+        (Terms::clone(&list.channels[&KEY].terms), peers_commitment(&list, 500_000));
     terms.remote.keys.payment = terms.local.keys.payment;
     close.output.extend([b"HTLC", b"peer"].map(|it| paying(70_000, Script::from_bytes(it))));
     let trail = picket_onchain::Trail::new(close, NOW);

@@ -10,7 +10,7 @@ fn a_reorganisation_undoes_what_it_must_and_costs_only_its_own_blocks() {
     let open = Script::from_bytes(&[bitcoin::opcodes::OP_TRUE.to_u8()]).to_owned();
     let entry = list.channels.get_mut(&KEY).unwrap();
     let funding = first_output(&chain.fund(vec![paying(600_000, &open)]).unwrap());
-    (entry.funding.outpoint, entry.terms.funder) = (funding, Side::Local);
+    (entry.funding.outpoint, Arc::make_mut(&mut entry.terms).funder) = (funding, Side::Local);
     let close = |sat| {
         let mut close = peers_commitment(&list, sat);
         close.input[0].witness.push(&open);

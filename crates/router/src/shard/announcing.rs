@@ -249,7 +249,7 @@ impl Shard {
 
     fn listing(&self, link: &Link) -> Option<Listing> {
         let ours = link.update.filter(|ours| self.is_public(&link.channel, *ours))?;
-        Listing::new(&link.channel, self.settings.announcer(), ours, link.peer_update.as_ref())
+        Listing::new(&link.channel, ours, link.peer_update.as_ref())
     }
 
     /// It `is_news` if our update has just been made.

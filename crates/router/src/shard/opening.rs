@@ -55,6 +55,10 @@ impl Openings {
     pub(super) fn take(&mut self, peer: NodeId, id: ChannelId) -> Option<Opening> {
         let opening = self.negotiating.get_mut(&peer)?.remove(&id)?;
         self.negotiating_count -= 1;
+        if self.ids(peer).next().is_none() {
+            // An emptied map keeps its last node, of 7 KB.
+            self.negotiating.remove(&peer);
+        }
         Some(opening)
     }
 

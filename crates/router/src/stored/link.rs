@@ -222,6 +222,17 @@ mod tests {
     }
 
     #[test]
+    fn a_later_image_keeps_the_terms_that_others_share() {
+        let mut state = State::default();
+        let mut terms_after = |link| {
+            state.apply(crate::Item::Link(Box::new(link)));
+            state.links().next().unwrap().channel.shared_terms()
+        };
+        let first = terms_after(link());
+        assert!(std::sync::Arc::ptr_eq(&first, &terms_after(link())));
+    }
+
+    #[test]
     fn an_image_of_level_1_has_the_items_that_0_6_0_expects() {
         let (key, mut first) = (link().channel.key(), crate::Link::new(link().channel));
         first.policies.replace(policy(1), NOW + 1);

@@ -73,7 +73,7 @@ pub struct Endpoint {
     listeners: Vec<(TcpListener, Option<Ipv4Addr>)>,
     /// When to try `accept` next, if callers may be waiting.
     accept_at: Option<Instant>,
-    arrivals: Receiver<Connection>,
+    arrivals: Receiver<Box<Connection>>,
     deferred: spreading::Deferred,
 
     connections: SlotMap<ConnId, Connection>,

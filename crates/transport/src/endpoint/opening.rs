@@ -116,7 +116,7 @@ impl Endpoint {
         }
         let Some(connection) = self.detach(conn) else { return };
         let owner = &self.shared.workers[owner];
-        if owner.arrivals.try_send(connection).is_ok() {
+        if owner.arrivals.try_send(connection.into()).is_ok() {
             drop(owner.waker.wake());
         }
     }
@@ -132,7 +132,7 @@ impl Endpoint {
 
     pub(super) fn adopt_arrivals(&mut self) {
         self.greet_deferred();
-        while let Ok(connection) = self.arrivals.try_recv() {
+        while let Ok(connection) = self.arrivals.try_recv().map(|boxed| *boxed) {
             // Our own view of the gate may be older than the call.
             if self.gate.state() == GateState::Offline {
                 continue;

@@ -39,7 +39,7 @@ fn safe_of_hub() -> (Safe, ChannelList) {
             spliced: Vec::new(),
             peer: it.peer(),
             since: it.scid().unwrap().block(),
-            terms: it.terms().clone(),
+            terms: it.shared_terms(),
             funding: *it.funding(),
         };
         list.channels.insert(it.key(), listed.into());
