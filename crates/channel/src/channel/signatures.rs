@@ -143,10 +143,14 @@ impl Channel {
 
     /// Our per-commitment point for `number`.
     pub(super) fn local_point(&self, keyring: &Keyring, number: CommitmentNumber) -> PublicKey {
-        match self.session.next_point.as_deref().copied() {
-            Some((cached, point)) if cached == number => point,
-            _ => curve::public_key(&keyring.commitment_secret(number)),
-        }
+        let derive = || curve::public_key(&keyring.commitment_secret(number));
+        self.sent_point(number).unwrap_or_else(derive)
+    }
+
+    /// The same, if it is the last that the peer was sent.
+    pub(super) fn sent_point(&self, number: CommitmentNumber) -> Option<PublicKey> {
+        let &(sent, point) = self.session.next_point.as_deref()?;
+        (sent == number).then_some(point)
     }
 
     /// The peer's per-commitment point for `number`, which is not revoked.

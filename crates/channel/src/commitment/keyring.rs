@@ -9,6 +9,7 @@ use bitcoin::secp256k1::{PublicKey, SecretKey};
 use lightning::ln::chan_utils::build_commitment_secret;
 
 use super::scripts::{P2wsh, anchor_script, to_remote_script};
+use crate::curve::Uncompressed;
 use crate::{ChannelSecrets, CommitmentNumber, Funding, Point, Side, Terms, curve};
 
 /// The commitment secrets whose indices differ only in these bits derive from one root.
@@ -56,11 +57,25 @@ impl Keyring {
         secrets: &ChannelSecrets,
         number: CommitmentNumber,
     ) -> Keyring {
+        Keyring::build((terms, funding), secrets, number, &[])
+    }
+
+    /// As [`Keyring::near`], and takes no square root for a point that is among the `parsed`.
+    pub(crate) fn build(
+        (terms, funding): (&Terms, &Funding),
+        secrets: &ChannelSecrets,
+        number: CommitmentNumber,
+        parsed: &[Uncompressed],
+    ) -> Keyring {
+        let base = |bytes: Point| {
+            let known = parsed.iter().map(|it| Base::from(it.0)).find(|it| it.bytes == bytes);
+            known.unwrap_or_else(|| Base::from(bytes))
+        };
         let sides =
             [(&terms.local.keys, funding.local_key), (&terms.remote.keys, funding.remote_key)];
         let [local, remote] = sides.map(|(keys, funding_key)| Bases {
-            delayed_payment: Base::from(keys.delayed_payment),
-            htlc: Base::from(keys.htlc),
+            delayed_payment: base(keys.delayed_payment),
+            htlc: base(keys.htlc),
             anchor: P2wsh::of(&anchor_script(&funding_key)),
             to_remote: P2wsh::of(&to_remote_script(&keys.payment)),
         });
@@ -71,8 +86,8 @@ impl Keyring {
             local,
             remote,
             local_revocation: terms.local.keys.revocation,
-            remote_revocation: Base::from(terms.remote.keys.revocation),
-            remote_funding: funding.remote_key.key(),
+            remote_revocation: base(terms.remote.keys.revocation),
+            remote_funding: base(funding.remote_key).key,
             obscuring_factor: terms.obscuring_factor(),
             run: (run, build_commitment_secret(&secrets.commitment_seed, run)),
         }
@@ -81,6 +96,14 @@ impl Keyring {
     /// The same channel's keyring for another funding.
     pub(crate) fn for_funding(&self, terms: &Terms, funding: &Funding) -> Keyring {
         Keyring::new(terms, funding, &self.secrets)
+    }
+
+    /// The points that it has parsed, for another host to [build](Self::build) it from.
+    pub(crate) fn parsed(&self) -> [Uncompressed; 6] {
+        let Keyring { local, remote, remote_revocation, remote_funding, .. } = self;
+        let (ours, theirs) = (local.tweaked(), remote.tweaked());
+        [ours[0], ours[1], theirs[0], theirs[1], remote_revocation.key, *remote_funding]
+            .map(Uncompressed)
     }
 
     pub(super) fn bases(&self, side: Side) -> &Bases {
@@ -101,6 +124,12 @@ impl Keyring {
         } else {
             self.secrets.commitment_secret(number)
         }
+    }
+}
+
+impl Bases {
+    fn tweaked(&self) -> [PublicKey; 2] {
+        [self.delayed_payment.key, self.htlc.key]
     }
 }
 

@@ -8,6 +8,7 @@ use bitcoin::secp256k1::{PublicKey, SecretKey};
 use serde::{Deserialize, Serialize};
 
 use super::keyring::{Base, Bases, Keyring};
+use crate::curve::Uncompressed;
 use crate::{ChannelSecrets, CommitmentNumber, Point, Terms, curve};
 
 const UNLIKELY: &str = "hashed tweaks cancel out with a chance of 2^-128";
@@ -95,28 +96,25 @@ fn tweaked<'a>(owner: &'a Bases, other: &'a Bases) -> [&'a Base; 3] {
     [&owner.delayed_payment, &owner.htlc, &other.htlc]
 }
 
-/// All that the keys of one commitment of the peer's follow from. It is public, so a host gives the
-/// right keys whatever secrets it has.
+/// All that the keys of one commitment of the peer's follow from, but for our secret.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Derivation {
-    point: curve::Uncompressed,
+    point: Uncompressed,
     revocation: Point,
-    tweaked: [Point; 3],
+    tweaked: [Uncompressed; 3],
 }
 
 impl Derivation {
-    pub(crate) fn new(terms: &Terms, point: PublicKey) -> Self {
-        let (ours, theirs) = (&terms.local.keys, &terms.remote.keys);
-        let tweaked = [theirs.delayed_payment, theirs.htlc, ours.htlc];
-        Self { point: curve::Uncompressed(point), revocation: ours.revocation, tweaked }
+    pub(crate) fn new(keyring: &Keyring, point: PublicKey) -> Self {
+        let tweaked = tweaked(&keyring.remote, &keyring.local).map(|it| Uncompressed(it.key));
+        Self { point: Uncompressed(point), revocation: keyring.local_revocation, tweaked }
     }
 
     /// The same as [`CommitmentKeys::remote`], with HTLC keys.
-    pub(crate) fn keys(&self) -> CommitmentKeys {
-        let (point, base) = (Base::from(self.point.0), Base::from(self.revocation));
-        let revocation = curve::add(&part(&point, &base.bytes), &part(&base, &point.bytes));
-        let bases = self.tweaked.map(Base::from);
-        CommitmentKeys::new(&point, revocation.expect(UNLIKELY), bases.each_ref(), true)
+    pub(crate) fn keys(&self, secrets: &ChannelSecrets) -> CommitmentKeys {
+        let (point, bases) = (Base::from(self.point.0), self.tweaked.map(|it| Base::from(it.0)));
+        let revocation = revocation_key(&point, (&secrets.revocation_base, &self.revocation));
+        CommitmentKeys::new(&point, revocation, bases.each_ref(), true)
     }
 }
 
@@ -133,10 +131,6 @@ fn tweak(first: &Point, second: &Point) -> SecretKey {
 /// secret of one of them, and the peer that of the other.
 fn revocation_key(theirs: &Base, ours: (&SecretKey, &Point)) -> PublicKey {
     let our_part = ours.0.mul_tweak(&tweak(ours.1, &theirs.bytes).into()).expect(UNLIKELY);
-    curve::add(&part(theirs, ours.1), &curve::public_key(&our_part)).expect(UNLIKELY)
-}
-
-/// What one of the two points adds to the revocation key.
-fn part(one: &Base, other: &Point) -> PublicKey {
-    curve::multiply(&one.key, tweak(&one.bytes, other).secret_bytes()).expect(UNLIKELY)
+    let their_part = curve::multiply(&theirs.key, tweak(&theirs.bytes, ours.1).secret_bytes());
+    curve::add(&their_part.expect(UNLIKELY), &curve::public_key(&our_part)).expect(UNLIKELY)
 }

@@ -61,7 +61,7 @@ fn a_true_claim_stands_only_for_its_own_signatures_and_commitment() {
     let bad = Message::CommitmentSigned(bad);
     let keys = network.hub.settings.keys.clone();
     let mut receive_with = |asked: &Message, keys: &Keys, message: &Message| {
-        answer(network.hub.ends[ACCEPTED].channel.delegate_check(asked), keys);
+        answer(ask_to_check(&mut network, asked), keys);
         network.hub.receive(ACCEPTED, message.clone())
     };
     for asked in [&good, &bad] {
@@ -76,12 +76,16 @@ fn a_true_claim_does_not_stand_for_a_commitment_that_has_changed_since() {
     let mut network = Network::with(Setup::with_all_slots());
     network.pay(ACCEPTED, Msat(5_000_000));
     let signed = decode(&network.intercept(ACCEPTED, SIGNED)).unwrap();
-    answer(network.hub.ends[ACCEPTED].channel.delegate_check(&signed), &network.hub.settings.keys);
+    answer(ask_to_check(&mut network, &signed), &network.hub.settings.keys);
     let channel_id = network.channel(ACCEPTED).id().into();
     let fee = lightning::ln::msgs::UpdateFee { channel_id, feerate_per_kw: 1_234 };
     network.hub.receive(ACCEPTED, Message::UpdateFee(fee)).unwrap();
     let refused = network.hub.receive(ACCEPTED, signed);
     assert!(matches!(&refused, Err(Violation::Fail(_))), "{refused:?}");
+}
+
+fn ask_to_check(network: &mut Network, signed: &Message) -> Option<Weak<Errand>> {
+    network.hub.ends[ACCEPTED].channel.delegate_check(&network.hub.settings.env(), signed)
 }
 
 fn answer(errand: Option<Weak<Errand>>, keys: &Keys) {
@@ -102,14 +106,29 @@ fn a_payment_ends_well_with_the_help_of_a_host_that_has_the_seed_or_another() {
         for sat in [5_000, 100] {
             network.pay(ACCEPTED, Msat(sat * 1_000));
             let signed = decode(&network.intercept(ACCEPTED, SIGNED)).unwrap();
-            answer(network.hub.ends[ACCEPTED].channel.delegate_check(&signed), &keys);
+            answer(ask_to_check(&mut network, &signed), &keys);
             network.hub.receive(ACCEPTED, signed).unwrap();
             let route = network.channel(ACCEPTED).incoming().next().unwrap().route();
             assert!(matches!(route, Some(Route::Forward { .. })));
             network.hub.work(ACCEPTED);
             network.finish();
             network.assert_settled();
-            network.hub.ends.iter_mut().for_each(|end| answer(end.channel.delegate_keys(), &keys));
+            let (env, ends) = (network.hub.settings.env(), &mut network.hub.ends);
+            ends.iter_mut().for_each(|end| answer(end.channel.delegate_keys(&env), &keys));
         }
     }
+}
+
+#[test]
+fn a_host_with_another_seed_gives_no_point_for_a_commitment_that_has_none_of_our_keys() {
+    let mut network = Network::with(Setup { push: Msat::ZERO, ..Setup::with_all_slots() });
+    network.pay(ACCEPTED, Msat(100_000));
+    let signed = decode(&network.intercept(ACCEPTED, SIGNED)).unwrap();
+    answer(ask_to_check(&mut network, &signed), &Keys::from_seed(&[1; 32]));
+    network.hub.receive(ACCEPTED, signed).unwrap();
+    let sent = network.hub.ends[ACCEPTED].outbox.iter().map(|it| decode(it).unwrap());
+    let [Message::RevokeAndAck(revoke)] = &Vec::from_iter(sent)[..] else { panic!() };
+    let secrets = network.hub.settings.keys.channel(network.channel(ACCEPTED).key());
+    let point = curve::public_key(&secrets.commitment_secret(CommitmentNumber(2)));
+    assert_eq!(revoke.next_per_commitment_point, point);
 }

@@ -5,7 +5,7 @@
 
 use std::sync::Weak;
 
-use picket_channel::{Channel, ChannelKey, Errand, Message, NodeId};
+use picket_channel::{Channel, ChannelKey, Env, Errand, Message, NodeId};
 use picket_suspects::blame;
 
 use super::Shard;
@@ -43,7 +43,7 @@ impl Shard {
         match heard.message {
             Message::CommitmentSigned(_) if wants_help || self.scheduler.has_backlog() => {
                 if wants_help {
-                    self.delegate(key, |channel| channel.delegate_check(&heard.message));
+                    self.delegate(key, |channel, env| channel.delegate_check(env, &heard.message));
                 }
                 self.scheduler.wait_to_check(key, self.state.links[&key].channel.work());
                 self.unread.insert(key, Unread { peer, signature: heard, behind: Vec::new() });
@@ -59,9 +59,10 @@ impl Shard {
     fn delegate(
         &mut self,
         key: ChannelKey,
-        ask: impl FnOnce(&mut Channel) -> Option<Weak<Errand>>,
+        ask: impl FnOnce(&mut Channel, &Env) -> Option<Weak<Errand>>,
     ) {
-        let errand = self.state.links.get_mut(&key).and_then(|link| ask(&mut link.channel));
+        let env = self.settings.env(&self.chain);
+        let errand = self.state.links.get_mut(&key).and_then(|link| ask(&mut link.channel, &env));
         self.turn.output.errands.extend(errand);
     }
 
