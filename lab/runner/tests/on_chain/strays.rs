@@ -47,8 +47,9 @@ fn a_channel_that_only_the_list_has_raises_an_alert_and_its_close_is_swept() {
             list.channels.values().next().cloned()
         });
         let (ours, theirs) = (configs[0].keys().unwrap(), Keys::from_seed(&[9; 32]));
-        (listed.funding.local_key, listed.terms.local.keys) = ours.channel(KEY).public_keys();
-        (listed.funding.remote_key, listed.terms.remote.keys) = theirs.channel(KEY).public_keys();
+        let terms = std::sync::Arc::make_mut(&mut listed.terms);
+        (listed.funding.local_key, terms.local.keys) = ours.channel(KEY).public_keys();
+        (listed.funding.remote_key, terms.remote.keys) = theirs.channel(KEY).public_keys();
         let funding = stage.chain.fund(vec![listed.funding.output()]).unwrap();
         listed.funding.outpoint = OutPoint::new(funding.compute_txid(), 0);
         listed.since = Height(stage.height());
