@@ -77,7 +77,12 @@ impl Attribution {
     /// The nearest node's HMAC if so many nodes are `behind` it.
     fn hmac(&self, mut begun: hmac::Context, behind: usize) -> [u8; WORD] {
         begun.update(&self.0[..(behind + 1) * WORD]);
-        (1..=behind).for_each(|node| begun.update(&self.0[place(node, behind - node)..][..WORD]));
+        // In one piece, since each update costs more than the hashing of a word.
+        let mut later = [[0; WORD]; MAX_HOPS];
+        for (word, node) in later.iter_mut().zip(1..=behind) {
+            word.copy_from_slice(&self.0[place(node, behind - node)..][..WORD]);
+        }
+        begun.update(later[..behind].as_flattened());
         *begun.sign().as_ref().first_chunk().expect("an HMAC is longer")
     }
 }

@@ -4,8 +4,12 @@ use lightning::util::ser::{BigSize, Readable, Writeable};
 
 /// The stream of `fields`, each a tag and its value, which must be in rising order of tag.
 pub(crate) fn write<'a>(fields: impl IntoIterator<Item = (u64, &'a [u8])>) -> Vec<u8> {
-    let encode = |(tag, value): (u64, &[u8])| [BigSize(tag).encode(), sized(value)].concat();
-    fields.into_iter().flat_map(encode).collect()
+    let mut stream = Vec::new();
+    for (tag, value) in fields {
+        stream.extend(BigSize(tag).encode());
+        stream.extend(sized(value));
+    }
+    stream
 }
 
 /// `bytes` behind their length.

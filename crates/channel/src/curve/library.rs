@@ -4,13 +4,16 @@
 //! Rust wrapper blinds the context afresh after every use of a secret, at more than the cost of the
 //! use, so these functions go to the C library, blinded once.
 
+use std::ffi::{c_int, c_uint, c_void};
 use std::ptr::{self, NonNull};
 use std::sync::LazyLock;
 
 use bitcoin::secp256k1::ecdsa::Signature;
-use bitcoin::secp256k1::{PublicKey, SecretKey};
+use bitcoin::secp256k1::{PublicKey, Scalar, SecretKey};
+use rfc6979::HmacDrbg;
 use ring::rand::{SystemRandom, generate};
 use secp256k1_sys as ffi;
+use sha2::Sha256;
 
 struct Context(NonNull<ffi::Context>);
 
@@ -35,11 +38,12 @@ static CONTEXT: LazyLock<Context> = LazyLock::new(|| {
 pub(super) fn sign(digest: [u8; 32], secret: &SecretKey, entropy: Option<&[u8; 32]>) -> Signature {
     let (context, mut compact) = (CONTEXT.0.as_ptr(), [0; 64]);
     let entropy = entropy.map_or(ptr::null(), |bytes| bytes.as_ptr().cast());
+    // RFC 6979 reduces a digest that is past the curve's order, which is left to the library's own function.
+    let nonce: ffi::NonceFn = Scalar::from_be_bytes(digest).is_ok().then_some(rfc6979_nonce);
     // SAFETY: digest, secret and any entropy have 32 bytes and the output 64, and the signature is
     // read only after the first call has written it.
     unsafe {
-        // With no function named, the nonce is RFC 6979's.
-        let (mut signature, nonce) = (ffi::Signature::new(), None);
+        let mut signature = ffi::Signature::new();
         let (digest, secret) = (digest.as_ptr(), secret.as_ref().as_ptr());
         let signed =
             ffi::secp256k1_ecdsa_sign(context, &mut signature, digest, secret, nonce, entropy);
@@ -47,6 +51,31 @@ pub(super) fn sign(digest: [u8; 32], secret: &SecretKey, entropy: Option<&[u8; 3
         ffi::secp256k1_ecdsa_signature_serialize_compact(context, compact.as_mut_ptr(), &signature);
     }
     Signature::from_compact(&compact).expect("the library's own signature parses")
+}
+
+/// The same bytes as the library's own function gives, whose portable SHA-256 is a fifth of a signature.
+///
+/// # Safety
+/// `nonce`, `digest`, `secret` and any `entropy` must each point to 32 bytes.
+unsafe extern "C" fn rfc6979_nonce(
+    nonce: *mut u8,
+    digest: *const u8,
+    secret: *const u8,
+    _algorithm: *const u8,
+    entropy: *mut c_void,
+    attempt: c_uint,
+) -> c_int {
+    type Bytes = [u8; 32];
+    // SAFETY: the caller vouches for their lengths, and bytes need no alignment.
+    let (digest, secret, entropy) = unsafe {
+        (&*digest.cast::<Bytes>(), &*secret.cast::<Bytes>(), entropy.cast::<Bytes>().as_ref())
+    };
+    let mut generator = HmacDrbg::<Sha256>::new(secret, digest, entropy.map_or(&[], |it| it));
+    let mut drawn = Bytes::default();
+    (0..=attempt).for_each(|_| generator.fill_bytes(&mut drawn));
+    // SAFETY: as above.
+    unsafe { nonce.cast::<Bytes>().write(drawn) };
+    1
 }
 
 pub(super) fn verify(digest: [u8; 32], signature: &Signature, key: &PublicKey) -> bool {
@@ -142,7 +171,7 @@ impl From<Summand> for PublicKey {
 
 #[cfg(test)]
 mod tests {
-    use bitcoin::secp256k1::{Message, Scalar, Secp256k1, ecdh};
+    use bitcoin::secp256k1::{Message, Secp256k1, ecdh};
 
     use super::*;
     use crate::curve::{hash_pair, secret};
@@ -161,6 +190,14 @@ mod tests {
             assert_eq!(
                 sign(digest, &key, None),
                 older.sign_ecdsa(&Message::from_digest(digest), &key)
+            );
+            assert_eq!(
+                sign(digest, &key, Some(other.as_ref())),
+                older.sign_ecdsa_with_noncedata(
+                    &Message::from_digest(digest),
+                    &key,
+                    other.as_ref()
+                )
             );
             assert_eq!(
                 shared_secret(&point, &key),
