@@ -26,6 +26,16 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: A deadline, the wallet or the history waits on you, or the active does not say. `picket status` says what to do.
+      - alert: PicketSpendingLoosened
+        expr: picket_spending_requests > 0
+        labels: { severity: critical }
+        annotations:
+          summary: Somebody has asked to loosen the spending policy. If `picket spending requests` is news to you, a token is stolen.
+      - alert: PicketSpendingNearLimit
+        expr: picket_spending_used_percent >= 80
+        labels: { severity: warning }
+        annotations:
+          summary: Callers have used {{ $value }}% of the spending limit. `picket actions` says who.
       - alert: PicketChainUnhealthy
         expr: picket_chain_healthy == 0
         for: 2m

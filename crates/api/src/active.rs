@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use bitcoin::{FeeRate, OutPoint};
 use picket_router::OpenRequest;
 use picket_suspects::{contain, on_behalf};
-use tokio::sync::{Mutex, Semaphore, watch};
+use tokio::sync::{Mutex, OnceCell, Semaphore, watch};
 
 use crate::consent::Lapse;
 use crate::lnd::{Feeds, Seat};
@@ -47,6 +47,8 @@ pub struct Active {
     pub acceptor: Seat<crate::lnd::Open>,
     pub interceptor: Seat<()>,
     pub feeds: Feeds,
+    /// A permit serves once, and a repeat of the call must not be told that a stop under way is refused.
+    pub stop_permitted: OnceCell<()>,
 }
 
 /// A value, when it was read, and after how many changes.
@@ -75,6 +77,7 @@ impl Active {
             acceptor,
             interceptor,
             feeds: Feeds::default(),
+            stop_permitted: OnceCell::new(),
         }
     }
 

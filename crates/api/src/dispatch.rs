@@ -41,6 +41,7 @@ use crate::methods::{
 use crate::resend::{
     CALL_NUMBER, HAS_WAITED, fenced, is_unstarted, never_arrived, rebuild, unstarted,
 };
+use crate::spending::rules;
 use crate::stamp::{CALLERS_STAMP, Stamp, TOO_LATE};
 use crate::streams::{heard_while, until};
 
@@ -281,6 +282,8 @@ impl Dispatcher {
                 }
                 // This host may have gone by its files, or by an older log, when the call came.
                 let admitted = self.tokens.admit(parts.uri.path(), &parts.headers);
+                let allowed = rules::admit(call, parts.uri.path(), &self.instance.member.choices());
+                let admitted = admitted.and_then(|admitted| allowed.map(|()| admitted));
                 let (_, holder) = match crashes::check(parts.uri.path()).and(admitted) {
                     Err(refusal) if may_have_acted => return Err(in_doubt(refusal.message())),
                     admitted => admitted?,

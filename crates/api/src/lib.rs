@@ -38,6 +38,7 @@ mod rest;
 mod server;
 pub mod shared;
 mod short_id;
+pub mod spending;
 mod stamp;
 mod streams;
 mod towers;

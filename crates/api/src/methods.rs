@@ -115,8 +115,11 @@ pub const METHODS: &[(&str, Call, &str)] = &[
     ("/picket.Books/WriteOffHistory", Set, WHOLE_NODE),
     ("/picket.Operator/AddToken", Set, SEED),
     ("/picket.Operator/AddTower", Set, WHOLE_NODE),
+    ("/picket.Operator/ApproveLoosening", Set, WHOLE_NODE),
     ("/picket.Operator/Bump", Set, "onchain:write"),
+    ("/picket.Operator/CancelLoosening", Set, WHOLE_NODE),
     ("/picket.Operator/ChangeSettings", Set, WHOLE_NODE),
+    ("/picket.Operator/ChangeSpendingPolicy", Set, WHOLE_NODE),
     ("/picket.Operator/CloseChannel", Set, "onchain:write offchain:write"),
     ("/picket.Operator/CloseChannelOnTerms", Set, "onchain:write offchain:write"),
     ("/picket.Operator/EndPayment", Set, WHOLE_NODE),
@@ -126,6 +129,7 @@ pub const METHODS: &[(&str, Call, &str)] = &[
     ("/picket.Operator/GetImport", Read, "offchain:read"),
     ("/picket.Operator/GetPeerLimits", Read, "offchain:read"),
     ("/picket.Operator/GetSettings", Read, "info:read"),
+    ("/picket.Operator/GetSpendingPolicy", Read, "onchain:read offchain:read"),
     ("/picket.Operator/Handover", Repeatable, "info:write"),
     ("/picket.Operator/Import", Repeatable, WHOLE_NODE),
     ("/picket.Operator/ListTokens", Read, SEED),
@@ -301,6 +305,7 @@ mod tests {
                       DeriveSharedKey BakeMacaroon DeleteMacaroonID AddToken RevokeToken \
                       ChannelAcceptor HtlcInterceptor DisconnectPeer UpdateChannelPolicy \
                       UpdateChanStatus SetFees SetPeerLimits ChangeSettings ResetMissionControl \
+                      ChangeSpendingPolicy ApproveLoosening CancelLoosening \
                       ReleaseOutput BookDeposit WriteOffHistory FinishUpgrade Handover Import \
                       MoveEntry Start Stop Vouch EndPayment AddTower RemoveTower";
         for &(path, call, _) in METHODS.iter().filter(|row| !row.1.is_read()) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bitcoin::{Address, Amount, BlockHash, FeeRate, OutPoint, TxOut, Txid};
 use picket_chain::{Close, Estimate, Funds, OwnAddress, Sweep};
-use picket_channel::{ChannelKey, Height, HtlcId, NodeId, PeerAddress, ShortChannelId};
+use picket_channel::{ChannelKey, Height, HtlcId, Msat, NodeId, PeerAddress, ShortChannelId};
 use picket_config::HostId;
 use picket_format::Level;
 use picket_history::Forward;
@@ -135,11 +135,17 @@ pub trait Node: Send + Sync {
     fn funder(&self) -> &dyn crate::funding::Funder;
     /// The settings and tokens.
     fn choices(&self) -> Result<Arc<Choices>, Failure>;
+    /// The same, and how much of the spending policy's limit is used.
+    fn spending(&self) -> Result<(Arc<Choices>, Msat), Failure>;
     /// The graph of other nodes' channels, which is not in the log.
     fn network(&self) -> Arc<picket_graph::Network>;
 
-    /// Changes the settings or tokens of every host, and returns the result.
+    /// Changes the settings or tokens of every host, and returns the result. One that loosens the
+    /// spending policy needs a [permit](Self::permit).
     fn choose(&self, change: Change) -> Result<Arc<Choices>, Failure>;
+    /// Uses up the request to do `what`, if the spending policy needs one. Unless that is approved or
+    /// due, it fails and leaves a request.
+    fn permit(&self, what: String) -> Result<(), Failure>;
     /// Gives channels their own fees and bounds, and returns those that then hold.
     fn set_policies(&self, changes: Vec<PolicyChange>) -> Result<Vec<PolicyInForce>, Failure>;
     /// Opens channels with one transaction, all or none, and waits until that is signed. It gives

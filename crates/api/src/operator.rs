@@ -17,7 +17,7 @@ use crate::model::{Bounds, Channel, PolicyChange};
 use crate::proto::picket::operator_server::Operator;
 use crate::proto::picket::*;
 use crate::shared::{Choices, Token};
-use crate::{Consent, Node, opening, planned_stop, towers};
+use crate::{Consent, Node, opening, planned_stop, spending, towers};
 
 /// Other changes wait while a payment is being ended.
 const END_WITHIN: std::time::Duration = std::time::Duration::from_secs(5);
@@ -89,6 +89,9 @@ impl Operator for Operations {
         let head = self.0.member.status().head.filter(|head| head.holder.to_string() == holder);
         head.ok_or_else(|| Status::failed_precondition(planned_stop::OVERTAKEN))?;
         self.0.require_level_2("a planned stop").map_err(Status::failed_precondition)?;
+        let active = self.0.active()?;
+        let permit = || active.change(|node| node.permit("stop the node".into()));
+        active.stop_permitted.get_or_try_init(permit).await?;
         self.leave(move |node| node.stop(id))
     }
 
@@ -310,6 +313,25 @@ impl Operator for Operations {
             Ok(())
         };
         Ok(list_settings(&*self.choose(change).await?).into())
+    }
+
+    async fn get_spending_policy(&self, _: Request<Empty>) -> Answer<SpendingPolicy> {
+        Ok(spending::show(&self.0).await?.into())
+    }
+
+    async fn change_spending_policy(
+        &self,
+        request: Request<SpendingChange>,
+    ) -> Answer<SpendingPolicy> {
+        Ok(spending::change(&self.0, request.into_inner()).await?.into())
+    }
+
+    async fn approve_loosening(&self, request: Request<Approval>) -> Answer<SpendingPolicy> {
+        Ok(spending::approve(&self.0, request.into_inner()).await?.into())
+    }
+
+    async fn cancel_loosening(&self, request: Request<LooseningId>) -> Answer<SpendingPolicy> {
+        Ok(spending::cancel(&self.0, request.into_inner().id).await?.into())
     }
 
     async fn list_tokens(&self, _: Request<Empty>) -> Answer<TokenList> {

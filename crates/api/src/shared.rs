@@ -6,8 +6,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use bitcoin::hashes::{Hash, sha256};
-use picket_config::{Config, Fees, SharedSettings, Values};
+use picket_config::{Config, Fees, Network, SharedSettings, Values};
 use picket_router::Tools;
+use picket_spending::{Policy, Requests, Tally};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -34,6 +35,9 @@ pub struct Shared {
     /// The tools for which a successor must wait. From level 4.
     #[serde(skip_serializing_if = "has_no_tools")]
     pub tools: Tools,
+    /// What the spending policy has counted, beside payments. From level 4.
+    #[serde(skip_serializing_if = "Tally::is_empty")]
+    pub spent: Tally,
     #[serde(flatten)]
     later: Values,
 }
@@ -68,6 +72,12 @@ pub struct Choices {
     /// From level 4.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub towers: Vec<picket_config::tower::Enrolment>,
+    /// From level 4.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub spending: Option<Policy>,
+    /// To loosen that.
+    #[serde(skip_serializing_if = "Requests::is_empty")]
+    pub requests: Requests,
     #[serde(flatten)]
     later: Values,
 }
@@ -172,7 +182,7 @@ impl Choices {
     pub fn from_files(config: &Config) -> Self {
         let tokens = [Token::ADMIN, Token::READONLY].map(|kind| Token::in_file(config, kind));
         let tokens = tokens.into_iter().collect::<Result<_>>().unwrap_or_default();
-        Self::first(config.shared().values(), tokens)
+        Self { spending: config.spending.clone(), ..Self::first(config.shared().values(), tokens) }
     }
 
     fn first(mut values: Values, tokens: Vec<Token>) -> Self {
@@ -195,7 +205,36 @@ impl Choices {
         // Values that are each allowed may still contradict each other.
         SharedSettings::with(&values).and_then(|settings| settings.check()).ok()?;
         let token = |index| twice(files.iter().map(|file| file.tokens.get(index)).collect());
-        Some(Self::first(values, vec![token(0)?, token(1)?]))
+        let spending = twice(files.iter().map(|file| Some(&file.spending)).collect())?;
+        Some(Self { spending, ..Self::first(values, vec![token(0)?, token(1)?]) })
+    }
+
+    /// In words, each change from `old` that a spending policy does not leave to a token.
+    pub fn loosenings(&self, old: &Self, network: Network) -> Vec<String> {
+        // Decide here for each new field. The policy binds every credential, and no limit on a peer
+        // lets a channel pass its own.
+        let Self {
+            values: _,
+            first_values: _,
+            former_fees: _,
+            earlier_fees: _,
+            tokens: _,
+            root_keys: _,
+            last_root_key_id: _,
+            peer_limits: _,
+            requests: _,
+            later: _,
+            spending,
+            towers,
+        } = self;
+        let mut all = self.settings().loosenings(&old.settings(), network);
+        all.extend(old.spending.iter().flat_map(|old| old.loosenings(spending.as_ref())));
+        // It is given a secret that can steal.
+        all.extend(towers.iter().filter(|it| !old.towers.contains(it)).map(|it| {
+            let (name, hash) = (it.endpoint(), sha256::Hash::hash(it.certificate.as_bytes()));
+            format!("enrol the tower {name}, which pays {} and has certificate {hash}", it.pay_to)
+        }));
+        all
     }
 
     /// The settings in force.
@@ -273,7 +312,12 @@ impl Choices {
             }
         };
         let tokens = [Token::ADMIN, Token::READONLY].into_iter().filter_map(fault);
-        settings.chain(tokens).collect()
+        let policy = (config.spending.is_some() && self.spending.is_none()).then(|| {
+            "`[spending]` in its picket.toml is ignored, and the node has no spending policy: see \
+             `picket spending set --help`"
+                .into()
+        });
+        settings.chain(tokens).chain(policy).collect()
     }
 }
 
@@ -294,6 +338,14 @@ mod tests {
         assert!(Choices::agreed(&[&old, &current, &current]) == Some(current.clone()));
         assert!(Choices::agreed(&[&old, &current]).is_none());
         assert!(Choices::agreed(&[&old]).is_none());
+    }
+
+    #[test]
+    fn the_first_spending_policy_is_that_of_two_hosts_files() {
+        let bare = files(100, "admin");
+        let guarded = Choices { spending: Some(Policy::new(7)), ..bare.clone() };
+        assert!(Choices::agreed(&[&bare, &guarded, &guarded]) == Some(guarded.clone()));
+        assert!(Choices::agreed(&[&bare, &guarded]).is_none());
     }
 
     #[test]

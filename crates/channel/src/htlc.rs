@@ -219,8 +219,12 @@ impl IncomingHtlc {
     /// What every copy of its onion has in common, while it is to be forwarded. Only the payer
     /// could predict it.
     pub fn onion_mark(&self) -> Option<[u8; 8]> {
-        let secret = self.secret.filter(|_| matches!(self.route(), Some(Route::Forward { .. })))?;
-        secret.0.first_chunk().copied()
+        self.mark().filter(|_| matches!(self.route(), Some(Route::Forward { .. })))
+    }
+
+    /// The same, wherever it is to go.
+    pub fn mark(&self) -> Option<[u8; 8]> {
+        self.secret?.0.first_chunk().copied()
     }
 
     /// Its preimage, if it was settled with one.

@@ -1,5 +1,7 @@
 //! The operator's policy for channels: who may open one, on what terms, and what it may put at risk.
 
+use std::collections::BTreeSet;
+
 use bitcoin::Amount;
 use bitcoin::secp256k1::PublicKey;
 use serde::{Deserialize, Serialize};
@@ -150,12 +152,62 @@ impl Limits {
         }
     }
 
+    /// The keys by which a peer could take more under these limits than under `old`.
+    pub fn looser_than(&self, old: &Limits) -> impl Iterator<Item = &'static str> + use<> {
+        // Whoever opens a channel, and of whatever size, the others bound what it can lose.
+        let Limits {
+            min_capacity_sat: _,
+            max_capacity_sat: _,
+            allow_peers: _,
+            deny_peers: _,
+            min_htlc_msat: _,
+            confirmations: _,
+            contest_delay_blocks: _,
+            max_htlcs: _,
+            max_dust_sat: _,
+            max_undefended_sat: _,
+            zero_conf_peers,
+            max_zero_conf_sat,
+            max_own_delay_blocks,
+            max_in_flight_percent,
+            max_dust_and_fee_sat,
+            max_unclaimable_sat,
+        } = self;
+        // The defaults grow with the capacity, so the two ends decide.
+        let ends = [Amount::from_sat(MIN_CAPACITY_SAT), Amount::MAX_MONEY];
+        let rises =
+            |of: fn(&Limits, Amount) -> u64| ends.iter().any(|it| of(self, *it) > of(old, *it));
+        let falls =
+            |of: fn(&Limits, Amount) -> u64| ends.iter().any(|it| of(self, *it) < of(old, *it));
+        // The default follows the fee rate, so only nothing is surely less.
+        let more_unclaimable = match (*max_unclaimable_sat, old.max_unclaimable_sat) {
+            (Some(new), old) => new > old.unwrap_or(0),
+            (None, old) => old.is_some(),
+        };
+        let trusted = BTreeSet::from_iter(&old.zero_conf_peers);
+        let keys = [
+            ("confirmations", falls(|it, size| it.confirmations_for(size).into())),
+            ("contest_delay_blocks", falls(|it, size| it.contest_delay_for(size).into())),
+            ("max_htlcs", rises(|it, size| it.htlcs_for(size).into())),
+            ("max_dust_sat", rises(|it, size| it.dust_for(size).0)),
+            ("max_undefended_sat", self.undefended() > old.undefended()),
+            ("zero_conf_peers", zero_conf_peers.iter().any(|peer| !trusted.contains(peer))),
+            ("max_zero_conf_sat", *max_zero_conf_sat > old.max_zero_conf_sat),
+            ("max_own_delay_blocks", *max_own_delay_blocks > old.max_own_delay_blocks),
+            ("max_in_flight_percent", *max_in_flight_percent > old.max_in_flight_percent),
+            ("max_dust_and_fee_sat", *max_dust_and_fee_sat > old.max_dust_and_fee_sat),
+            ("max_unclaimable_sat", more_unclaimable),
+        ];
+        keys.into_iter().filter_map(|(key, is_looser)| is_looser.then_some(key))
+    }
+
     pub(crate) fn admits(&self, peer: NodeId) -> bool {
         let (allowed, denied) = (&self.allow_peers, &self.deny_peers);
         !lists(denied, peer) && (allowed.is_empty() || lists(allowed, peer))
     }
 
-    pub(crate) fn trusts(&self, peer: NodeId) -> bool {
+    /// Whether `peer` may open channels that are used before they confirm.
+    pub fn trusts(&self, peer: NodeId) -> bool {
         lists(&self.zero_conf_peers, peer)
     }
 

@@ -256,6 +256,11 @@ fn tail(path: &BlindedPath, amount: Msat) -> BlindedTail {
 }
 
 impl Sealed {
+    /// The [mark](crate::IncomingHtlc::mark) that its last hop sees.
+    pub fn payee_mark(&self) -> Option<[u8; 8]> {
+        self.secrets.last()?.0.first_chunk().copied()
+    }
+
     /// Finds out who failed the HTLC that carried this onion, and why.
     pub fn read(&self, failure: &Failure) -> Fault {
         self.read_attributed(failure, &Extras::default())

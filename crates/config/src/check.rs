@@ -17,6 +17,7 @@ pub(crate) fn settings(config: &Config) -> Result<()> {
     node(config)?;
     config.shared().check()?;
     chain(&config.chain)?;
+    config.spending.iter().try_for_each(|policy| policy.check(config.network.bitcoin()))?;
     ensure!(
         config.files.unseal_command.first().is_none_or(|program| program.starts_with('/')),
         "`files.unseal_command` must begin with a program's full path"

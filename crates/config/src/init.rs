@@ -1,7 +1,7 @@
 //! `picket init`: a new cluster's seed, certificates, tokens and configuration files.
 
 use std::fs::{self, DirBuilder, OpenOptions};
-use std::io::Write;
+use std::io::{self, IsTerminal, Write};
 use std::net::IpAddr;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, chown};
 use std::path::{Path, PathBuf};
@@ -17,7 +17,8 @@ use crate::file::Document;
 use crate::names::{of_arbiter, of_host};
 use crate::sealed::{CREDENTIAL, KEY_FILES, Seal};
 use crate::{
-    ApiName, Config, FORMAT, Files, FloatingAddress, HostId, Network, Risk, Secret, risks,
+    ApiName, Config, FORMAT, Files, FloatingAddress, HostId, Network, Risk, Secret, SpendingArgs,
+    risks, spending,
 };
 
 const MOVING_IN: &str = "# The node's id comes from LND. Do not change it.\nmoving_in = true\n";
@@ -76,6 +77,9 @@ pub struct Args {
     /// Accept these risks on mainnet, which otherwise refuses them
     #[arg(long, value_name = "RISK,...", value_delimiter = ',')]
     pub waive: Vec<Risk>,
+    /// The spending policy, for which mainnet otherwise asks.
+    #[command(flatten)]
+    pub spending: SpendingArgs,
 }
 
 impl Args {
@@ -99,6 +103,7 @@ impl Args {
             seal: false,
             unseal_command: None,
             waive: Vec::new(),
+            spending: SpendingArgs { no_spending_policy: true, ..Default::default() },
         }
     }
 
@@ -112,7 +117,10 @@ impl Args {
 }
 
 /// Writes the files and says what to do next.
-pub fn run(args: Args) -> Result<()> {
+pub fn run(mut args: Args) -> Result<()> {
+    if args.spending.is_open(args.network) && io::stdin().is_terminal() {
+        args.spending = SpendingArgs::ask(args.network, io::stdin().lock(), io::stderr())?;
+    }
     let configs = write(&args)?;
     println!(
         "Wrote cluster {}. Copy each folder to /etc/picket on its machine:",
@@ -128,6 +136,10 @@ pub fn run(args: Args) -> Result<()> {
         println!("On each arbiter, run `picket store init` once, then `picket store`.");
     }
     println!("Keep {} offline: its seed controls the node's money.", args.out.display());
+    if configs[0].spending.is_some() {
+        let key = args.out.join(spending::KEY_FILE);
+        println!("{} loosens the spending policy. Never put it on a host.", key.display());
+    }
     if args.seals() {
         let [unseal, recovery, _] = KEY_FILES.map(|name| args.out.join(name).display().to_string());
         match &args.unseal_command {
@@ -171,11 +183,12 @@ pub fn write(args: &Args) -> Result<[Config; 3]> {
         .and_then(|document| Config::parse(&document))
         .context("these flags give an invalid configuration")?;
     risks::ensure_waived(&config.risks(risks::lacks_generation_id()), &args.waive)?;
-    let cluster = config.cluster;
-    let authority_key = args.out.join("ca.key");
-    for path in
-        cluster.machines().iter().map(|it| args.folder(it.id)).chain([authority_key.clone()])
-    {
+    let policy = args.spending.policy(args.network)?;
+    let table = policy.as_ref().map(|(policy, _)| spending::render(policy)).unwrap_or_default();
+    let (cluster, settings) = (config.cluster, settings.map(|text| text + &table));
+    let keys @ [authority_key, spending_key] =
+        &["ca.key", spending::KEY_FILE].map(|name| args.out.join(name));
+    for path in cluster.machines().iter().map(|it| args.folder(it.id)).chain(keys.clone()) {
         ensure!(
             !path.exists(),
             "{} exists, and may hold a node's keys; give another --out",
@@ -198,7 +211,8 @@ pub fn write(args: &Args) -> Result<[Config; 3]> {
     ]);
     let waivers = String::from_iter(args.waive.iter().map(|risk| risk.name() + "\n"));
     shared.extend((!waivers.is_empty()).then(|| (risks::WAIVERS.into(), waivers)));
-    write_private(&authority_key, &root.key)?;
+    write_private(authority_key, &root.key)?;
+    policy.iter().try_for_each(|(_, key)| write_private(spending_key, key.text()))?;
     let write_machine = |id, certified, settings: &str, given: &[(PathBuf, String)]| {
         let (folder, own) = (args.folder(id), authority.issue(id, certified)?);
         for (name, text) in given {

@@ -25,6 +25,7 @@ mod secrets;
 mod seed;
 mod settings;
 mod shared;
+mod spending;
 mod tls;
 pub mod tower;
 mod volume;
@@ -52,6 +53,7 @@ pub use secrets::{Files, Opened, Secret, Seed};
 pub use seed::write_seal_keys;
 pub use settings::{ChainEndpoint, Cluster, Fees, Lease, Network, Node, Ports, Store};
 pub use shared::{FundsSettings, SharedSettings, Values};
+pub use spending::{SpendingArgs, parse_sat};
 pub use tls::Tls;
 pub use tls::provider as tls_provider;
 
@@ -123,6 +125,8 @@ pub struct Config {
     /// The first value of [`SharedSettings::channels`].
     #[serde(default)]
     pub channels: Limits,
+    /// The first spending policy.
+    pub spending: Option<picket_spending::Policy>,
     /// bitcoind endpoints, in order of preference. Never empty.
     pub chain: Vec<ChainEndpoint>,
     /// The active instance's lease.

@@ -83,6 +83,30 @@ impl SharedSettings {
         tables.into_iter().flat_map(flatten).collect()
     }
 
+    /// The limits on channels, with the defaults of that `network`.
+    pub fn limits(&self, network: Network) -> Limits {
+        let on_mainnet = (network == Network::Mainnet).then_some(0);
+        let max_undefended_sat = self.channels.max_undefended_sat.or(on_mainnet);
+        Limits { max_undefended_sat, ..self.channels.clone() }
+    }
+
+    /// In words, each change from `old` that trusts a peer further, or raises a bound on losses.
+    pub fn loosenings(&self, old: &Self, network: Network) -> Vec<String> {
+        // Fees and keysends bear only on income. No expiry delta that is allowed is unsafe.
+        let Self { fees: _, receive: _, channels: _, funds } = self;
+        let ceiling = |funds: &FundsSettings| funds.ceiling(network).unwrap_or(Amount::MAX);
+        let channels = self.limits(network).looser_than(&old.limits(network));
+        let keys = channels.map(|key| format!("channels.{key}"));
+        let keys =
+            keys.chain((ceiling(funds) > ceiling(&old.funds)).then(|| "funds.ceiling_sat".into()));
+        let values = self.values();
+        let describe = |key: String| match &values[&key] {
+            Value::Null => format!("reset {key}"),
+            value => format!("set {key} to {value}"),
+        };
+        keys.map(describe).collect()
+    }
+
     /// Names the first value that is not allowed.
     pub fn check(&self) -> Result<()> {
         self.fees.check()?;
@@ -107,5 +131,50 @@ impl SharedSettings {
     pub fn default_of(key: &str) -> Result<Value> {
         let unknown = || format!("{key:?} is not a shared setting; `picket settings` lists them");
         Self::default().values().remove(key).with_context(unknown)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each key with a change from its default that is no loosening, and one that is.
+    const CHANGES: &str = "\
+        fees.base_msat 0 -, fees.rate_ppm 0 -, fees.expiry_delta 40 -, fees.max_expiry 4000 -, \
+        receive.keysend true -, funds.copy_code any -, funds.ceiling_sat 49_999_999 50_000_001, \
+        channels.min_capacity_sat 20_000 -, channels.max_capacity_sat 20_000 -, \
+        channels.allow_peers NODE -, channels.deny_peers NODE -, channels.min_htlc_msat 5 -, \
+        channels.confirmations 144 143, channels.contest_delay_blocks 2016 2015, \
+        channels.zero_conf_peers [] NODE, channels.max_zero_conf_sat 0 10_000_001, \
+        channels.max_own_delay_blocks 144 2017, channels.max_htlcs 30 31, \
+        channels.max_in_flight_percent 99 101, channels.max_dust_sat 10_000 10_001, \
+        channels.max_dust_and_fee_sat 300_000 500_001, channels.max_unclaimable_sat 0 1, \
+        channels.max_undefended_sat 0 1";
+
+    #[test]
+    fn every_setting_is_known_to_loosen_or_not() {
+        let node = hex::encode(picket_channel::Keys::from_seed(&[1; 32]).node_id().0);
+        let default = SharedSettings::default();
+        let mut untried = default.values();
+        for change in CHANGES.replace("NODE", &node).split(", ") {
+            let [key, safe, loose] = Vec::from_iter(change.split(' '))[..] else {
+                panic!("{change}")
+            };
+            let with = |text| {
+                let value = SharedSettings::parse_value(key, text).unwrap();
+                SharedSettings::with(&[(key.into(), value)].into()).unwrap()
+            };
+            let count = |new: &SharedSettings, old| new.loosenings(old, Network::Mainnet).len();
+            let tighter = with(safe);
+            assert_eq!(count(&tighter, &default), 0, "{key}");
+            if loose != "-" {
+                assert_eq!(count(&with(loose), &default), 1, "{key}");
+                let is_default =
+                    ["channels.zero_conf_peers", "channels.max_undefended_sat"].contains(&key);
+                assert_eq!(count(&default, &tighter), usize::from(!is_default), "a reset of {key}");
+            }
+            untried.remove(key);
+        }
+        assert!(untried.is_empty(), "say whether these can loosen a spending policy: {untried:?}");
     }
 }

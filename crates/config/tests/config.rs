@@ -68,6 +68,32 @@ fn init_writes_nothing_over_a_cluster_or_from_bad_flags() {
 }
 
 #[test]
+fn mainnet_needs_a_word_on_the_spending_policy_and_its_key_is_on_no_host() {
+    let folder = tempfile::tempdir().unwrap();
+    let waive = vec![Risk::OneChainSource, Risk::NoGenerationId];
+    let (network, spending) = (Network::Mainnet, Default::default());
+    let mut args = init::Args { network, waive, spending, ..arguments(&folder) };
+    assert!(init::write(&args).unwrap_err().to_string().ends_with("--no-spending-policy"));
+    let [foreign, own] = [bitcoin::Network::Regtest, bitcoin::Network::Bitcoin]
+        .map(|it| bitcoin::Address::p2wsh(bitcoin::Script::new(), it).into_unchecked());
+    (args.spending.spending_limit, args.spending.spending_addresses) = (Some(7), vec![foreign]);
+    assert!(init::write(&args).unwrap_err().to_string().contains("is not an address on"));
+    assert!(fs::read_dir(folder.path()).unwrap().next().is_none());
+
+    args.spending.spending_addresses = vec![own.clone()];
+    let configs = init::write(&args).unwrap();
+    let key = picket_spending::Key::read(&folder.path().join("spending.key")).unwrap();
+    for config in configs {
+        let policy = config.spending.unwrap();
+        assert_eq!((policy.limit_sat, policy.key), (7, Some(key.public())));
+        assert_eq!(policy.addresses, [own.clone()].into());
+        for file in fs::read_dir(config.path.parent().unwrap()).unwrap() {
+            assert!(!fs::read_to_string(file.unwrap().path()).unwrap().contains(key.text().trim()));
+        }
+    }
+}
+
+#[test]
 fn mainnet_needs_two_different_chain_sources_or_a_waiver_that_stays_out_of_the_settings() {
     let write = |more: &[&str], waived: &[Risk]| {
         let folder = tempfile::tempdir().unwrap();

@@ -6,9 +6,9 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Instant;
 
 use anyhow::Result;
-use bitcoin::constants::ChainHash;
 use parking_lot::Mutex;
 use picket_api::shared::{Choices, Outage, Shared};
 use picket_config::{Config, Fees, Network};
@@ -16,8 +16,10 @@ use picket_format::Level;
 use picket_history::clock;
 use picket_log::BoxError;
 use picket_router::{Ceiling, Item, Policy, Settings, Tools};
+use picket_spending::Guard;
 
 use crate::active::Active;
+use crate::journal::Journal;
 
 /// This host's file names another network than the cluster's. It would sign for the wrong chain.
 #[derive(Debug)]
@@ -42,6 +44,7 @@ pub struct Keeper {
     /// What this host's files said at its start. It stands in until the log has choices.
     pub from_files: Arc<Choices>,
     pub ceiling: Arc<Ceiling>,
+    pub guard: Arc<Guard>,
     network_in_file: Network,
     /// What `funds.copy_code` must be, if the seed is sealed.
     copy_code: Option<String>,
@@ -64,6 +67,7 @@ impl Keeper {
             has_asked_others: AtomicBool::new(false),
             from_files,
             ceiling: Arc::default(),
+            guard: Arc::default(),
             network_in_file: config.network,
             copy_code: config.is_sealed()?.then(|| config.copy_code()).transpose()?,
             logged: Mutex::default(),
@@ -168,7 +172,21 @@ impl Keeper {
         });
     }
 
-    pub fn set_ceiling(&self, choices: &Choices) {
+    /// Gives the guard the count so far, and has each change of it logged.
+    pub fn resume_spending(self: &Arc<Self>, journal: &Journal) {
+        let (keeper, journal, spent) =
+            (self.clone(), journal.clone(), self.logged.lock().spent.clone());
+        self.guard.take_over(spent, move || {
+            // It is read under this lock, so an older count never follows a newer one.
+            let mut logged = keeper.logged.lock();
+            logged.spent = keeper.guard.charged();
+            journal.append(&Item::Shared(logged.encode()));
+        });
+    }
+
+    /// Sets the ceiling and the spending policy.
+    pub fn set_bounds(&self, choices: &Choices) {
+        self.guard.set_policy(choices.spending.clone());
         let funds = choices.settings().funds;
         let lacks_copy = self.copy_code.is_some() && funds.copy_code != self.copy_code;
         self.ceiling.set(funds.ceiling(self.network_in_file), lacks_copy);
@@ -181,16 +199,56 @@ impl Keeper {
             && self.choices().settings().funds.copy_code.is_none()
     }
 
-    /// Logs a change and tells the shards, unless `change` fails.
+    /// Logs the first choices, unless an operator's change has come first.
+    pub fn found(&self, active: &Active, agreed: Choices) {
+        let mut logged = self.logged.lock();
+        if logged.choices.as_ref().is_none_or(|it| *it == self.from_files) {
+            self.adopt(&mut logged, active, agreed);
+        }
+    }
+
+    /// Logs a change and tells the shards, unless `change` fails or the spending policy holds it back.
     pub fn change(
         &self,
         active: &Active,
         change: impl FnOnce(&mut Choices) -> Result<()>,
     ) -> Result<Arc<Choices>> {
+        self.change_with_permit(active, None, change)
+    }
+
+    /// The same for a change that loosens the policy in a way that the choices do not show.
+    pub fn change_with_permit(
+        &self,
+        active: &Active,
+        loosening: Option<String>,
+        change: impl FnOnce(&mut Choices) -> Result<()>,
+    ) -> Result<Arc<Choices>> {
+        let pulse = active.chain.pulse();
+        let fresh_tip = pulse.tip.filter(|_| pulse.fresh_until > Some(Instant::now()));
         let mut logged = self.logged.lock();
-        let before = logged.choices.as_ref().unwrap_or(&self.from_files);
-        let mut choices = Choices::clone(before);
+        let before = logged.choices.as_ref().unwrap_or(&self.from_files).clone();
+        let mut choices = Choices::clone(&before);
         change(&mut choices)?;
+        if let Some(policy) = &before.spending {
+            let mut all = choices.loosenings(&before, self.network_in_file);
+            all.extend(loosening);
+            if !all.is_empty()
+                && let Err(refusal) =
+                    choices.requests.permit(&all.join(", and "), policy, fresh_tip)
+            {
+                let mut unchanged = Choices::clone(&before);
+                unchanged.requests = choices.requests;
+                self.adopt(&mut logged, active, unchanged);
+                tracing::warn!(what = ?all, "a caller has asked to loosen the spending policy");
+                return Err(refusal);
+            }
+        }
+        choices.requests.follow(before.spending.as_ref(), choices.spending.as_ref());
+        Ok(self.adopt(&mut logged, active, choices))
+    }
+
+    fn adopt(&self, logged: &mut Shared, active: &Active, mut choices: Choices) -> Arc<Choices> {
+        let before = logged.choices.as_ref().unwrap_or(&self.from_files);
         let fees = before.settings().fees;
         if policy(choices.settings().fees) != policy(fees) {
             // The shards judge the grace by this clock.
@@ -199,14 +257,14 @@ impl Keeper {
             picket_router::keep_old_policy(&mut choices.earlier_fees, former, unix_s);
         }
         let choices = logged.choices.insert(choices.into()).clone();
-        append(&logged, active);
-        self.set_ceiling(&choices);
+        append(logged, active);
+        self.set_bounds(&choices);
         for shard in active.workers.shards() {
-            let choices = choices.clone();
-            let change = move |settings: &mut Settings| impose(&choices, settings);
+            let (choices, network) = (choices.clone(), self.network_in_file);
+            let change = move |settings: &mut Settings| impose(&choices, network, settings);
             active.workers.tell(shard, |shard| shard.reconfigure(change));
         }
-        Ok(choices)
+        choices
     }
 }
 
@@ -218,17 +276,14 @@ fn append(shared: &Shared, active: &Active) -> usize {
 }
 
 /// Puts `choices` into a shard's settings.
-pub fn impose(choices: &Choices, settings: &mut Settings) {
+pub fn impose(choices: &Choices, network: Network, settings: &mut Settings) {
     let chosen = choices.settings();
     settings.policy = policy(chosen.fees);
     let former = choices.earlier_fees.iter().chain(&choices.former_fees);
     settings.former_policies = former.map(|(fees, unix_s)| (policy(*fees), *unix_s)).collect();
     settings.max_expiry = chosen.fees.max_expiry;
     settings.accepts_keysend = chosen.receive.keysend;
-    settings.limits = chosen.channels;
-    if settings.chain_hash == ChainHash::BITCOIN {
-        settings.limits.max_undefended_sat.get_or_insert(0);
-    }
+    settings.limits = chosen.limits(network);
     settings.peer_rules = choices.peer_limits.rules().into();
 }
 

@@ -52,6 +52,7 @@ impl Standing {
             former_policies: Vec::new(),
             peer_rules: Default::default(),
             ceiling: Default::default(),
+            guard: Default::default(),
             max_expiry: config.fees.max_expiry,
             accepts_keysend: false,
             tools_at_takeover: Default::default(),
@@ -94,12 +95,17 @@ impl Standing {
         Arc::make_mut(&mut settings).profile.addresses = instance.config.peer_addresses();
         chain.level = log.level().clone();
         Arc::make_mut(&mut settings).ceiling = instance.shared.ceiling.clone();
-        instance.shared.set_ceiling(&instance.shared.choices());
+        Arc::make_mut(&mut settings).guard = instance.shared.guard.clone();
+        instance.shared.set_bounds(&instance.shared.choices());
         // A node that has never reached the chain has never been offered a channel.
         let (tools, has_run) = (instance.shared.tools(), replica.chain.tip().is_some());
         Arc::make_mut(&mut settings).tools_at_takeover =
             if has_run { tools.as_noted_at(log.level().get()) } else { tools };
-        shared::impose(&instance.shared.choices(), Arc::make_mut(&mut settings));
+        shared::impose(
+            &instance.shared.choices(),
+            instance.config.network,
+            Arc::make_mut(&mut settings),
+        );
         if !log.memory_survived() {
             // It must be the epoch's first record: successors take any record as proof of this one.
             log.append(replica.router.doubt().bytes());
@@ -108,6 +114,7 @@ impl Standing {
         let carrier =
             instance.entry.open(&log)?.map(|tunnel| Carrier { tunnel, dial_ports, lease });
         let journal = Journal::new(log, instance.history.clone());
+        instance.shared.resume_spending(&journal);
         instance.moving.take_over(&journal, &mut replica.router)?;
         let claim = |address: FloatingAddress| {
             let (epoch, is_in_doubt) = (journal.log.epoch(), !journal.log.memory_survived());
@@ -135,7 +142,7 @@ impl Standing {
         let ties = Arc::new(ties);
         let network = chain.network;
         let service = picket_chain::Service::new(chain, replica.chain, journal.log.gate(), ties);
-        let service = service.with_addresses(replica.addresses);
+        let service = service.with_addresses(replica.addresses).with_guard(settings.guard.clone());
         let view = service.last_view();
         let disks = instance.health.disks.clone();
         let file = duties::graph::file(&instance.config);

@@ -37,7 +37,8 @@ pub(crate) enum Letter {
     /// To the outgoing side: how a payment of our own ended, which its close does not show.
     Conclude(ChannelKey, Source, Outcome),
     /// To the shard with the invoices, which from now on is the only one that may fail the HTLC.
-    Receive(PaymentHash, Part),
+    /// It comes with its onion's mark.
+    Receive(PaymentHash, Part, Option<[u8; 8]>),
     /// The same for a keysend.
     Keysend(Preimage, Part),
     /// To a channel's shard: cover has come free for an HTLC that waits there.

@@ -88,6 +88,7 @@ impl Share {
         shard.resume_retried();
         shard.resume_attempts(&self.forwarded);
         shard.resume_receipts();
+        shard.publish_spending();
         shard.review_suspected();
         dial_order.into_iter().for_each(|peer| shard.keep_connected(peer));
         shard

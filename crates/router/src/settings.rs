@@ -23,6 +23,8 @@ pub struct Settings {
     pub peer_rules: Arc<PeerRules>,
     /// Whether it has room for another channel's funds.
     pub ceiling: Arc<Ceiling>,
+    /// The spending policy, and what has left under it.
+    pub guard: Arc<picket_spending::Guard>,
     /// The chain that it is on.
     pub chain_hash: ChainHash,
     /// What the node announces about itself.

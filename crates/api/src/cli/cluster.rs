@@ -77,6 +77,8 @@ pub async fn status(mut session: Session, printer: Printer<'_>) -> Result<()> {
     ensure!(reason.is_empty(), "{name} is active, but {}", printable(reason));
     if is_table {
         describe_layout(&cluster);
+        let spending = active.activity.iter().flat_map(super::spending::status_lines);
+        spending.for_each(|line| eprintln!("{line}"));
         super::outlook::lines(&cluster).for_each(|line| eprintln!("{}", printable(&line)));
     }
     Ok(())

@@ -17,6 +17,7 @@ mod payments;
 mod receipt;
 mod session;
 mod shared;
+mod spending;
 mod stopping;
 mod towers;
 
@@ -121,6 +122,8 @@ pub enum Command {
     Import(With<moving::Import>),
     /// Show or change the settings that all hosts share. picket.toml gives only their first values
     Settings(With<shared::Settings>),
+    /// Show or change the spending policy, which bounds what a stolen token can take
+    Spending(With<spending::Spending>),
     /// List, replace or revoke the API's tokens. Editing a token file does none of that. Needs the seed
     Token(With<shared::Tokens>),
     /// List, bake or revoke macaroons, for `lncli` and other tools
@@ -224,6 +227,7 @@ async fn execute(command: Command, out: &mut dyn Write) -> Result<()> {
         Command::Limits(With { common, own }) => (common, own.access()),
         Command::Wallet(With { common, own }) => (common, own.access()),
         Command::Settings(With { common, own }) => (common, own.access()),
+        Command::Spending(With { common, own }) => (common, own.access()),
         Command::Macaroon(With { common, own }) => (common, own.access()),
         Command::Token(With { common, .. }) => (common, Access::Keyholder),
     };
@@ -270,6 +274,7 @@ async fn execute(command: Command, out: &mut dyn Write) -> Result<()> {
         Command::Actions(with) => with.own.run(session, printer).await,
         Command::Import(with) => with.own.run(session, printer).await,
         Command::Settings(with) => with.own.run(session, printer).await,
+        Command::Spending(with) => with.own.run(session, printer).await,
         Command::Macaroon(with) => with.own.run(session, printer).await,
         Command::Token(with) => with.own.run(session, printer).await,
     }

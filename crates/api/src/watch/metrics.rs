@@ -224,6 +224,10 @@ fn add_activity(m: &mut Metrics, activity: &Activity) {
     m.gauge("block_height", "The chain's tip", activity.block_height);
     m.gauge("chain_healthy", "Whether the tip is recent enough to forward", activity.chain_healthy);
     m.gauge("alerts", "Matters that wait for an operator", activity.alerts.len() as u64);
+    let used = activity.spending_used_percent;
+    m.gauge("spending_policy", "Whether the node has a spending policy", used.is_some());
+    m.gauge("spending_used_percent", "How much of its limit is used", used.unwrap_or_default());
+    m.gauge("spending_requests", "Requests to loosen it", activity.spending_requests);
     for operation in Operation::ALL {
         let name = format!("curve_{}_operations", operation.name());
         m.counter(

@@ -599,6 +599,14 @@ impl Node for Scripted {
         self.call("choices", |world| world.choices.clone())
     }
 
+    fn spending(&self) -> Result<(Arc<Choices>, picket_channel::Msat), Failure> {
+        Ok((Node::choices(self)?, Default::default()))
+    }
+
+    fn permit(&self, _: String) -> Result<(), Failure> {
+        Ok(())
+    }
+
     fn choose(&self, change: Change) -> Result<Arc<Choices>, Failure> {
         let mut choices = Choices::clone(&self.1.lock().choices);
         change(&mut choices).map_err(|error| Failure::Refused(error.to_string()))?;

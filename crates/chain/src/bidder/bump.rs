@@ -2,7 +2,8 @@
 
 use anyhow::{Context, Result, ensure};
 use bitcoin::{Amount, FeeRate, Txid};
-use picket_onchain::{Feerates, Market};
+use picket_onchain::{Claim, Feerates, Market};
+use picket_spending::Guard;
 
 use super::{Bidder, parent_weight};
 use crate::fundings::Fundings;
@@ -19,6 +20,7 @@ impl Bidder<'_> {
         rate: FeeRate,
         spare: Amount,
         fundings: &Fundings,
+        guard: &Guard,
     ) -> Result<Txid> {
         let mut payments = self.payments(spare, fundings).into_iter();
         let mut child = payments.find(|it| it.claim.inputs[0].outpoint.txid == txid).context(
@@ -54,8 +56,18 @@ impl Bidder<'_> {
         claim.budget += Amount::ONE_SAT;
         let rates = Feerates { normal: rate, urgent: rate, ..self.market.rates };
         self.market = Market { rates, is_corroborated: true, highest: rate, trial: None };
+        let before = self.fee_of_child(&child.claim);
+        let added = |fee: Amount| fee.checked_sub(before).unwrap_or_default().into();
+        let charge = guard.charge(self.height, added(child.claim.limit()))?;
         self.pursue(&child);
+        guard.refund(charge, added(self.fee_of_child(&child.claim)));
         let own = self.purse.attempts_for(&child.claim);
         own.first().copied().context("the transaction pays that rate already")
+    }
+
+    /// What the child that is logged for `claim` pays. A new one takes its place.
+    fn fee_of_child(&self, claim: &Claim) -> Amount {
+        let (own, state) = (self.purse.attempts_for(claim), self.journal.state());
+        own.iter().map(|txid| state.attempts[txid].fee).max().unwrap_or_default()
     }
 }

@@ -54,6 +54,9 @@ pub(super) struct Draft {
     pub channels: usize,
     leases: Vec<Lease>,
     made: Instant,
+    /// What the spending policy has yet to count. Whoever has the signatures can broadcast it with no
+    /// commitment, so that is all that it pays.
+    uncounted: Amount,
 }
 
 impl Handle {
@@ -73,6 +76,10 @@ impl Handle {
     /// Signs and finalizes such a PSBT.
     pub fn sign_draft(&self, mut psbt: Psbt) -> Result<Psbt> {
         self.on_service(move |service| {
+            let txid = psbt.unsigned_tx.compute_txid();
+            service.charge(service.draft_of(&psbt.unsigned_tx)?.uncounted)?;
+            let signed = service.drafts.iter_mut().filter(|it| it.tx.compute_txid() == txid);
+            signed.for_each(|draft| draft.uncounted = Amount::ZERO);
             let draft = service.draft_of(&psbt.unsigned_tx)?;
             for (input, signed) in psbt.inputs.iter_mut().zip(&draft.tx.input) {
                 input.final_script_witness = Some(signed.witness.clone());
@@ -142,7 +149,8 @@ impl Running {
             input.witness_utxo = Some(lease.output.clone());
         }
         let (channels, made) = (outputs.len(), Instant::now());
-        self.drafts.push(Draft { tx, channels, leases: leases.clone(), made });
+        let uncounted = total(outputs) + self.counted_fee(&attempt);
+        self.drafts.push(Draft { tx, channels, leases: leases.clone(), made, uncounted });
         self.refresh_balance();
         Ok((psbt, leases))
     }

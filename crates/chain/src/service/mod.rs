@@ -12,6 +12,7 @@ mod handed;
 mod overlooked;
 mod quotes;
 mod returning;
+mod spending;
 mod splicing;
 mod stranded;
 mod treasury;
@@ -33,6 +34,7 @@ use picket_channel::{ChannelKey, Height, Keys};
 use picket_config::ChainEndpoint;
 use picket_log::Gate;
 use picket_onchain::{Finding, Market, ToChain, View, reserve};
+use picket_spending::Guard;
 
 pub use self::arrivals::Found;
 use crate::bidder::Bidder;
@@ -74,6 +76,7 @@ pub struct Service {
     landmark: Landmark,
     inbox: Receiver<Command>,
     addresses: Option<Addresses>,
+    guard: Arc<Guard>,
 }
 
 pub(crate) struct Running {
@@ -95,6 +98,7 @@ pub(crate) struct Running {
     overlooked: overlooked::Overlooked,
     closes: Closes,
     wallet: Wallet,
+    guard: Arc<Guard>,
     market: Market,
     awaited: quotes::Awaited,
     evidence: evidence::Evidence,
@@ -153,12 +157,17 @@ impl Service {
             pulse: Arc::new(Pulse::before_first_turn().into()),
             condition: None,
         };
-        Service { options, handle, landmark, inbox, addresses: None }
+        Service { options, handle, landmark, inbox, addresses: None, guard: Arc::default() }
     }
 
     /// Spares it deriving these, for which the first forward would wait.
     pub fn with_addresses(self, addresses: Addresses) -> Service {
         Service { addresses: Some(addresses), ..self }
+    }
+
+    /// Puts its callers under the spending policy of `guard`.
+    pub fn with_guard(self, guard: Arc<Guard>) -> Service {
+        Service { guard, ..self }
     }
 
     /// For the shards, checkpoints and the API.
@@ -184,6 +193,7 @@ impl Service {
             landmark,
             inbox,
             addresses,
+            guard,
         } = self;
         let Handle { needs, commands, journal, sources, pulse, .. } = handle;
         let state = journal.state();
@@ -209,6 +219,7 @@ impl Service {
             closes: Closes::new(journal.clone(), keys),
             journal,
             wallet,
+            guard,
             market,
             awaited: Default::default(),
             evidence: evidence::Evidence::new(network, market.rates.urgent),

@@ -95,6 +95,7 @@ impl Running {
                 }
             }
         };
+        self.check_payees(&order.outputs)?;
         // A peer can join two splices in one transaction, and let one output stand for both.
         let others = self.contributions().into_iter().filter(|(other, _)| *other != key);
         let mut promised = others.flat_map(|(_, it)| &it.outputs);
@@ -105,9 +106,9 @@ impl Running {
         let (coins, outputs) = (order.coins.clone(), order.outputs.clone());
         let plan = Contribution { coins, outputs, ..Contribution::default() };
         let before = self.splicing.plans.insert(key, (plan, Instant::now()));
-        if !order.coins.is_empty()
-            && let Err(why) = self.check_reserve_after_splices()
-        {
+        let affordable =
+            if order.coins.is_empty() { Ok(()) } else { self.check_reserve_after_splices() };
+        if let Err(why) = affordable.and_then(|()| self.charge(order.fee())) {
             self.splicing.plans.remove(&key);
             self.splicing.plans.extend(before.map(|it| (key, it)));
             return Err(why);

@@ -59,7 +59,11 @@ impl Running {
         outputs: &[TxOut],
         rate: Option<FeeRate>,
     ) -> Result<Vec<OutPoint>> {
+        if key.is_none() {
+            self.check_payees(outputs)?;
+        }
         let (attempt, fee) = self.sign_payment(key, outputs, rate)?;
+        self.charge(self.counted_fee(&attempt))?;
         let tx = attempt.tx();
         let txid = tx.compute_txid();
         let vout = |output| tx.output.iter().position(|paid| paid == output).expect("it is paid");
@@ -182,7 +186,7 @@ impl Running {
         let leased = self.leased();
         let bidder =
             Bidder::new(&self.journal, &mut self.wallet, leased, &mempools, height, market);
-        bidder.bump(txid, rate, spare, &self.fundings)
+        bidder.bump(txid, rate, spare, &self.fundings, &self.guard)
     }
 
     /// What the wallet has above its reserve.

@@ -14,6 +14,8 @@ use crate::{Effects, Env, Event, Feerate, Side};
 const HAGGLING: Amount = Amount::from_sat(64);
 /// Of a close whose two scripts are as long as a taproot one.
 const MOST_WEIGHT: u64 = 772;
+/// What a peer can add to that, with the longest `OP_RETURN` for its script.
+const PADDING_WEIGHT: u64 = 4 * (83 - 34);
 
 /// The operator's wishes. The default is a close to the wallet, at the estimate.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -86,6 +88,14 @@ impl Channel {
         let close_script = script.map_or(env.close_script, ScriptBuf::as_script);
         self.shutdown(&Env { close_script, ..*env }, effects);
         Ok(())
+    }
+
+    /// The most by which `order` raises the fee that the operator has chosen so far.
+    pub fn fee_added_by(&self, order: &CloseOrder) -> Amount {
+        let most = |rate: Feerate| rate.fee(MOST_WEIGHT + PADDING_WEIGHT) + HAGGLING;
+        let [new, old] =
+            [order.feerate, self.close_terms.feerate].map(|it| it.map_or(Amount::ZERO, most));
+        new.checked_sub(old).unwrap_or_default()
     }
 
     /// Where a cooperative close pays us, if that was promised or chosen and need not be the wallet.

@@ -77,6 +77,12 @@ impl Opening {
         if self.terms.funder == Side::Remote { self.terms.pushed } else { Msat::ZERO }
     }
 
+    /// What a channel that we fund gives away: its push, and what its first commitment pays if the peer
+    /// broadcasts that.
+    pub fn cost(&self) -> Msat {
+        self.terms.pushed + crate::commitment::funder_cost(self.feerate, 0).into()
+    }
+
     /// What [`Channel::on_trust`] will be.
     pub fn on_trust(&self) -> Amount {
         if self.terms.is_zero_conf() { self.funding.capacity } else { Amount::ZERO }

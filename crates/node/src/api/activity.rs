@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use bitcoin::Txid;
 use picket_api::model::Stage;
 use picket_api::proto::picket::{Activity, HeldUp, Refusals};
-use picket_channel::{ChannelKey, Msat};
+use picket_channel::{ChannelKey, Height, Msat};
 use picket_onchain::Standing;
 use picket_router::{Losses, NoRoom, Shard, own};
 use picket_transport::floating::Floating;
@@ -38,6 +38,12 @@ pub async fn measure(instance: &Instance, active: &Active) -> Activity {
         });
         activity.channels += (others + funded) as u64;
     }
+
+    let choices = instance.shared.choices();
+    let used = instance.shared.guard.used(Height(activity.block_height as u32));
+    let percent = |limit_sat: u64| (used.0 / 10).div_ceil(limit_sat.max(1)).min(100);
+    activity.spending_used_percent = choices.spending.as_ref().map(|it| percent(it.limit_sat));
+    activity.spending_requests = choices.requests.all().len() as u64;
 
     activity.refusals = refusals(active).await;
     activity.held_up = held_up(active).await;

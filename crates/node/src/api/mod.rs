@@ -9,6 +9,7 @@ mod funding;
 mod member;
 mod payments;
 mod snapshot;
+mod spending;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -21,7 +22,7 @@ use picket_api::shared::Choices;
 use picket_api::{Change, Consent, Failure, Node, moving};
 use picket_chain::{Close, Estimate, Funds, OwnAddress, Sweep};
 use picket_channel::{
-    ChannelKey, CloseOrder, Height, HtlcId, NodeId, PeerAddress, ShortChannelId, Source,
+    ChannelKey, CloseOrder, Height, HtlcId, Msat, NodeId, PeerAddress, ShortChannelId, Source,
 };
 use picket_config::HostId;
 use picket_history::{Archive, Forward, History};
@@ -212,17 +213,36 @@ impl Node for Ties {
         self.committed(async { self.0.shared.choices() })
     }
 
+    fn spending(&self) -> Result<(Arc<Choices>, Msat), Failure> {
+        self.committed(async {
+            let tip = self.active().workers.ask(0, |shard| shard.chain().height).await;
+            (self.0.shared.choices(), self.0.shared.guard.used(tip))
+        })
+    }
+
     fn network(&self) -> Arc<picket_graph::Network> {
         self.active().network.clone()
     }
 
     fn choose(&self, change: Change) -> Result<Arc<Choices>, Failure> {
         crate::duties::shared::found(&self.0, self.active());
-        let choices = self.0.shared.change(self.active(), change).map_err(refused)?;
+        // A refusal may name a request, which is logged too.
+        let choices = self.0.shared.change(self.active(), change).map_err(refused);
         self.committed(async {
             self.active().workers.ask_each(|_| ()).await;
             choices
-        })
+        })?
+    }
+
+    fn permit(&self, what: String) -> Result<(), Failure> {
+        if !self.0.shared.guard.has_policy() {
+            return Ok(());
+        }
+        match self.0.shared.change_with_permit(self.active(), Some(what), |_| Ok(())) {
+            // Whatever it permits is logged later, and may be wanted of a full store.
+            Ok(_) => Ok(()),
+            Err(refusal) => self.insist().and(Err(refused(refusal))),
+        }
     }
 
     fn set_policies(&self, changes: Vec<PolicyChange>) -> Result<Vec<PolicyInForce>, Failure> {
@@ -304,12 +324,18 @@ impl Node for Ties {
         if let Closing::ByAgreement(CloseOrder { script: Some(to), .. }) = &how {
             self.active().chain.with_state(|it| it.outside().check_payee(to)).map_err(refused)?;
         }
+        let is_to_wallet = match &how {
+            Closing::ByAgreement(order) => self.closes_to_wallet(order)?,
+            Closing::ByForce => true,
+        };
         let force = how == Closing::ByForce;
         let replaces = force && self.has_lost_agreed_close(key)?;
         let close = move |shard: &mut Shard| match how {
             Closing::ByForce if replaces => shard.force_agreed_close(key).map(Ok),
             Closing::ByForce => shard.close_for_operator(key, true).map(Ok),
-            Closing::ByAgreement(order) => shard.close_as_ordered(key, &order),
+            Closing::ByAgreement(order) => {
+                spending::close_within_policy(shard, key, &order, is_to_wallet)
+            }
         };
         let has_confirmed = || self.active().chain.with_state(|chain| chain.trail(key).is_some());
         match self.on_owner(key, move |shard| consent.take().map(|()| close(shard)))?? {

@@ -26,13 +26,7 @@ pub fn found(instance: &Instance, active: &Active) {
     let (second, third) = instance.runtime.block_on(async { tokio::join!(ask(0), ask(1)) });
     let files = [Some(&*keeper.from_files), second.as_ref(), third.as_ref()];
     if let Some(agreed) = Choices::agreed(&files.into_iter().flatten().collect::<Vec<_>>()) {
-        // An operator's change may have come first.
-        let adopt = |choices: &mut Choices| {
-            anyhow::ensure!(*choices == *keeper.from_files);
-            *choices = agreed;
-            Ok(())
-        };
-        keeper.change(active, adopt).ok();
+        keeper.found(active, agreed);
     }
 }
 

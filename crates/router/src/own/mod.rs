@@ -8,10 +8,10 @@ mod invoice;
 mod payment;
 pub mod request;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub use picket_channel::{Fault, Hop, Path, Sealed};
-use picket_channel::{HtlcId, PaymentHash, Source};
+use picket_channel::{HtlcId, Msat, PaymentHash, Source};
 use serde::{Deserialize, Serialize};
 
 pub use self::invoice::{Description, Invoice, InvoiceState, NewInvoice, Part, Receipt, currency};
@@ -54,6 +54,9 @@ pub enum Refused {
     /// An older release could not take it over.
     #[error(transparent)]
     BelowLevel(#[from] picket_format::BelowLevel),
+    /// The spending policy has no room for it.
+    #[error(transparent)]
+    Policy(#[from] picket_spending::Refusal),
     /// The node cannot tell whether a held payment is still there.
     #[error("the payment is still held, and cannot be settled until {0}; call again")]
     Unsure(&'static str),
@@ -92,6 +95,23 @@ pub enum Change {
     Onion(u64, Option<(PaymentHash, Sealed)>),
     /// For a checkpoint: the last payment that had begun at the last doubt. From level 3.
     DoubtedUpTo(u64),
+    /// What the spending policy has counted, as it now is. From level 4.
+    Spent(Spent),
+}
+
+/// What payments have cost while the node had a spending policy.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Spent {
+    pub(crate) paid: picket_spending::Tally,
+    /// The pending attempts that have come back, and paid an invoice of ours.
+    pub(crate) returned: BTreeSet<u64>,
+}
+
+impl Spent {
+    /// What the node loses if the attempt `id` along `path` is paid.
+    pub(crate) fn at_stake(&self, id: u64, path: &Path) -> Msat {
+        if self.returned.contains(&id) { path.fee() } else { path.hops[0].amount }
+    }
 }
 
 /// Invoices that are open or being settled, and payments in flight.
@@ -106,6 +126,7 @@ pub struct Book {
     pub(crate) onions: BTreeMap<u64, (PaymentHash, Sealed)>,
     /// A lost state may have made more attempts for the payments up to this index.
     pub(crate) doubted_up_to: u64,
+    pub(crate) spent: Spent,
 }
 
 impl Book {
@@ -126,6 +147,7 @@ impl Book {
             Change::Onion(id, Some(onion)) => drop(self.onions.insert(id, onion)),
             Change::Onion(id, None) => drop(self.onions.remove(&id)),
             Change::DoubtedUpTo(index) => self.doubted_up_to = index,
+            Change::Spent(spent) => self.spent = spent,
         }
     }
 

@@ -51,6 +51,9 @@ impl Shard {
             } else if std::mem::take(&mut self.checkpoint.counters) {
                 let own = &self.state.own;
                 self.turn.record.push(&Item::Own(Change::Counters(own.counters)));
+                if own.spent != Default::default() {
+                    self.turn.record.push(&Item::Own(Change::Spent(own.spent.clone())));
+                }
                 if own.doubted().next().is_some() && self.settings.level.allows(Level::THREE) {
                     self.turn.record.push(&Item::Own(Change::DoubtedUpTo(own.doubted_up_to)));
                 }

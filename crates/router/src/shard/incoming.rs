@@ -80,7 +80,7 @@ impl Shard {
         match incoming.route().expect("an HTLC is routed before it is settled") {
             Route::Reject(failure) => Err(failure.clone()),
             &Route::Receive { meant, total } => {
-                Ok((own::HOME, Letter::Receive(incoming.hash, part(meant, total))))
+                Ok((own::HOME, Letter::Receive(incoming.hash, part(meant, total), incoming.mark())))
             }
             &Route::Keysend { meant, preimage } if self.settings.accepts_keysend => {
                 Ok((own::HOME, Letter::Keysend(preimage, part(meant, meant))))

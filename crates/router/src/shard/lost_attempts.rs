@@ -77,6 +77,7 @@ impl Shard {
         }
         let Some(preimage) = preimage else { return self.end_payment_if_idle(hash) };
         let amount = self.state.own.payments[&hash].order.amount;
+        self.count_paid(amount);
         self.book_payment(Source::OWN, Some(hash), (amount, amount));
         self.book_lost_forward(Source::OWN, amount, hash);
         self.close_payment(hash, Status::Succeeded(preimage));

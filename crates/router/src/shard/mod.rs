@@ -36,6 +36,7 @@ mod renewing;
 mod resuming;
 mod screening;
 mod sources;
+mod spending;
 mod splicing;
 mod stalls;
 mod strays;
@@ -337,7 +338,10 @@ impl Shard {
             Letter::OnionMessage(peer, message) => self.send_onion_message(peer, message),
             Letter::Conclude(key, source, outcome) => self.conclude(key, source, outcome),
             Letter::Retry(key) => self.retry(key),
-            Letter::Receive(hash, part) => self.gather_part(hash, part),
+            Letter::Receive(hash, part, mark) => {
+                self.recognise_loop(hash, &part, mark);
+                self.gather_part(hash, part)
+            }
             Letter::Keysend(preimage, part) => self.queue_keysend(preimage, part),
             Letter::Acknowledge(Source::OWN, source) => self.part_acknowledged(source),
             Letter::Refuse(settle, cause) => self.settle_discreetly(settle, Some(cause)),

@@ -38,7 +38,11 @@ impl Shard {
             && !self.callers.contains_key(&hash)
             && !self.retried.contains(&hash);
         match self.state.own.payments.get(&hash) {
-            None => self.open_payment(order)?,
+            None => {
+                self.check_room_for_payments()?;
+                self.settings.guard.check(self.chain.height, order.amount)?;
+                self.open_payment(order);
+            }
             Some(open) if is_orphan && open.order == order && open.preimage().is_none() => {}
             Some(_) => return Err(Refused::InFlight),
         }
@@ -87,15 +91,18 @@ impl Shard {
         path: Path,
         sealed: Sealed,
     ) -> Result<(u64, u64), Refused> {
-        match self.state.own.payments.get(&hash) {
-            None => {
-                self.open_payment(Order { hash, amount: path.total, request: String::new() })?
-            }
-            Some(payment) => match payment.admit(call, &path)? {
+        let open = self.state.own.payments.get(&hash);
+        if let Some(payment) = open {
+            match payment.admit(call, &path)? {
                 Some(id) => return Ok((payment.index, id)),
                 None if self.retried.contains(&hash) => return Err(Refused::InFlight),
-                None => self.check_room_for_payments()?,
-            },
+                None => {}
+            }
+        }
+        self.check_room_for_payments()?;
+        self.settings.guard.admit_payment(self.chain.height, path.hops[0].amount)?;
+        if open.is_none() {
+            self.open_payment(Order { hash, amount: path.total, request: String::new() });
         }
         let (id, index) = (self.count(|c| &mut c.attempts), self.state.own.payments[&hash].index);
         let attempt = Attempt { id, call, path, sent_unix_ms: self.now.unix_ms, end: None };
@@ -106,14 +113,12 @@ impl Shard {
         Ok((index, id))
     }
 
-    fn open_payment(&mut self, order: Order) -> Result<(), Refused> {
-        self.check_room_for_payments()?;
+    fn open_payment(&mut self, order: Order) {
         let (hash, index) = (order.hash, self.count(|counters| &mut counters.payments));
         let (created_unix_ms, status) = (self.now.unix_ms, Status::InFlight);
         let (attempts, imported_fee) = Default::default();
         let payment = Payment { index, order, created_unix_ms, attempts, status, imported_fee };
         self.change_own(Change::Payment(hash, Some(payment.into())));
-        Ok(())
     }
 
     pub(super) fn attempt(&self, hash: PaymentHash, id: u64) -> &Attempt {
@@ -218,6 +223,7 @@ impl Shard {
     fn close_attempt(&mut self, hash: PaymentHash, id: u64, result: Result<Preimage, Fault>) {
         let end = End { unix_ms: self.now.unix_ms, result };
         let attempt = Attempt { end: Some(end), ..self.attempt(hash, id).clone() };
+        self.count_attempt(id, &attempt.path, attempt.preimage().is_some());
         self.change_own(Change::Attempt(hash, attempt.into()));
         self.change_own(Change::Onion(id, None));
         self.turn.output.payments.push(hash);

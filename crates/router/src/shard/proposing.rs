@@ -12,6 +12,7 @@ use picket_channel::{
     ChannelId, ChannelKey, Effects, Msat, NodeId, Opening, PeerAddress, Proposal, Violation, curve,
 };
 use picket_onchain::{Batch, ToChain};
+use picket_spending::Charge;
 use rand::Rng;
 
 use super::Shard;
@@ -20,6 +21,8 @@ use super::Shard;
 pub(super) const PATIENCE: Duration = Duration::from_secs(30);
 /// Time to fetch a key from a safe. Most peers give up sooner.
 const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
+/// All that a peer learns of the wallet, or of the spending policy.
+const UNFUNDED: &str = "the channel cannot be funded";
 
 /// An operator's request for a channel.
 #[derive(Clone, Debug)]
@@ -44,6 +47,8 @@ pub(super) struct Proposed {
     pub until: Duration,
     pub stage: Stage,
     pub pause: Pause,
+    /// What the spending policy has counted for it.
+    charge: Charge,
 }
 
 /// The wait between the peer's acceptance and the funding.
@@ -75,7 +80,8 @@ impl Shard {
             self.dial(request.peer, address);
         }
         let until = self.now.online + PATIENCE;
-        self.proposals.insert(key, Proposed { request, until, stage: Stage::Connecting, pause });
+        let (stage, charge) = (Stage::Connecting, Charge::default());
+        self.proposals.insert(key, Proposed { request, until, stage, pause, charge });
         self.directory.reserve(key, self.id);
         self.advance_proposal(key);
         key
@@ -112,7 +118,7 @@ impl Shard {
     }
 
     pub(super) fn advance_proposal(&mut self, key: ChannelKey) {
-        let Some(Proposed { request, until, stage, pause }) = self.proposals.get(&key) else {
+        let Some(Proposed { request, until, stage, pause, .. }) = self.proposals.get(&key) else {
             return;
         };
         let (peer, is_late) = (request.peer, self.now.online >= *until);
@@ -177,6 +183,14 @@ impl Shard {
     /// The peer has accepted.
     pub(super) fn ask_wallet(&mut self, peer: NodeId, opening: Opening, output: TxOut) {
         let key = opening.key();
+        // Later a refusal could come after an outside wallet has paid the address.
+        match self.settings.guard.charge(self.chain.height, opening.cost()) {
+            Ok(charge) => _ = self.proposals.entry(key).and_modify(|it| it.charge = charge),
+            Err(refusal) => {
+                self.refuse_opening(peer, opening.id(), UNFUNDED);
+                return self.end_proposal(key, &refusal.to_string());
+            }
+        }
         let request = self.proposals.get(&key).map(|proposed| &proposed.request);
         let (feerate, batch) = request.map(|it| (it.feerate, it.batch)).unwrap_or_default();
         match self.proposals.get_mut(&key).filter(|it| matches!(it.pause, Pause::Ahead)) {
@@ -196,7 +210,7 @@ impl Shard {
         {
             Ok(()) => self.await_peer(peer, opening, effects),
             Err(reason) => {
-                self.refuse_opening(peer, id, "the channel cannot be funded");
+                self.refuse_opening(peer, id, UNFUNDED);
                 self.end_proposal(key, &reason);
             }
         }
@@ -226,6 +240,10 @@ impl Shard {
             self.refuse_opening(peer, opening.id(), reason);
         }
         self.set_stage(key, Stage::Ended(Err(reason.into())));
+        let charge = self.proposals.get_mut(&key).map(|it| std::mem::take(&mut it.charge));
+        if let Some(charge) = charge.filter(|_| self.channel(key).is_none()) {
+            self.settings.guard.refund(charge, Msat::ZERO);
+        }
         let soon = self.now.online + PATIENCE;
         self.proposals.entry(key).and_modify(|it| it.until = it.until.min(soon));
         self.directory.release(key);

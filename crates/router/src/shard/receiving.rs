@@ -25,6 +25,8 @@ pub(super) struct Receiving {
     gathered: BTreeMap<PaymentHash, (Duration, Vec<Part>)>,
     /// Parts of paid invoices whose channels may not have logged the preimage.
     unacknowledged: BTreeMap<Source, PaymentHash>,
+    /// The pending attempts of our own that have come back to us, and as which HTLCs.
+    pub(super) loops: BTreeMap<u64, Source>,
 }
 
 impl Shard {
@@ -131,6 +133,7 @@ impl Shard {
     }
 
     pub(super) fn log_receipt(&mut self, mut invoice: Invoice, whole: Receipt) {
+        self.count_returned(&whole.parts);
         let (index, unix_ms) = (self.count(|counters| &mut counters.receipts), self.now.unix_ms);
         invoice.state = InvoiceState::Paid(Receipt { index, unix_ms, ..whole });
         let hash = invoice.hash;

@@ -65,6 +65,19 @@ impl Shard {
         let Some(Held { peer, id, .. }) = self.openings.screening.held.remove(&key) else {
             return;
         };
+        // Only the settings may trust a peer then, since no token can loosen those.
+        let is_barred = self.settings.guard.has_policy() && !self.settings.limits.trusts(peer);
+        let verdict = match verdict {
+            Ok(Acceptance::ZeroConf) if is_barred => {
+                tracing::warn!(
+                    %peer,
+                    "refused a channel that a tool took as zero-conf: under a spending policy, its \
+                     peer must be in `channels.zero_conf_peers`"
+                );
+                Err("this node takes no zero-conf channel from you".into())
+            }
+            other => other,
+        };
         match verdict {
             _ if self.openings.key_of(peer, id) != Some(key) => {}
             Ok(acceptance) => self.answer_offer(peer, id, acceptance),

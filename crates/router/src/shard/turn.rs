@@ -86,6 +86,9 @@ impl Shard {
             self.measure_state();
         }
         self.publish();
+        if !self.turn.output.payments.is_empty() {
+            self.publish_spending();
+        }
         mem::take(&mut self.turn.output)
     }
 

@@ -168,6 +168,7 @@ impl Fixture {
             former_policies: Vec::new(),
             peer_rules: limits::usual_rules().into(),
             ceiling: Default::default(),
+            guard: Default::default(),
             max_expiry: 2016,
             accepts_keysend: false,
             tools_at_takeover: Default::default(),

@@ -40,6 +40,7 @@ mod room;
 mod settlements;
 mod siblings;
 mod simple_close;
+mod spending;
 mod splicing;
 mod standing_by;
 mod streams;

@@ -19,8 +19,8 @@ pub const HALF: Msat = Msat(3_000_000);
 pub const START: Msat = Msat(500_000_000);
 pub const EXPIRY: Height = TIP.plus(80);
 /// The receiver knows this one, and not the other.
-const KNOWN: Preimage = Preimage([2; 32]);
-const UNKNOWN: Preimage = Preimage([3; 32]);
+pub const KNOWN: Preimage = Preimage([2; 32]);
+pub const UNKNOWN: Preimage = Preimage([3; 32]);
 pub const INCORRECT_DETAILS: u16 = 0x400f;
 
 pub fn to_receiver(node: &Fixture, amount: Msat) -> Path {
@@ -34,7 +34,7 @@ pub fn to_node(node: &Fixture, invoice: &Invoice, amount: Msat) -> Path {
     Path { hops, secret: Some(invoice.secret), total: AMOUNT, ..Path::default() }
 }
 
-fn round_loop(node: &Fixture, invoice: &Invoice) -> Path {
+pub fn round_loop(node: &Fixture, invoice: &Invoice) -> Path {
     let mut path = to_node(node, invoice, AMOUNT);
     let first = to_receiver(node, AMOUNT + Msat(1_000)).hops[0];
     path.hops.insert(0, Hop { expiry: EXPIRY.plus(40), ..first });
@@ -61,7 +61,10 @@ pub fn assert_book_is_empty(node: &Fixture) {
 
 /// Runs `start`, and then `finish` after each number of steps with a takeover there, once from the
 /// whole log and once from a checkpoint.
-fn with_a_takeover_at_each_step<T>(start: impl Fn(&mut Fixture) -> T, finish: impl Fn(Fixture, T)) {
+pub fn with_a_takeover_at_each_step<T>(
+    start: impl Fn(&mut Fixture) -> T,
+    finish: impl Fn(Fixture, T),
+) {
     for steps in 0.. {
         for is_trimmed in [false, true] {
             let mut node = Fixture::new();

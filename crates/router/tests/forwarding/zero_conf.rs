@@ -73,6 +73,22 @@ fn only_a_listed_peer_that_asks_is_trusted_and_only_at_level_2() {
 }
 
 #[test]
+fn under_a_spending_policy_a_tool_can_trust_only_a_listed_peer() {
+    for (mut node, depth) in [(without_channels(|_| ()), None), (trusting(1, Level::FOUR), Some(0))]
+    {
+        node.shards[0].settings().guard.set_policy(Some(picket_spending::Policy::new(0)));
+        node.turn(PAYER, |shard| drop(shard.applicants()));
+        node.offer_channel(PAYER, at_once());
+        send_next(&mut node, PAYER);
+        node.turn(PAYER, |shard| {
+            let key = shard.applicants()[0].key;
+            shard.judge(key, Ok(Acceptance::ZeroConf));
+        });
+        assert_eq!(answer(&mut node, PAYER).ok(), depth);
+    }
+}
+
+#[test]
 fn a_tool_must_say_zero_conf_and_cannot_pass_the_bound() {
     let large = Proposal { capacity: CAPACITY * 11, ..at_once() };
     for (proposal, acceptance, depth) in [

@@ -21,6 +21,7 @@ mod partial_checkpoints;
 mod penalties;
 #[path = "../field_reports/small_store.rs"]
 mod small_store;
+mod spending;
 mod stage;
 mod strays;
 mod total_loss;

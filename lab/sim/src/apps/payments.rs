@@ -300,6 +300,7 @@ impl App for Payments {
             former_policies: Vec::new(),
             peer_rules: siblings::peer_rules(schedule).into(),
             ceiling: Default::default(),
+            guard: Default::default(),
             max_expiry: 2_016,
             accepts_keysend: false,
             tools_at_takeover: Default::default(),

@@ -61,7 +61,8 @@ impl Hosts {
         init.args(["--hosts", &addresses, "--data-dir", "data", "--network"]);
         match options.mainnet {
             true => init
-                .args(["mainnet", "--waive=one-chain-source,no-generation-id", "--unseal-command"])
+                .args(["mainnet", "--waive=one-chain-source,no-generation-id"])
+                .args(["--no-spending-policy", "--unseal-command"])
                 .arg(crate::key_service(&folder)?),
             false => init.arg("regtest"),
         };

@@ -1,0 +1,38 @@
+//! What the wallet asks of the spending policy, before it signs anything for a caller. Claims, and the
+//! children that the node makes by itself, never ask.
+
+use anyhow::{Context, Result};
+use bitcoin::{Amount, FeeRate, ScriptBuf, TxOut};
+use picket_spending::Charge;
+
+use super::Running;
+use crate::Handle;
+use crate::state::Attempt;
+
+impl Handle {
+    /// Whether `script` is one of the wallet's.
+    pub fn owns(&self, script_pubkey: ScriptBuf) -> Result<bool> {
+        let output = TxOut { value: Amount::ZERO, script_pubkey };
+        self.on_service(move |service| Ok(service.wallet.owns(&output)))
+    }
+}
+
+impl Running {
+    /// Requires that each of `outputs` goes to the wallet, or where the policy allows.
+    pub(super) fn check_payees(&self, outputs: &[TxOut]) -> Result<()> {
+        let mut outside = outputs.iter().filter(|output| !self.wallet.owns(output));
+        Ok(outside.try_for_each(|output| self.guard.check_payee(&output.script_pubkey))?)
+    }
+
+    pub(super) fn charge(&self, amount: Amount) -> Result<Charge> {
+        let (tip, _) =
+            self.front().or(self.tip()).context("the node has not reached the chain yet")?;
+        Ok(self.guard.charge(tip, amount.into())?)
+    }
+
+    /// What a payment's fee counts for. One that pays less than the estimate is later raised to that.
+    pub(super) fn counted_fee(&self, payment: &Attempt) -> Amount {
+        let going: FeeRate = self.market.within_reason().normal;
+        payment.fee.max(going * payment.tx().weight())
+    }
+}

@@ -1,0 +1,41 @@
+//! What a close by agreement asks of the spending policy.
+
+use picket_api::Failure;
+use picket_channel::{ChannelKey, CloseOrder, Msat};
+use picket_router::{InDoubt, Shard};
+
+use super::{Ties, refused};
+
+impl Ties {
+    /// Whether `order` pays the wallet. The chain's thread is asked only if the answer matters.
+    pub(super) fn closes_to_wallet(&self, order: &CloseOrder) -> Result<bool, Failure> {
+        match &order.script {
+            None => Ok(true),
+            Some(to) if self.0.shared.guard.check_payee(to).is_ok() => Ok(false),
+            Some(to) => self.active().chain.owns(to.clone()).map_err(refused),
+        }
+    }
+}
+
+/// [`Shard::close_as_ordered`], if the policy allows its address and has room for the fee that it chooses.
+pub fn close_within_policy(
+    shard: &mut Shard,
+    key: ChannelKey,
+    order: &CloseOrder,
+    is_to_wallet: bool,
+) -> Result<Result<(), String>, InDoubt> {
+    let guard = shard.settings().guard.clone();
+    let added_fee = |shard: &Shard| {
+        shard.state().link(key).map_or(Msat::ZERO, |it| it.channel.fee_added_by(order).into())
+    };
+    let (fee, mut payee) = (added_fee(shard), order.script.iter().filter(|_| !is_to_wallet));
+    let allowed = payee.try_for_each(|to| guard.check_payee(to));
+    let charge = match allowed.and_then(|()| guard.charge(shard.chain().height, fee)) {
+        Ok(charge) => charge,
+        Err(refusal) => return Ok(Err(refusal.to_string())),
+    };
+    let begun = shard.close_as_ordered(key, order);
+    // What the order would still add, the channel has not taken.
+    guard.refund(charge, fee.saturating_sub(added_fee(shard)));
+    Ok(begun?.map_err(Into::into))
+}
