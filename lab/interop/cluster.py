@@ -4,6 +4,7 @@ import json
 import os
 import re
 import shutil
+from collections.abc import Mapping
 from pathlib import Path
 
 import bitcoind
@@ -17,6 +18,9 @@ SERVICES = ("store", "node")
 
 
 class Cluster(Hub):
+    # In a rolling upgrade, what the hosts that have had their turn run.
+    installed: Mapping[Machine, Path] = {}
+
     def __init__(
         self,
         program: Path,
@@ -28,8 +32,6 @@ class Cluster(Hub):
         anycast: bool = False,
     ) -> None:
         self.program, self.resumes = program, resumes
-        # In a rolling upgrade, what the hosts that have had their turn run.
-        self.installed: dict[Machine, Path] = {}
         self.version = run(program, "--version").strip()
         addresses = ZONES if routed else [f"{SUBNET}.{n}" for n in (1, 2, 3)]
         segment = f"--floating-address={FLOATING}/24" if floats else "--no-floating-address"

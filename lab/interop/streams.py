@@ -131,7 +131,7 @@ class Streams:
 
     def install(self, host: Machine, new: Path) -> None:
         run(*host.inside(new, "upgrade", "check", "--config", host.folder / "picket.toml"))
-        self.picket.installed[host] = new
+        self.picket.installed = {**self.picket.installed, host: new}
         for service in SERVICES:
             host.programs[service].terminate()
             host.programs[service].wait()
