@@ -140,6 +140,8 @@ fn live(args: Args) -> Result<()> {
         instance.health.targets.clone(),
         instance.health.unwatched.clone(),
     );
+    let visits = replica.visits.clone();
+    instance.spawn("towers-offline", move |it| duties::towers::keep_while_offline(it, &visits));
     duties::reach::start(&instance);
     let log = member.follow(&mut replica)?;
     standing.take_over(&instance, replica, log.clone())?;

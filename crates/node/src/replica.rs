@@ -17,7 +17,11 @@ use crate::{shared, side_by_side};
 /// Fewer bytes of records than this are not worth waking other threads for.
 const SIDE_BY_SIDE_FROM_BYTES: usize = 512 << 10;
 
+/// Other threads' looks at a standby's state. Each runs at its next tick, unless it is loading.
+pub type Visits = Arc<Mutex<Vec<Box<dyn FnOnce(&Replica) + Send>>>>;
+
 pub struct Replica {
+    pub visits: Visits,
     pub router: picket_router::Replica,
     pub watchlist: picket_chain::Watchlist,
     /// The batch that completed the last record.
@@ -51,6 +55,7 @@ impl Replica {
         let (router, (watchlist, batch, chain, routes)) =
             (picket_router::Replica::new(shards), Default::default());
         Self {
+            visits: Visits::default(),
             router,
             watchlist,
             batch,
@@ -72,6 +77,7 @@ impl Replica {
 
 impl picket_log::Replica for Replica {
     fn reset(&mut self) {
+        let visits = self.visits.clone();
         *self = Self::new(
             (self.router.directory().shards(), self.addresses.take()),
             self.history.clone(),
@@ -81,12 +87,15 @@ impl picket_log::Replica for Replica {
             self.targets.clone(),
             self.unwatched.clone(),
         );
+        self.visits = visits;
         *self.history.state.lock() = None;
         self.shared.reset();
         self.moving.reset();
     }
 
     fn tick(&mut self) {
+        let visits = std::mem::take(&mut *self.visits.lock());
+        visits.into_iter().for_each(|visit| visit(self));
         self.router.prepare(|key, watch| self.watchlist.set(key, watch));
         self.addresses.derive_some(&self.chain);
         if std::mem::take(&mut self.has_freed_much) {

@@ -1,6 +1,6 @@
 //! `picket tower`: one process, with its own bitcoind and disk, that punishes a cheat while every host is off.
 //!
-//! The active [tells](Link) it each channel's [`Ward`](picket_onchain::Ward), and then the peer's new
+//! A host [tells](Link) it each channel's [`Ward`](picket_onchain::Ward), and then the peer's new
 //! secrets. Nothing waits for it. What it is told can only add to what it knows, so an old host, or an old
 //! disk of its own, does no harm.
 

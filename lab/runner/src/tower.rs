@@ -1,12 +1,16 @@
 //! A `picket tower` beside a cluster, set up as an operator would.
 
 use std::fs::{self, File};
+use std::net::IpAddr;
 use std::process::{Child, Command};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bitcoin::{Address, Network, Script};
-use picket_testbed::{CHAIN_ADDRESS, LAB_ADDRESS};
+use picket_config::Config;
+use picket_config::tower::Enrolment;
+use picket_testbed::{CHAIN_ADDRESS, Host, LAB_ADDRESS};
+use picket_tower::Link;
 use tempfile::TempDir;
 
 use crate::Cluster;
@@ -15,13 +19,14 @@ use crate::Cluster;
 pub struct Tower {
     /// Where its penalties go.
     pub pay_to: Address,
+    port: u16,
     command: Command,
     process: Option<Child>,
     folder: TempDir,
 }
 
 impl Tower {
-    /// Enrols one that will listen at `port`, and does not start it.
+    /// Enrols one that will listen at `port`, one of [`picket_testbed::TOWER_PORTS`], and does not start it.
     pub fn add(cluster: &Cluster, port: u16) -> Result<Tower> {
         let (folder, pay_to) = (TempDir::new()?, Address::p2wsh(Script::new(), Network::Regtest));
         let line = format!(
@@ -37,13 +42,29 @@ impl Tower {
         command.args(["tower", "--config"]).arg(folder.path().join("tower.toml"));
         command.env("PICKET_LOG", "info,picket_tower=debug");
         command.stderr(File::create(folder.path().join("log"))?);
-        Ok(Tower { pay_to, command, process: None, folder })
+        Ok(Tower { pay_to, port, command, process: None, folder })
     }
 
     /// Kills it if it runs, and starts it. Returns its process id.
     pub fn restart(&mut self) -> Result<u32> {
         self.kill();
         Ok(self.process.insert(self.command.spawn()?).id())
+    }
+
+    /// Kills it, and empties its disk.
+    pub fn erase(&mut self) -> Result<()> {
+        self.kill();
+        Ok(fs::remove_dir_all(self.folder.path().join("data"))?)
+    }
+
+    /// How many channels it says that it has, when it is asked as by a host of `cluster`.
+    pub fn channels(&self, cluster: &Cluster) -> Result<usize> {
+        let config = Config::load(&cluster.testbed.config_path(Host::ALL[0]))?;
+        let certificate = fs::read_to_string(self.folder.path().join("tower.crt"))?;
+        let (address, pay_to) = (IpAddr::V4(LAB_ADDRESS).into(), self.pay_to.to_string());
+        let tower = Enrolment { address, port: self.port, certificate, pay_to };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        Ok(runtime.block_on(Link::open(&tower, &config))?.held().keys().count())
     }
 
     fn kill(&mut self) {

@@ -16,6 +16,8 @@ pub const ROUTED_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 9, 1, 1);
 pub const BALANCER_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 9, 1, 2);
 /// The Lightning port, of the node and of the peers.
 pub const PEER_PORT: u16 = 9735;
+/// Where towers may listen, at the lab's address.
+pub const TOWER_PORTS: [u16; 2] = [9741, 9742];
 
 pub(crate) const SUBNET_PREFIX: u8 = 24;
 pub(crate) const HOST_RANGE: &str = "10.9.0.0/29";

@@ -29,7 +29,7 @@ mod vouching;
 
 pub use address::{
     BALANCER_ADDRESS, CHAIN_ADDRESS, FLOATING_ADDRESS, LAB_ADDRESS, PEER_ADDRESSES, PEER_PORT,
-    ROUTED_ADDRESS, host_address, peer_address,
+    ROUTED_ADDRESS, TOWER_PORTS, host_address, peer_address,
 };
 pub use cores::{CorePlan, Cores};
 pub use fault::{Action, Direction, Fault, Repeat, Service, Side, Struck, Target};

@@ -1,25 +1,27 @@
-//! On the active, keeps each enrolled tower up to date, from a thread of its own.
+//! Keeps each enrolled tower up to date, from a thread of its own. While none is active, standbys do.
 //!
 //! A forward does nothing for a tower. The shards are looked at between turns, and only for one that has
 //! answered. What is found leaves once it has committed.
 
 use std::collections::HashSet;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle, sleep};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use picket_api::proto::picket::Tower;
 use picket_config::tower::{Enrolment, ensure_apart};
 use picket_router::Shard;
 use picket_tower::{Link, News};
-use tracing::{info, warn};
+use tracing::{debug, info, warn};
 
 use crate::active::Active;
 use crate::background;
 use crate::instance::Instance;
+use crate::replica::{Replica, Visits};
 
 const TELL_EVERY: Duration = Duration::from_millis(200);
+const OFFLINE_EVERY: Duration = Duration::from_secs(5);
 /// Each time, all final closes may be read. The first also leaves a takeover alone.
 const FIRST_PRUNING_AFTER: Duration = Duration::from_secs(60);
 const PRUNE_EVERY: Duration = Duration::from_secs(60 * 60);
@@ -39,6 +41,52 @@ pub fn keep(instance: &Arc<Instance>) {
             }
         }
         sleep(TELL_EVERY);
+    }
+}
+
+/// An active that stops, or is lost with the quorum, leaves its last secrets untold. A standby has
+/// only what has committed, and a tower takes no harm from one that is behind.
+pub fn keep_while_offline(instance: &Instance, visits: &Visits) {
+    while instance.active.get().is_none() {
+        sleep(TELL_EVERY);
+        let choices = instance.shared.choices();
+        if choices.towers.is_empty() || instance.member.status().offline.is_none() {
+            continue;
+        }
+        thread::scope(|scope| {
+            for tower in &choices.towers {
+                scope.spawn(move || {
+                    if let Err(error) = stand_in(instance, visits, tower) {
+                        let (tower, fault) = (tower.endpoint().to_string(), format!("{error:#}"));
+                        debug!(tower, fault, "a tower is not being kept up to date");
+                    }
+                });
+            }
+        });
+        sleep(OFFLINE_EVERY);
+    }
+}
+
+fn stand_in(instance: &Instance, visits: &Visits, tower: &Enrolment) -> Result<()> {
+    let (config, runtime) = (&instance.config, &instance.runtime);
+    ensure_apart(&tower.address, &config.cluster.machines())?;
+    let mut link = runtime.block_on(Link::open(tower, config))?;
+    loop {
+        let ((reply, answer), held, keys) = (mpsc::channel(), link.held(), config.keys()?);
+        let look = move |replica: &Replica| {
+            let (mut news, is_all) =
+                held.lacks(replica.router.links().map(|it| &it.channel), &keys);
+            news.iter_mut().for_each(|it| it.date(&replica.chain));
+            reply.send((news, is_all)).ok();
+        };
+        visits.lock().push(Box::new(look));
+        // It waits for as long as the log loads, and for good once this instance is active.
+        let (news, is_all) = answer.recv()?;
+        ensure!(is_enrolled(instance, tower), "it has been removed");
+        runtime.block_on(link.tell(news, None))?;
+        if is_all {
+            return Ok(());
+        }
     }
 }
 

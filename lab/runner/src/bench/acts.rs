@@ -102,7 +102,7 @@ fn flood_gossip(cluster: &Cluster, end: Instant) -> Result<String> {
 }
 
 fn follow_with_tower(cluster: &Cluster, end: Instant) -> Result<String> {
-    let mut tower = crate::Tower::add(cluster, 9741)?;
+    let mut tower = crate::Tower::add(cluster, picket_testbed::TOWER_PORTS[0])?;
     tower.restart()?;
     let mut most_bytes = 0;
     while Instant::now() < end {

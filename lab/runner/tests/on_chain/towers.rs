@@ -44,6 +44,18 @@ fn a_tower_follows_a_takeover_and_punishes_while_no_instance_runs_and_the_books_
             "{status}"
         );
 
+        assert_eq!(tower.channels(stage).unwrap(), 2);
+
+        // It misses the last states, and starts empty once the node has stopped.
+        tower.erase().unwrap();
+        stage.pay(1, 0, 20_000);
+        stage.wait_for_rest(1, 1);
+        assert!(stage.with_receipt("stop"));
+        tower.restart().unwrap();
+        stage.eventually("a standby to tell it", || {
+            (tower.channels(stage).ok()? == 2).then_some(())
+        });
+
         let off = |host| Fault::new(Target::Instance(host), Action::Kill, 600.0);
         stage.testbed.inject(&Host::ALL.map(off));
         tower.restart().unwrap();
@@ -67,6 +79,7 @@ fn a_tower_follows_a_takeover_and_punishes_while_no_instance_runs_and_the_books_
         stage.mine(1);
 
         stage.testbed.end_faults();
+        stage.eventually("the start", || stage.with_receipt("start").then_some(()));
         stage.eventually("the books to have the penalties", || {
             let books: Vec<serde_json::Value> =
                 serde_json::from_str(&stage.try_picket(&["export", "--json"]).ok()?).ok()?;

@@ -12,7 +12,7 @@ use super::positions::Position;
 use super::streams::{Ports, Streams};
 use super::tap::{Captured, Tap};
 use crate::Host;
-use crate::address::{host_address, host_mac, host_ttl};
+use crate::address::{LAB_ADDRESS, TOWER_PORTS, host_address, host_mac, host_ttl};
 
 /// Something new that reached the peers or the chain from a host.
 #[derive(Clone, Copy, Debug)]
@@ -104,6 +104,10 @@ impl Flows {
         })?;
         let maker = Host::ALL.into_iter().find(|&host| host_ttl(host) == packet.time_to_live);
         let (host, stream) = (maker.unwrap_or(by), self.stream(by, source, to));
+        // A tower is neither a peer nor the chain, and any host may tell it what has committed.
+        if *to.ip() == LAB_ADDRESS && TOWER_PORTS.contains(&to.port()) {
+            return None;
+        }
         let is_for_chain = self.chain_ports.contains(&to.port());
         if !is_for_chain {
             let ports = stream.unwrap_or((Some(*source.ip()), source.port(), to));
