@@ -1,6 +1,6 @@
 //! `[entry]`: how peers' packets reach the hosts of a routed network.
 
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -29,6 +29,8 @@ pub struct Entry {
     pub layout: Layout,
     /// The routed or anycast address, or the proxy's.
     pub address: Option<Ipv4Addr>,
+    /// An IPv6 address that goes wherever the routed or anycast address does.
+    pub address_v6: Option<Ipv6Addr>,
     /// Whether the network rewrites the routed address to the own address of the host that has it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub translated: bool,
@@ -46,6 +48,9 @@ pub struct EntryArgs {
     /// The routed or anycast address, or the proxy's
     #[arg(long, value_name = "IP", requires = "entry")]
     pub entry_address: Option<Ipv4Addr>,
+    /// An IPv6 address that goes wherever the routed or anycast address does
+    #[arg(long, value_name = "IP", requires = "entry")]
+    pub entry_address_v6: Option<Ipv6Addr>,
     /// The network rewrites the routed address to a host's own, as with an AWS Elastic IP
     #[arg(long, requires = "entry")]
     pub translated: bool,
@@ -58,9 +63,11 @@ impl EntryArgs {
     /// The table as TOML, or nothing.
     pub(crate) fn render(&self) -> String {
         let Some(layout) = self.entry else { return String::new() };
-        let (address, translated) = (self.entry_address, self.translated);
+        let (address, address_v6, translated) =
+            (self.entry_address, self.entry_address_v6, self.translated);
         let move_command = Vec::from_iter(self.move_command.clone());
-        let table = toml::to_string(&Entry { layout, address, translated, move_command });
+        let table =
+            toml::to_string(&Entry { layout, address, address_v6, translated, move_command });
         format!(
             "# How peers' packets reach the hosts. Only move_command may differ between the files.\n\
              [entry]\n{}\n",
@@ -83,6 +90,11 @@ impl Config {
     /// Either of those two. Its connections outlast the host at which they enter.
     pub fn shared_address(&self) -> Option<Ipv4Addr> {
         self.routed_address().or(self.anycast_address())
+    }
+
+    /// The IPv6 address that goes with it.
+    pub fn shared_address_v6(&self) -> Option<Ipv6Addr> {
+        self.entry.as_ref()?.address_v6
     }
 
     /// Whether peers call through a TCP proxy.
@@ -125,6 +137,16 @@ pub(crate) fn check(config: &Config) -> Result<()> {
                 || ip.is_broadcast()),
             "`entry.address` is {ip}; it must be one that peers can dial, and no host's own"
         ),
+    }
+    if let Some(ip) = entry.address_v6 {
+        ensure!(
+            config.shared_address().is_some() && !entry.translated,
+            "`entry.address_v6` is for the layouts \"routed\" and \"anycast\" only, without `entry.translated`"
+        );
+        ensure!(
+            !(ip.to_ipv4().is_some() || ip.is_multicast() || ip.is_unicast_link_local()),
+            "`entry.address_v6` is {ip}; it must be one that peers can dial"
+        );
     }
     ensure!(
         entry.layout == Layout::Routed || !entry.translated && entry.move_command.is_empty(),

@@ -210,7 +210,10 @@ impl Config {
         let entry = self.entry.as_ref().and_then(|entry| entry.address).map(IpAddr::V4);
         match (&self.node.announce, self.cluster.floating_address.map(|it| it.ip).or(entry)) {
             (Some(addresses), _) => addresses.clone(),
-            (None, Some(ip)) => vec![SocketAddr::new(ip, port).into()],
+            (None, Some(ip)) => {
+                let both = [ip].into_iter().chain(self.shared_address_v6().map(IpAddr::V6));
+                both.map(|ip| SocketAddr::new(ip, port).into()).collect()
+            }
             (None, None) => {
                 let all = HostId::ALL.map(|host| self.address(host, Service::Peers)).into_iter();
                 all.filter(|it| it.ip() != NOWHERE).map(Into::into).collect()

@@ -53,6 +53,8 @@ fn settings_that_cannot_work_together_are_refused_by_name() {
         (("= \"none\"", "= \"10.0.1.7/24\""), "takes the place of the floating address"),
         (("\"10.0.3.9\"", "\"2001:db8::3\""), "needs IPv4"),
         (("#tunnel = 9742", "tunnel = 9736"), "`ports.tunnel` and `ports.health`"),
+        (("\"routed\"", "\"proxy\"\naddress_v6 = \"2001:db8::7\""), "\"anycast\" only"),
+        (("\"routed\"", "\"routed\"\naddress_v6 = \"::1\""), "is ::1; it must be one that"),
         (("#first_dial = 9750", "first_dial = 9730"), "among the 16 ports"),
         (("#first_dial = 9750", "first_dial = 65530"), "from 1024 to 65519"),
     ] {

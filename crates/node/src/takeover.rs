@@ -111,8 +111,11 @@ impl Standing {
             log.append(replica.router.doubt().bytes());
         }
         let (dial_ports, lease) = (instance.config.ports.dials(), instance.config.timings().lease);
-        let carrier =
-            instance.entry.open(&log)?.map(|tunnel| Carrier { tunnel, dial_ports, lease });
+        let carrier = instance.entry.open(&instance.config, &log)?.map(|tunnel| Carrier {
+            tunnel,
+            dial_ports,
+            lease,
+        });
         let journal = Journal::new(log, instance.history.clone());
         instance.shared.resume_spending(&journal);
         instance.moving.take_over(&journal, &mut replica.router)?;

@@ -1,7 +1,7 @@
 //! One request to the kernel over netlink, and its answer.
 
 use std::io::{self, Read, Write};
-use std::net::Ipv4Addr;
+use std::net::IpAddr;
 
 use socket2::{Domain, Protocol, Socket, Type};
 
@@ -16,11 +16,16 @@ impl Netlink {
     }
 
     /// Gives the interface of this `index` the address, or starts its lifetime again.
-    pub fn add_address(&self, index: u32, address: Ipv4Addr, lifetime_s: u32) -> io::Result<()> {
+    pub fn add_address(&self, index: u32, address: IpAddr, lifetime_s: u32) -> io::Result<()> {
+        // The host would choose a preferred IPv6 address for its own connections, whatever its interface.
+        let (head, preferred_s) = match address {
+            IpAddr::V4(_) => ([libc::AF_INET as u8, 32, 0, 0], lifetime_s),
+            IpAddr::V6(_) => ([libc::AF_INET6 as u8, 128, libc::IFA_F_NODAD as u8, 0], 0),
+        };
         // A `struct ifaddrmsg` and a `struct ifa_cacheinfo`.
-        let head = [[libc::AF_INET as u8, 32, 0, 0], index.to_ne_bytes()].concat();
-        let lifetimes = [lifetime_s, lifetime_s, 0, 0].map(u32::to_ne_bytes).concat();
-        let local = attribute(libc::IFA_LOCAL, &address.octets());
+        let head = [head, index.to_ne_bytes()].concat();
+        let lifetimes = [preferred_s, lifetime_s, 0, 0].map(u32::to_ne_bytes).concat();
+        let local = attribute(libc::IFA_LOCAL, &octets(address));
         let request = [head, local, attribute(libc::IFA_CACHEINFO, &lifetimes)].concat();
         let flags = libc::NLM_F_CREATE | libc::NLM_F_REPLACE | libc::NLM_F_ACK;
         self.ask(libc::RTM_NEWADDR, flags, &request).map(drop)
@@ -50,6 +55,13 @@ impl Netlink {
                 bodies.push(body.to_vec());
             }
         }
+    }
+}
+
+pub(crate) fn octets(address: IpAddr) -> Vec<u8> {
+    match address {
+        IpAddr::V4(address) => address.octets().into(),
+        IpAddr::V6(address) => address.octets().into(),
     }
 }
 

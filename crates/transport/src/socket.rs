@@ -316,6 +316,10 @@ impl GatedSocket {
         self.0.peer_addr().is_ok()
     }
 
+    pub fn peer_address(&self) -> io::Result<SocketAddr> {
+        self.0.peer_addr()
+    }
+
     /// Our port, once a dial has been answered; otherwise why it failed.
     pub fn local_port(&self) -> io::Result<u16> {
         self.0.take_error()?.map_or(Ok(()), Err)?;

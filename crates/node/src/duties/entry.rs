@@ -15,7 +15,7 @@ pub fn keep(instance: &Instance) -> Result<()> {
     let Some(tunnel) = &instance.entry.tunnel else { return Ok(()) };
     loop {
         if let Some(head) = instance.member.status().head {
-            crate::entry::check_level(&head.level.into())?;
+            crate::entry::check_level(&instance.config, &head.level.into())?;
         }
         if let Err(error) = tunnel.restore_routes() {
             if error.raw_os_error() == Some(Errno::ENODEV as i32) {

@@ -41,6 +41,7 @@ impl Entry {
             Options { layout, own, lease: timings.lease, lost_after: timings.offline_after };
         let port = config.ports.of(Service::Peers);
         let tunnel = Arc::new(Tunnel::start(config.ip(config.host), port, options)?);
+        config.shared_address_v6().into_iter().for_each(|address| tunnel.carry_ipv6(address));
         let entry = Self { tunnel: Some(tunnel.clone()), ..Self::default() };
         let applicant = keys::Applicant::new(config, holder, tunnel, entry.refusals.clone())?;
         HostId::ALL.into_iter().for_each(|host| drop(runtime.spawn(applicant.clone().keep(host))));
@@ -48,9 +49,9 @@ impl Entry {
     }
 
     /// Begins to carry the packets of `log`'s epoch.
-    pub fn open(&self, log: &Log) -> Result<Option<Arc<Tunnel>>> {
+    pub fn open(&self, config: &Config, log: &Log) -> Result<Option<Arc<Tunnel>>> {
         let Some(tunnel) = &self.tunnel else { return Ok(None) };
-        check_level(log.level())?;
+        check_level(config, log.level())?;
         tunnel.open(log.epoch(), log.gate()).context("cannot open the tunnel to the relays")?;
         Ok(Some(tunnel.clone()))
     }
@@ -120,8 +121,9 @@ impl Entry {
 }
 
 /// An older release could not take over behind the relays.
-pub fn check_level(level: &ClusterLevel) -> Result<(), BelowLevel> {
-    level.require(Level::TWO, "`[entry]`")
+pub fn check_level(config: &Config, level: &ClusterLevel) -> Result<(), BelowLevel> {
+    level.require(Level::TWO, "`[entry]`")?;
+    config.shared_address_v6().map_or(Ok(()), |_| level.require(Level::FOUR, "`entry.address_v6`"))
 }
 
 /// The addresses of the active's sockets: none without an `[entry]`.

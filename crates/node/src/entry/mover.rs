@@ -1,7 +1,7 @@
 //! Asks the network for the routed or anycast address: by a route that a BGP daemon exports, and by the operator's
 //! command. A balancer asks for itself.
 
-use std::net::Ipv4Addr;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,16 +16,22 @@ use super::move_command::{self, during};
 
 const RENEW_EVERY: Duration = Duration::from_millis(500);
 
+/// Those of the node's addresses that every host must have.
+pub fn addresses(config: &Config) -> Vec<IpAddr> {
+    let v4 = config.shared_address().filter(|&it| config.arrival_address(config.host) == Some(it));
+    v4.map(IpAddr::V4).into_iter().chain(config.shared_address_v6().map(IpAddr::V6)).collect()
+}
+
 /// Call it in a runtime.
 pub fn start(config: &Config, relay: &Arc<Relay>) -> Result<()> {
     let (Some(entry), Some(address)) = (&config.entry, config.shared_address()) else {
         return Ok(());
     };
-    let is_translated = entry.translated;
-    if !is_translated {
-        Announcement::prepare(address).context("cannot make the device picket-entry0")?;
-        tokio::spawn(keep_accepting(address));
+    let addresses = addresses(config);
+    if !addresses.is_empty() {
+        Announcement::prepare().context("cannot make the device picket-entry0")?;
     }
+    addresses.iter().for_each(|&address| drop(tokio::spawn(keep_accepting(address))));
     let asking = relay.clone();
     tokio::spawn(async move {
         loop {
@@ -34,7 +40,11 @@ pub fn start(config: &Config, relay: &Arc<Relay>) -> Result<()> {
                 if let Err(error) = asking.forget_tracked_connections() {
                     tracing::warn!(%error, "this host's firewall may drop peers that come back");
                 }
-                if is_translated { std::future::pending().await } else { announce(address).await }
+                if addresses.is_empty() {
+                    std::future::pending().await
+                } else {
+                    announce(&addresses).await
+                }
             };
             during(|| asking.request() != Request::Withdraw, ask).await;
             tracing::info!(%address, "this host no longer asks for the address");
@@ -43,6 +53,7 @@ pub fn start(config: &Config, relay: &Arc<Relay>) -> Result<()> {
     if let [program, arguments @ ..] = &entry.move_command[..] {
         let (mut command, relay) = (Command::new(program), relay.clone());
         command.args(arguments).env("PICKET_ENTRY_ADDRESS", address.to_string());
+        command.envs(entry.address_v6.map(|it| ("PICKET_ENTRY_ADDRESS_V6", it.to_string())));
         command.env("PICKET_HOST", u8::from(config.host).to_string());
         command.env("PICKET_HOST_ADDRESS", config.ip(config.host).to_string());
         tokio::spawn(move_command::keep(command, move || relay.request()));
@@ -51,7 +62,7 @@ pub fn start(config: &Config, relay: &Arc<Relay>) -> Result<()> {
 }
 
 /// A network manager may take away addresses that it does not know.
-async fn keep_accepting(address: Ipv4Addr) {
+async fn keep_accepting(address: IpAddr) {
     loop {
         sleep(RENEW_EVERY).await;
         if let Err(error) = tunnel::accept_packets_for(address) {
@@ -60,11 +71,11 @@ async fn keep_accepting(address: Ipv4Addr) {
     }
 }
 
-async fn announce(address: Ipv4Addr) {
+async fn announce(addresses: &[IpAddr]) {
     let keep = async || -> std::io::Result<()> {
-        let announcement = Announcement::prepare(address)?;
+        let announcement = Announcement::prepare()?;
         loop {
-            announcement.renew()?;
+            addresses.iter().try_for_each(|&address| announcement.renew(address))?;
             sleep(RENEW_EVERY).await;
         }
     };

@@ -94,12 +94,13 @@ fn start_relay(config: &Config) -> Result<Relay> {
         Some(_) => timings.offline_after.min(ANYCAST_LEASES * timings.lease),
         None => timings.offline_after,
     };
-    let filter = Filter::install_for_relay(listen.port(), outer, &ports, hush);
+    let outer_v6 = config.shared_address_v6();
+    let filter = Filter::install_for_relay(listen.port(), (outer, outer_v6), &ports, hush);
     if let Some(fault) = filter.as_ref().map_or_else(|error| Some(error.to_string()), Filter::fault)
     {
         ensure!(config.node.allow_unfenced, "cannot set up its packet filter: {fault}");
     }
-    if outer != *listen.ip() {
+    for outer in mover::addresses(config) {
         tunnel::accept_packets_for(outer).with_context(|| format!("cannot add {outer}"))?;
     }
     Ok(Relay::start(RelayOptions {
@@ -111,6 +112,7 @@ fn start_relay(config: &Config) -> Result<Relay> {
         }),
         listen,
         outer,
+        outer_v6,
         ports,
         routed: config.routed_address().map(|address| SocketAddrV4::new(address, peers)),
         cut_off_after,

@@ -94,7 +94,7 @@ fn check(args: Check) -> Result<()> {
     picket_chain::probe(&config.chain, config.network.bitcoin(), &leftovers.landmark())
         .context("this host could not take over, since no `[[chain]]` serves it")?;
     if config.entry.is_some() {
-        crate::entry::check_level(&head.level.into())?;
+        crate::entry::check_level(&config, &head.level.into())?;
     }
     leftovers.admit(&config)?;
 

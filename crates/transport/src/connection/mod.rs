@@ -237,9 +237,8 @@ impl Connection {
         let whole = "the act was read to its length";
         let mut log_route = || -> io::Result<()> {
             let port = self.socket.local_port()?;
-            // An IPv6 peer's connection does not use the floating address.
-            if let (Some(floating), SocketAddr::V4(remote)) = (floating, self.address) {
-                self.route = Some(floating.log_route(&self.socket, port, remote)?);
+            if let Some(floating) = floating {
+                self.route = floating.log_route(&self.socket, port, self.address)?;
             }
             Ok(())
         };

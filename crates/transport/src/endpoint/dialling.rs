@@ -84,15 +84,16 @@ impl Endpoint {
         let is_proxied = socks::reaches(&target);
         let from = (!is_proxied).then_some(self.shared.options.listen.ip());
         let mut in_tunnel = None;
-        if let (Some(floating), SocketAddr::V4(address), false) =
-            (&self.floating, address, is_proxied || self.stopgaps.is_some())
+        if let Some(floating) =
+            self.floating.as_ref().filter(|_| !is_proxied && self.stopgaps.is_none())
+            && let Some(remote) = floating.remote_for(address)
         {
-            floating.free_peer_at(address, &self.gate);
-            in_tunnel = floating.source_for(address);
+            floating.free_peer_at(remote, &self.gate);
+            in_tunnel = floating.source_for(remote).map(|from| (from, remote.into()));
         }
         let is_narrow = self.plan.is_narrow(&peer);
         let socket = match in_tunnel {
-            Some(from) => GatedSocket::dial_in_tunnel(from, (address, is_narrow), &self.gate),
+            Some((from, to)) => GatedSocket::dial_in_tunnel(from, (to, is_narrow), &self.gate),
             None => GatedSocket::dial(from, (address, is_narrow), &self.gate),
         };
         match socket {

@@ -77,6 +77,7 @@ impl Endpoint {
         if let Some(displaced) = displaced {
             self.end(displaced.conn, Ended::Crowded);
         }
+        let address = self.floating.as_ref().map_or(address, |it| it.real_address(address));
         let mut call = Connection::new(socket, address, None);
         call.withholds_init = self.is_stopgap(&call);
         self.insert(call);

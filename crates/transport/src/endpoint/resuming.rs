@@ -72,7 +72,8 @@ impl Endpoint {
     ) -> Result<Trial, String> {
         let restored = floating.restore(&heirloom, updates, &self.shared.offer.read(), &self.gate);
         let restored = restored.map_err(|error| error.to_string())?;
-        let (subject, address) = (restored.subject, heirloom.remote().into());
+        let (subject, address) =
+            (restored.subject, floating.real_address(heirloom.remote().into()));
         let cleared = restored.output.as_ref().map(|(it, _)| it.cleared.clone());
         let mut connection = Connection::resumed(restored, address, &heirloom);
         connection.set_kept(true);

@@ -122,7 +122,8 @@ impl Endpoint {
     pub(super) fn is_stopgap(&self, connection: &Connection) -> bool {
         self.floating.as_ref().is_some_and(Floating::is_tunnelled)
             && connection.socket.inner().is_none()
-            && connection.address.is_ipv4()
+            && (connection.address.is_ipv4()
+                || self.floating.as_ref().is_some_and(Floating::carries_ipv6))
             && !connection.is_proxied()
     }
 

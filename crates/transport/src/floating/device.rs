@@ -5,7 +5,7 @@
 //! frozen neither dies nor closes anything.
 
 use std::io;
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::net::{IpAddr, Ipv4Addr, SocketAddrV4};
 use std::os::fd::{AsRawFd, OwnedFd};
 
 use nix::ifaddrs::getifaddrs;
@@ -64,7 +64,7 @@ impl Device {
     }
 
     fn ask_for_address(&self) -> io::Result<()> {
-        let add = |&address| self.routing.add_address(self.index, address, LIFETIME_S);
+        let add = |&address| self.routing.add_address(self.index, IpAddr::V4(address), LIFETIME_S);
         self.addresses.iter().try_for_each(add)
     }
 

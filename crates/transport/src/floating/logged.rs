@@ -1,7 +1,7 @@
 //! One connection's entry in the log, for as long as the connection lasts.
 
 use std::io;
-use std::net::SocketAddrV4;
+use std::net::{Ipv6Addr, SocketAddrV4};
 use std::time::Duration;
 
 use picket_log::{Pass, Position};
@@ -36,12 +36,16 @@ pub(crate) struct LoggedRoute {
 impl LoggedRoute {
     pub(super) fn open(
         floating: &Floating,
-        route: Route,
+        (route, real): (Route, Option<Ipv6Addr>),
         (offsets, tcp, timestamps): (Offsets, Negotiated, Timestamps),
     ) -> Self {
         let shared = &floating.0.shared;
         let mut routes = shared.routes.lock();
         let id = routes.unused_id();
+        if let Some((real, tunnelled)) = real.zip(shared.tunnelled.as_ref()) {
+            tunnelled.stand_ins().pin(*route.remote.ip(), real);
+            shared.record(&mut routes, Record::OverIpv6(vec![(id, real)]));
+        }
         let position = shared.record(&mut routes, Record::opened(id, route, offsets));
         drop(routes);
         shared.log.hurry();

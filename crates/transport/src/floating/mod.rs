@@ -38,7 +38,7 @@ mod unanswered;
 
 use std::collections::BTreeMap;
 use std::io;
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
@@ -202,6 +202,9 @@ impl FloatingAddress {
         if let Some(tunnelled) = &tunnelled {
             // Only channel peers' sessions are saved, if any are.
             let known = routes.iter().filter(|(_, entry)| entry.saved.is_some() || !self.resumes);
+            for (stand_in, real) in routes.iter().filter_map(|(id, _)| routes.ipv6(id)) {
+                tunnelled.stand_ins().pin(stand_in, real);
+            }
             tunnelled.inherited.lock().extend(known.filter_map(|it| tunnelled.vouch(it.1.route)));
         }
         // A silent epoch may have probed the peers, so its timestamps are spent too.
@@ -323,9 +326,12 @@ impl Floating {
             std::thread::sleep(IMAGE_EVERY);
             let routes = self.0.shared.routes.lock();
             let (part, after) = routes.image(first, ROUTES_PER_IMAGE);
-            let part = part.encode();
-            self.0.shared.log.append(&part);
-            (next, bytes) = (after, bytes + part.len() as u64);
+            for part in routes.image_of_ipv6(first, after).into_iter().chain([part]) {
+                let part = part.encode();
+                self.0.shared.log.append(&part);
+                bytes += part.len() as u64;
+            }
+            next = after;
         }
         bytes
     }
@@ -378,16 +384,25 @@ impl Floating {
         }
     }
 
-    /// Logs a new connection. Call it before the first write.
+    /// Logs a new connection with the peer at `address`, if it could be carried on or reset. Call it
+    /// before the first write.
     pub(crate) fn log_route(
         &self,
         socket: &GatedSocket,
         local_port: u16,
-        remote: SocketAddrV4,
-    ) -> io::Result<LoggedRoute> {
+        address: SocketAddr,
+    ) -> io::Result<Option<LoggedRoute>> {
+        let (remote, real) = match address {
+            SocketAddr::V4(remote) => (remote, None),
+            SocketAddr::V6(real) => match socket.peer_address()? {
+                SocketAddr::V4(stand_in) => (stand_in, Some(*real.ip())),
+                SocketAddr::V6(_) => return Ok(None),
+            },
+        };
         let captured = repair::capture(socket.descriptor())?;
         socket.set_offsets(captured.0);
-        Ok(LoggedRoute::open(self, Route { inner: socket.inner(), local_port, remote }, captured))
+        let route = Route { inner: socket.inner(), local_port, remote };
+        Ok(Some(LoggedRoute::open(self, (route, real), captured)))
     }
 
     fn record(&self, record: Record) -> Position {
@@ -416,6 +431,10 @@ impl Shared {
     /// Appending under the lock keeps the log in the order of the changes, images included.
     fn record(&self, routes: &mut Routes, record: Record) -> Position {
         let position = self.log.append(&record.encode());
+        if let (Record::Forgotten(ids), Some(tunnelled)) = (&record, &self.tunnelled) {
+            let over_ipv6 = ids.iter().filter_map(|&id| routes.ipv6(id));
+            over_ipv6.for_each(|(stand_in, _)| tunnelled.stand_ins().release(stand_in));
+        }
         routes.change(record);
         position
     }

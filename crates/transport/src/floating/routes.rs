@@ -2,7 +2,7 @@
 //! each of them on.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddrV4};
 use std::ops::Range;
 
 use bitcoin::secp256k1::PublicKey;
@@ -107,6 +107,8 @@ pub(super) enum Record {
     Advanced(Option<Supplement>, Vec<(RouteId, Option<Advance>)>),
     /// A part of a checkpoint in which some connection has a stream.
     ImageWithStreams(Epoch, Vec<WithStream>),
+    /// Of level 4. The real addresses of routes that have a stand-in, ahead of their opening or their image.
+    OverIpv6(Vec<(RouteId, Ipv6Addr)>),
 }
 
 type WithStream = (RouteId, Option<Ipv4Addr>, Entry, Option<Box<Stream>>);
@@ -117,6 +119,8 @@ pub struct Routes {
     entries: BTreeMap<RouteId, Entry>,
     /// Those of them that are behind the tunnel.
     tunnelled: BTreeSet<(Route, RouteId)>,
+    /// The peers' real addresses, of those that have a stand-in.
+    over_ipv6: BTreeMap<RouteId, Ipv6Addr>,
     library: Library,
     /// Where the latest pieces of streams' input begin.
     last_inputs: VecDeque<(Route, u32)>,
@@ -255,8 +259,10 @@ impl Routes {
             Record::Forgotten(ids) => {
                 for (id, entry) in ids.iter().filter_map(|id| self.entries.remove_entry(id)) {
                     self.tunnelled.remove(&(entry.route, id));
+                    self.over_ipv6.remove(&id);
                 }
             }
+            Record::OverIpv6(addresses) => self.over_ipv6.extend(addresses),
             Record::ImageWithoutOffsets(routes) => {
                 routes.into_iter().for_each(|(id, route)| self.insert(id, Entry::new(route, None)));
             }
@@ -298,6 +304,7 @@ impl Routes {
             Record::Ended(id) => self.edit(id, Entry::end),
             Record::TakenOver { epoch, resumes } => {
                 (self.epoch, self.library) = (Some(epoch), Library::default());
+                self.over_ipv6.retain(|id, _| self.entries.contains_key(id));
                 for entry in self.entries.values_mut() {
                     match (&mut entry.rest, &mut entry.stream) {
                         (Some(rest), _) if resumes => rest.clock = rest.clock.for_successor(),
@@ -345,6 +352,18 @@ impl Routes {
             Record::Image(epoch, part)
         };
         (image, entries.next().map(|(id, _)| id))
+    }
+
+    /// What must precede the image of the connections from `first` until `after`, if anything.
+    pub(super) fn image_of_ipv6(&self, first: RouteId, after: Option<RouteId>) -> Option<Record> {
+        let part = self.over_ipv6.range(first..after.unwrap_or(RouteId(u64::MAX)));
+        let part = Vec::from_iter(part.map(|(id, address)| (*id, *address)));
+        (!part.is_empty()).then_some(Record::OverIpv6(part))
+    }
+
+    /// The stand-in and the real address of a peer over IPv6.
+    pub(super) fn ipv6(&self, id: RouteId) -> Option<(Ipv4Addr, Ipv6Addr)> {
+        Some((*self.get(id)?.route.remote.ip(), *self.over_ipv6.get(&id)?))
     }
 
     pub(super) fn unused_id(&self) -> RouteId {

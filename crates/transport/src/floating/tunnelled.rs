@@ -1,6 +1,6 @@
 //! Connections behind the [tunnel](crate::tunnel), whose inner addresses move with the epoch.
 
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -12,7 +12,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::routes::{Record, Route};
 use super::{Floating, Passages};
-use crate::tunnel::{Tunnel, Voucher};
+use crate::tunnel::{StandIns, Tunnel, Voucher, is_stand_in};
 
 /// The tunnel of an epoch, and what its connections must know of it.
 pub struct Carrier {
@@ -38,6 +38,10 @@ impl Tunnelled {
         Self { carrier, passages, changes: 1.into(), inherited: Mutex::default() }
     }
 
+    pub fn stand_ins(&self) -> &StandIns {
+        self.carrier.tunnel.stand_ins()
+    }
+
     pub fn vouch(&self, route: Route) -> Option<Voucher> {
         let ours = SocketAddrV4::new(route.inner?, route.local_port);
         Some(self.carrier.tunnel.vouch(ours, route.remote))
@@ -60,6 +64,30 @@ impl Floating {
     /// Whether its connections are behind the tunnel.
     pub fn is_tunnelled(&self) -> bool {
         self.0.shared.tunnelled.is_some()
+    }
+
+    /// Whether peers over IPv6 are too.
+    pub(crate) fn carries_ipv6(&self) -> bool {
+        self.0.shared.tunnelled.as_ref().is_some_and(|it| it.stand_ins().are_used())
+    }
+
+    /// What a socket at our address takes for the peer at `address`, if it can reach that.
+    pub(crate) fn remote_for(&self, address: SocketAddr) -> Option<SocketAddrV4> {
+        match address {
+            SocketAddr::V4(address) => Some(address).filter(|it| !is_stand_in(*it.ip())),
+            SocketAddr::V6(address) => {
+                let tunnelled = self.0.shared.tunnelled.as_ref().filter(|_| self.carries_ipv6())?;
+                Some(SocketAddrV4::new(tunnelled.stand_ins().of(*address.ip()), address.port()))
+            }
+        }
+    }
+
+    /// The reverse of that.
+    pub(crate) fn real_address(&self, remote: SocketAddr) -> SocketAddr {
+        let (SocketAddr::V4(seen), Some(tunnelled)) = (remote, &self.0.shared.tunnelled) else {
+            return remote;
+        };
+        tunnelled.stand_ins().real(*seen.ip()).map_or(remote, |real| (real, seen.port()).into())
     }
 
     /// As [`Tunnel::is_translated`].

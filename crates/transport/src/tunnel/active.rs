@@ -4,7 +4,7 @@ use std::array::from_fn;
 use std::collections::{HashMap, VecDeque};
 use std::fs::File;
 use std::io::{self, Read, Write};
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4, UdpSocket};
 use std::os::fd::AsFd;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -25,6 +25,7 @@ use super::pump::{ALL_READY, End, PACKETS_PER_TURN, Pump, Ready, Turn, wait_for_
 use super::receipts::Receipts;
 use super::seal::{Key, Message};
 use super::senders::{ChannelPeers, Voucher};
+use super::stand_ins::StandIns;
 use super::waiting::{MOST_PACKETS, Waiting};
 use super::{MTU, open_udp, routing};
 use crate::tun::Tun;
@@ -74,6 +75,7 @@ struct Shared {
     /// Where peers call.
     port: u16,
     channel_peers: ChannelPeers,
+    stand_ins: StandIns,
     /// Each is held for a turn in its direction, which keeps packets in order.
     unpacking: Mutex<()>,
     packing: Mutex<()>,
@@ -133,7 +135,7 @@ impl Tunnel {
             gate: None,
             listeners: Vec::new(),
         });
-        let (udp, (device, holding, channel_peers, unpacking, packing)) =
+        let (udp, (device, holding, channel_peers, stand_ins, unpacking, packing)) =
             (open_udp((own, 0).into())?, Default::default());
         let shared = Arc::new(Shared {
             udp,
@@ -141,11 +143,21 @@ impl Tunnel {
             holding,
             port,
             channel_peers,
+            stand_ins,
             unpacking,
             packing,
             state,
         });
         Ok(Self { _pump: Pump::start("tunnel", shared.clone())?, shared, layout: options.layout })
+    }
+
+    /// Carries IPv6 too, which the relays take at this `address`. It needs format level 4.
+    pub fn carry_ipv6(&self, address: Ipv6Addr) {
+        self.shared.stand_ins.outer.get_or_init(|| address);
+    }
+
+    pub(crate) fn stand_ins(&self) -> &StandIns {
+        &self.shared.stand_ins
     }
 
     /// Whether the network rewrites the node's address to a host's own.
@@ -352,8 +364,12 @@ impl Shared {
                 state.links.handle_answer(Time::now(), host, answer);
                 state.confirm(host, Time::now());
             }
-            Message::Inbound { proof, packet } => self.pass_in(state, host, proof, packet)?,
-            Message::Replayed { packet } => self.pass_copy(state, host, packet)?,
+            Message::Inbound { proof, packet } => {
+                self.pass_in(state, host, proof, &self.stand_ins.hide(packet)?)?
+            }
+            Message::Replayed { packet } => {
+                self.pass_copy(state, host, &self.stand_ins.hide(packet)?)?
+            }
             Message::Greeting(_) | Message::Outbound { .. } | Message::Replay => {}
         }
         Some(())
@@ -501,7 +517,9 @@ impl Shared {
             {
                 state.links.handle_loss(now, host, ends.1);
             }
-            state.outboxes[host].push(&Message::Outbound { permit, packet }, now);
+            if let Some(packet) = &self.stand_ins.reveal(packet) {
+                state.outboxes[host].push(&Message::Outbound { permit, packet }, now);
+            }
         }
         Some(())
     }

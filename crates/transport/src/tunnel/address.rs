@@ -1,7 +1,7 @@
 //! The routed address on a host: one copy takes in its packets, and another has it announced.
 
 use std::io;
-use std::net::Ipv4Addr;
+use std::net::IpAddr;
 
 use nix::net::if_::if_nametoindex;
 
@@ -14,7 +14,7 @@ const FOR_EVER: u32 = u32::MAX;
 
 /// Has this host accept packets for `address`. That outlives the process, or the host would refuse
 /// them while its relay restarts.
-pub fn accept_packets_for(address: Ipv4Addr) -> io::Result<()> {
+pub fn accept_packets_for(address: IpAddr) -> io::Result<()> {
     Netlink::open(libc::NETLINK_ROUTE)?.add_address(if_nametoindex("lo")?, address, FOR_EVER)
 }
 
@@ -22,19 +22,18 @@ pub fn accept_packets_for(address: Ipv4Addr) -> io::Result<()> {
 pub struct Announcement {
     device: Tun,
     kernel: Netlink,
-    address: Ipv4Addr,
 }
 
 impl Announcement {
     /// Makes the device, still without the address.
-    pub fn prepare(address: Ipv4Addr) -> io::Result<Self> {
+    pub fn prepare() -> io::Result<Self> {
         let (device, kernel) = (Tun::create("picket-entry")?, Netlink::open(libc::NETLINK_ROUTE)?);
         super::routing::bring_up(&kernel, device.index, &[])?;
-        Ok(Self { device, kernel, address })
+        Ok(Self { device, kernel })
     }
 
-    /// Gives it the address for two seconds more.
-    pub fn renew(&self) -> io::Result<()> {
-        self.kernel.add_address(self.device.index, self.address, ANNOUNCED_FOR_S)
+    /// Gives it the `address` for two seconds more.
+    pub fn renew(&self, address: IpAddr) -> io::Result<()> {
+        self.kernel.add_address(self.device.index, address, ANNOUNCED_FOR_S)
     }
 }

@@ -11,9 +11,11 @@ mod active;
 mod address;
 mod aliases;
 mod detour;
+mod doorway;
 mod flows;
 mod holding;
 mod holds;
+mod ipv6;
 mod knock;
 mod last_leg;
 mod outbox;
@@ -26,6 +28,7 @@ mod routing;
 mod seal;
 mod segment;
 mod senders;
+mod stand_ins;
 mod waiting;
 
 use std::io;
@@ -44,6 +47,7 @@ pub(crate) use self::packets::is_after;
 pub use self::relay::{GRANTED_FOR, Relay, RelayOptions};
 pub use self::seal::Key;
 pub use self::senders::Voucher;
+pub(crate) use self::stand_ins::{StandIns, is_stand_in};
 use crate::socket::{make_room, set_send_room};
 
 /// A datagram is at most 100 bytes longer, which fits the 1,460 of the narrowest common cloud.
@@ -60,7 +64,11 @@ fn open_udp(address: SocketAddr) -> io::Result<UdpSocket> {
 }
 
 fn open_raw(protocol: Protocol) -> io::Result<Socket> {
-    let socket = Socket::new(Domain::IPV4, Type::RAW.nonblocking(), Some(protocol))?;
+    open_raw_in(Domain::IPV4, protocol)
+}
+
+fn open_raw_in(family: Domain, protocol: Protocol) -> io::Result<Socket> {
+    let socket = Socket::new(family, Type::RAW.nonblocking(), Some(protocol))?;
     make_room_to_send(&socket)?;
     Ok(socket)
 }

@@ -8,7 +8,7 @@ use etherparse::{IpNumber, Ipv4HeaderSlice, TcpHeaderSlice, icmpv4};
 use super::waiting::Arrival;
 use super::{COPY_MARK, MTU};
 
-const ICMP_HEADER_BYTES: usize = 8;
+pub(super) const ICMP_HEADER_BYTES: usize = 8;
 
 #[derive(Clone, Copy)]
 pub(super) enum Way {
@@ -42,6 +42,10 @@ fn header(packet: &[u8]) -> Option<(IpNumber, usize)> {
 
 fn address(packet: &[u8], way: Way) -> Option<Ipv4Addr> {
     Some(Ipv4Addr::from(*packet.get(way.offsets().0..)?.first_chunk::<4>()?))
+}
+
+pub(super) fn source(packet: &[u8]) -> Option<Ipv4Addr> {
+    header(packet).and(address(packet, Way::Outbound))
 }
 
 pub(super) fn destination(packet: &[u8]) -> Option<Ipv4Addr> {
@@ -134,7 +138,7 @@ fn readdress(packet: &mut [u8], way: Way, address: Ipv4Addr) -> Option<(&[u8], &
     Some((ip, body))
 }
 
-fn set_checksum(bytes: &mut [u8], at: usize, pseudo_header: &[u8]) -> Option<()> {
+pub(super) fn set_checksum(bytes: &mut [u8], at: usize, pseudo_header: &[u8]) -> Option<()> {
     bytes.get_mut(at..at + 2)?.fill(0);
     let sum = Sum16BitWords::new().add_slice(pseudo_header).add_slice(bytes).ones_complement();
     bytes[at..at + 2].copy_from_slice(&sum.to_ne_bytes());
@@ -149,13 +153,28 @@ pub(super) fn split(packet: &[u8], mut take: impl FnMut(&[u8])) -> Option<()> {
     }
     let (IpNumber::TCP, length) = header(packet)? else { return None };
     let mut ip = Ipv4HeaderSlice::from_slice(packet).ok()?.to_header();
-    let mut tcp = TcpHeaderSlice::from_slice(&packet[length..]).ok()?.to_header();
-    let (headers, has_fin) = (length + tcp.header_len(), tcp.fin);
-    let mut pieces = packet[headers..].chunks(MTU - headers).peekable();
+    split_segment(&packet[length..], MTU - length, |segment| {
+        ip.total_len = (length + segment.len()) as u16;
+        take(&[&ip.to_bytes(), segment].concat());
+    })
+}
+
+/// The same for a `segment` without its IP header, in pieces of at most `room` bytes.
+pub(super) fn split_segment(
+    segment: &[u8],
+    room: usize,
+    mut take: impl FnMut(&[u8]),
+) -> Option<()> {
+    let mut tcp = TcpHeaderSlice::from_slice(segment).ok()?.to_header();
+    if segment.len() <= room {
+        take(segment);
+        return Some(());
+    }
+    let (header, has_fin) = (tcp.header_len(), tcp.fin);
+    let mut pieces = segment[header..].chunks(room - header).peekable();
     while let Some(data) = pieces.next() {
         tcp.fin = has_fin && pieces.peek().is_none();
-        ip.total_len = (headers + data.len()) as u16;
-        take(&[&ip.to_bytes()[..], &tcp.to_bytes(), data].concat());
+        take(&[&tcp.to_bytes(), data].concat());
         let used = data.len() as u32 + u32::from(std::mem::take(&mut tcp.syn));
         tcp.sequence_number = tcp.sequence_number.wrapping_add(used);
     }

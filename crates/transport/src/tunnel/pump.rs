@@ -24,8 +24,8 @@ const COUNTED_FOR: Duration = Duration::from_millis(25);
 const YIELD_EVERY: Duration = Duration::from_millis(1);
 
 /// Which of the sources that were [waited for](wait_for_any) may have something to read.
-pub(super) type Ready = [bool; 3];
-pub(super) const ALL_READY: Ready = [true; 3];
+pub(super) type Ready = [bool; 4];
+pub(super) const ALL_READY: Ready = [true; 4];
 
 /// What a turn has done, and left to do.
 #[derive(Clone, Copy, Default)]

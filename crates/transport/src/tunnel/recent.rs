@@ -4,11 +4,14 @@
 //! brings nothing that a retransmission would not, and nothing depends on it.
 
 use std::collections::HashMap;
+use std::net::SocketAddr;
 use std::time::Duration;
 
+use etherparse::TcpHeaderSlice;
 use picket_log::Time;
 
-use super::packets::{self, Ends, Way};
+use super::ipv6;
+use super::packets::{self, Way};
 use super::waiting::MOST_PACKETS;
 
 /// A peer that has waited longer is hurried in other ways.
@@ -16,6 +19,21 @@ const KEPT_FOR: Duration = Duration::from_secs(3);
 const SWEEP_EVERY: Duration = Duration::from_millis(500);
 /// So that one peer leaves room for the others.
 const MOST_OF_ONE: usize = MOST_PACKETS / 32;
+
+/// Our port, and the peer's end in either family.
+type Ends = (u16, SocketAddr);
+
+/// The connection, the header and the length of the data of a TCP segment.
+fn parse(packet: &[u8], way: Way) -> Option<(Ends, TcpHeaderSlice<'_>, u32)> {
+    if let Some(((port, theirs), tcp)) = packets::ends(packet, way) {
+        let data_bytes = packets::data_bytes(packet, &tcp);
+        return Some(((port, theirs.into()), tcp, data_bytes));
+    }
+    let ([ours, theirs], segment) = ipv6::ends(packet, way)?;
+    let tcp = TcpHeaderSlice::from_slice(segment).ok()?;
+    let data_bytes = (segment.len() - tcp.slice().len()) as u32;
+    Some(((ours.port(), theirs.into()), tcp, data_bytes))
+}
 
 struct Kept {
     came: Time,
@@ -37,8 +55,7 @@ impl Recent {
         if now >= self.sweep_at {
             self.sweep(now);
         }
-        let (ends, tcp) = packets::ends(packet, Way::Inbound)?;
-        let data_bytes = packets::data_bytes(packet, &tcp);
+        let (ends, tcp, data_bytes) = parse(packet, Way::Inbound)?;
         if data_bytes == 0 || tcp.syn() || tcp.rst() || self.count >= MOST_PACKETS {
             return None;
         }
@@ -51,7 +68,7 @@ impl Recent {
     }
 
     pub fn handle_outbound(&mut self, packet: &[u8]) -> Option<()> {
-        let (ends, tcp) = packets::ends(packet, Way::Outbound)?;
+        let (ends, tcp, _) = parse(packet, Way::Outbound)?;
         let kept = self.connections.get_mut(&ends)?;
         let is_acknowledged = |it: &mut Kept| {
             tcp.rst() || tcp.ack() && !packets::is_after(it.end, tcp.acknowledgment_number())

@@ -1,29 +1,25 @@
 //! A host's end: it passes its peers' packets to the active, and sends the active's out.
-//!
-//! Raw sockets see packets after the host's firewall, and send through it. So the operator's rules
-//! treat the relay as they would any listener, and flushing them loses nothing.
 
 use std::collections::{HashMap, VecDeque};
-use std::io::{self, Read};
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket};
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4, UdpSocket};
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
-use libc::{BPF_B, BPF_H, BPF_IND, BPF_JEQ, BPF_JMP, BPF_LD, BPF_LDX, BPF_MSH, BPF_RET};
 use picket_entry::{HOSTS, Permit, Proof, RelayId, Request};
 use picket_log::priority::Mutex;
 use picket_log::{Filter, HolderId, Time};
 use picket_sabotage::sabotaged;
-use socket2::{Domain, Protocol, SockFilter, Socket, Type};
 
+use super::doorway::Doorway;
 use super::knock::Knocker;
 use super::outbox::{Outbox, Recipient};
 use super::packets::{self, Way};
 use super::pump::{End, PACKETS_PER_TURN, Pump, Ready, Turn, wait_for_any};
 use super::recent::Recent;
 use super::seal::{self, Key, Message};
-use super::{MTU, make_room, open_raw, open_udp};
+use super::{MTU, ipv6, open_udp};
 
 /// A key lapses unless it is granted again within this time.
 pub const GRANTED_FOR: Duration = Duration::from_secs(30);
@@ -44,6 +40,8 @@ pub struct RelayOptions {
     pub listen: SocketAddrV4,
     /// The address for which peers' packets arrive. This host must have it.
     pub outer: Ipv4Addr,
+    /// The same for IPv6.
+    pub outer_v6: Option<Ipv6Addr>,
     /// The node's TCP ports there.
     pub ports: Vec<u16>,
     /// What peers dial, if that is a routed address.
@@ -52,6 +50,12 @@ pub struct RelayOptions {
     pub cut_off_after: Duration,
     /// One that nothing else renews. It stops a packet whose permit ran out between check and send.
     pub filter: Option<Filter>,
+}
+
+impl RelayOptions {
+    fn outer_addresses(&self) -> impl Iterator<Item = IpAddr> + use<> {
+        [self.outer.into()].into_iter().chain(self.outer_v6.map(IpAddr::V6))
+    }
 }
 
 /// Passes packets until it is dropped. It needs `CAP_NET_RAW`.
@@ -63,11 +67,9 @@ pub struct Relay {
 struct Shared {
     options: RelayOptions,
     udp: UdpSocket,
-    /// For TCP, and for ICMP.
-    inbound: [Socket; 2],
-    outbound: Socket,
+    /// For IPv4, and perhaps for IPv6.
+    doorways: Vec<Doorway>,
     knocker: Option<Knocker>,
-    _listeners: Vec<Socket>,
     /// Held from the check of a permit until its packet is sent, so that a recall waits for that.
     unpacking: Mutex<()>,
     /// Room for a merged segment, and what waits to go to the active.
@@ -102,28 +104,18 @@ struct Grant {
 impl Relay {
     /// Fails if another program has one of the ports.
     pub fn start(mut options: RelayOptions) -> io::Result<Self> {
-        let inbound = [open_raw(Protocol::TCP)?, open_raw(Protocol::ICMPV4)?];
-        inbound[0].attach_filter(&only_to(&options.ports))?;
-        for socket in &inbound {
-            socket.bind(&SocketAddrV4::new(options.outer, 0).into())?;
-            make_room(socket)?;
-        }
-        let outbound = open_raw(libc::IPPROTO_RAW.into())?;
+        let doorways = options.outer_addresses().map(|it| Doorway::open(it, &options.ports));
+        let doorways = doorways.collect::<io::Result<Vec<_>>>()?;
         options.filter.take_if(|_| sabotaged("no_permit_check"));
-        options.filter.iter().try_for_each(|filter| filter.enlist(&outbound))?;
-        // Routing rules see the address that the socket has, and not the one in the packet.
-        outbound.bind(&SocketAddrV4::new(options.outer, 0).into())?;
-        let ends = options.ports.iter().map(|&port| SocketAddrV4::new(options.outer, port));
+        options.filter.iter().try_for_each(|filter| enlist(&doorways, filter))?;
         let knocker = options.routed.map(|to| Knocker::new(&options.secret, options.listen, to));
         let id = RelayId(rand::random());
         let rules = picket_entry::Relay::new(id, options.host, options.cut_off_after);
         let (grants, filtered_from, filtered_for, recent, entered, replay) = Default::default();
         let shared = Arc::new(Shared {
             udp: open_udp(options.listen.into())?,
-            inbound,
-            outbound,
+            doorways,
             knocker: knocker.transpose()?,
-            _listeners: ends.map(deaf_listener).collect::<io::Result<_>>()?,
             unpacking: Mutex::default(),
             packing: Mutex::new((vec![0; u16::MAX.into()], Outbox::default())),
             state: Mutex::new(State {
@@ -163,8 +155,9 @@ impl Relay {
 
     /// Clears what this host's firewall remembers from when the routed address was last here.
     pub fn forget_tracked_connections(&self) -> io::Result<()> {
-        let RelayOptions { outer, ports, .. } = &self.shared.options;
-        crate::floating::tracking::forget_ports(*outer, ports)
+        let options = &self.shared.options;
+        let forget = |outer| crate::floating::tracking::forget_ports(outer, &options.ports);
+        options.outer_addresses().try_for_each(forget)
     }
 
     /// What this host asks of the network.
@@ -188,7 +181,8 @@ impl Relay {
 
 impl End for Shared {
     fn wait(&self, patience: Duration) -> Ready {
-        wait_for_any([self.udp.as_fd(), self.inbound[0].as_fd(), self.inbound[1].as_fd()], patience)
+        let inlets = self.doorways.iter().flat_map(|it| &it.inlets).map(AsFd::as_fd);
+        wait_for_any([self.udp.as_fd()].into_iter().chain(inlets), patience)
     }
 
     fn unpack(&self, [is_ready, ..]: Ready) -> Turn {
@@ -205,10 +199,11 @@ impl End for Shared {
 
     fn pack(&self, [_, ready @ ..]: Ready) -> Turn {
         let ((buffer, outbox), mut turn) = (&mut *self.packing.lock(), Turn::default());
-        for (mut socket, _) in self.inbound.iter().zip(ready).filter(|(_, is_ready)| *is_ready) {
+        let inlets = self.doorways.iter().flat_map(|it| &it.inlets);
+        for (inlet, _) in inlets.zip(ready).filter(|(_, is_ready)| *is_ready) {
             turn.has_more |= (0..PACKETS_PER_TURN).all(|_| {
-                let Ok(length) = socket.read(buffer) else { return false };
-                self.pass_in(&mut self.state.lock(), &buffer[..length], outbox);
+                let Ok((bytes, from)) = Doorway::read(inlet, buffer) else { return false };
+                self.pass_in(&mut self.state.lock(), (bytes, from), outbox);
                 turn.packets += 1;
                 true
             });
@@ -247,14 +242,39 @@ impl Shared {
         Time::now() < grant.until && (self.options.hosts)()[grant.host] == address.ip()
     }
 
-    fn pass_in(&self, state: &mut State, packet: &[u8], outbox: &mut Outbox) -> Option<()> {
-        state.rules.serves().filter(|_| self.is_ours(packet, Way::Inbound))?;
-        let (proof, now) = (self.proof(state, packet), Time::now());
+    /// `bytes` are an IPv4 packet, or a segment that came over IPv6. That proves nothing about the
+    /// IPv4 address, which may move sooner or later.
+    fn pass_in(
+        &self,
+        state: &mut State,
+        (bytes, from): (&[u8], IpAddr),
+        outbox: &mut Outbox,
+    ) -> Option<()> {
+        state.rules.serves().filter(|_| from.is_ipv6() || self.is_ours(bytes, Way::Inbound))?;
+        let (proof, now) =
+            (from.is_ipv4().then(|| self.proof(state, bytes)).flatten(), Time::now());
         state.entered = now;
-        packets::split(packet, |packet| {
+        let take = |packet: &[u8]| {
             state.recent.handle_inbound(packet, now);
             outbox.push(&Message::Inbound { proof, packet }, now);
-        })
+        };
+        match from {
+            IpAddr::V4(_) => packets::split(bytes, take),
+            IpAddr::V6(from) => ipv6::split(bytes, [from, self.options.outer_v6?], take),
+        }
+    }
+
+    /// Where a packet goes, if it is from one of the node's ports.
+    fn way_out(&self, packet: &[u8]) -> Option<(&Doorway, IpAddr)> {
+        let Some((ip, _)) = ipv6::parse(packet) else {
+            let peer =
+                packets::destination(packet).filter(|_| self.is_ours(packet, Way::Outbound))?;
+            return Some((&self.doorways[0], peer.into()));
+        };
+        let RelayOptions { outer_v6, ports, .. } = &self.options;
+        ipv6::sender(packet)
+            .filter(|it| Some(*it.ip()) == *outer_v6 && ports.contains(&it.port()))?;
+        Some((self.doorways.get(1)?, ip.destination_addr().into()))
     }
 
     fn recipient(&self, state: &State) -> Option<Recipient> {
@@ -304,12 +324,12 @@ impl Shared {
                 self.knocker.iter().filter(|_| greeting.knock).for_each(Knocker::knock);
             }
             Message::Outbound { permit, packet } => {
-                let peer = SocketAddrV4::new(packets::destination(packet)?, 0);
-                if self.is_ours(packet, Way::Outbound) && state.rules.admits(now, sender, permit) {
+                let (doorway, peer) = self.way_out(packet)?;
+                if state.rules.admits(now, sender, permit) {
                     self.open_filter(state, sender, permit);
                     state.recent.handle_outbound(packet);
                     drop(guard);
-                    _ = self.outbound.send_to(packet, &peer.into());
+                    _ = doorway.exit.send_to(packet, &SocketAddr::new(peer, 0).into());
                 }
             }
             Message::Replay => {
@@ -333,7 +353,7 @@ impl Shared {
             && let Some(filter) = &self.options.filter
         {
             state.filtered_from = Time::default();
-            let tagged = filter.start_over(HolderId::random()).and(filter.enlist(&self.outbound));
+            let tagged = filter.start_over(HolderId::random()).and(enlist(&self.doorways, filter));
             tagged.expect("these sockets took a tag before");
         }
     }
@@ -349,25 +369,6 @@ impl Shared {
     }
 }
 
-/// The kernel resets a segment for a port that has no socket. This one drops them all unanswered.
-fn deaf_listener(address: SocketAddrV4) -> io::Result<Socket> {
-    let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
-    socket.attach_filter(&[instruction(BPF_RET, 0, 0)])?;
-    socket.set_reuse_address(true)?;
-    socket.bind(&address.into()).map_err(super::cannot_listen(address.into()))?;
-    socket.listen(1)?;
-    Ok(socket)
-}
-
-/// A socket filter that keeps the segments for these ports, and not the store's.
-fn only_to(ports: &[u16]) -> Vec<SockFilter> {
-    let load = [(BPF_LDX | BPF_B | BPF_MSH, 0, 0), (BPF_LD | BPF_H | BPF_IND, 0, 2)];
-    let skips = (1..=ports.len()).rev();
-    let compare = skips.zip(ports).map(|(skip, &port)| (BPF_JMP | BPF_JEQ, skip, port.into()));
-    let all = load.into_iter().chain(compare).chain([(BPF_RET, 0, 0), (BPF_RET, 0, u32::MAX)]);
-    all.map(|(code, skip, value)| instruction(code, skip, value)).collect()
-}
-
-fn instruction(code: u32, skip_if_true: usize, value: u32) -> SockFilter {
-    SockFilter::new(code as u16, skip_if_true as u8, 0, value)
+fn enlist(doorways: &[Doorway], filter: &Filter) -> io::Result<()> {
+    doorways.iter().try_for_each(|it| filter.enlist(&it.exit))
 }

@@ -122,7 +122,7 @@ impl<'a> Segment<'a> {
 }
 
 /// Where a well-formed option of this `kind` is, in a header that ends at `end`.
-fn find(tcp: &TcpHeaderSlice, kind: u8, end: usize) -> Option<Range<usize>> {
+pub(super) fn find(tcp: &TcpHeaderSlice, kind: u8, end: usize) -> Option<Range<usize>> {
     let mut options = tcp.options_iterator();
     loop {
         let before = options.rest();

@@ -2,7 +2,7 @@
 //! a wrong nonce, and is behind a stateful firewall.
 
 use std::io::{ErrorKind, Write};
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddrV4};
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -24,12 +24,15 @@ use crate::hosts::*;
 
 const SECRET: [u8; 32] = [7; 32];
 const RELAY: SocketAddrV4 = SocketAddrV4::new(ADDRESS, 9742);
+const ADDRESS_V6: Ipv6Addr = Ipv6Addr::new(0x2001, 0xdb8, 0, 0, 0, 0, 0, 7);
+const PEERS_ADDRESS_V6: Ipv6Addr = Ipv6Addr::new(0x2001, 0xdb8, 0, 0, 0, 0, 0, 9);
 const PING: [u8; 6] = [0, 18, 0, 1, 0, 0];
 const PONG: [u8; 5] = [0, 19, 0, 1, 0];
 const ALL: Position = Position(u64::MAX - 1);
 
 /// Each test has a process of its own.
 static IS_FLOATING: AtomicBool = AtomicBool::new(false);
+static IS_IPV6: AtomicBool = AtomicBool::new(false);
 
 /// A message of a channel's kind, which is logged however large it is.
 fn update(size: usize, fill: u8) -> Vec<u8> {
@@ -69,16 +72,28 @@ impl Cluster {
             hosts: Box::new(|| [1, 2, 3].map(|number| Ipv4Addr::new(192, 0, 2, number).into())),
             listen: RELAY,
             outer: ADDRESS,
-            ports: vec![9735],
+            outer_v6: IS_IPV6.load(Relaxed).then_some(ADDRESS_V6),
+            ports: [9735].into_iter().chain(9750..=9765).collect(),
             routed: Some(SocketAddrV4::new(ADDRESS, 9735)),
             cut_off_after: PATIENCE,
             filter: None,
         };
-        let start_relay = || on_new_host(ADDRESS.octets()[3], || Relay::start(options).unwrap());
+        let start = || {
+            options.outer_v6.inspect(|it| _ = ip(&format!("address add {it}/64 dev eth0 nodad")));
+            Relay::start(options).unwrap()
+        };
+        if IS_IPV6.load(Relaxed) {
+            ip(&format!("address add {PEERS_ADDRESS_V6}/64 dev lan nodad"));
+            nft(
+                "table ip6 firewall { chain input { type filter hook input priority 0; ct state invalid drop; }; }",
+            );
+        }
+        let start_relay = || on_new_host(ADDRESS.octets()[3], start);
         let relay = (!IS_FLOATING.load(Relaxed)).then(start_relay);
         let log = MemoryLog::default();
         let mut node = start_instance(relay.as_ref(), 1, &log, logs_streams);
-        node.keeper.commit(Position(2));
+        // As far as the first connection's opening.
+        node.keeper.commit(Position(2 + u64::from(IS_IPV6.load(Relaxed))));
         wait_until("the relay asks for the address", || {
             relay.iter().all(|it| it.request() != Request::Withdraw)
         });
@@ -137,6 +152,7 @@ fn start_instance(relay: Option<&Relay>, number: u8, log: &MemoryLog, logs_strea
                 Tunnel::start(Ipv4Addr::new(192, 0, 2, number).into(), 9735, entry).unwrap();
             let key = Key::new(holder, &SECRET, &relay.grant(holder, usize::from(number) - 1));
             tunnel.set_access(0, Some(Access { relay: RELAY.into(), outer: ADDRESS, key }));
+            IS_IPV6.load(Relaxed).then(|| tunnel.carry_ipv6(ADDRESS_V6));
             tunnel.open(Epoch(number.into()), gate.clone()).unwrap();
             Carrier { tunnel: Arc::new(tunnel), dial_ports: 9750..=9765, lease }
         });
@@ -159,7 +175,9 @@ fn start_instance(relay: Option<&Relay>, number: u8, log: &MemoryLog, logs_strea
         };
         let mut node =
             Node::logging(options, 2, keeper, Some(floating), logs_streams.then(|| log.clone()));
-        node.address = (ADDRESS, 9735).into();
+        let address =
+            if IS_IPV6.load(Relaxed) { ADDRESS_V6.into() } else { std::net::IpAddr::V4(ADDRESS) };
+        node.address = (address, 9735).into();
         node
     })
 }
@@ -180,11 +198,11 @@ fn wait_for_acks(peer: &Peer) {
 /// Drops the packets from the node that match `filter`, or those to it, until [`mend`].
 fn cut(hook: &str, filter: &str) {
     let chain = format!("type filter hook {hook} priority -1; {filter} drop;");
-    nft(&format!("table ip cut {{ chain {hook} {{ {chain} }}; }}"));
+    nft(&format!("table inet cut {{ chain {hook} {{ {chain} }}; }}"));
 }
 
 fn mend() {
-    nft("delete table ip cut");
+    nft("delete table inet cut");
 }
 
 const FROM_NODE: &str = "tcp sport 9735";
@@ -217,7 +235,7 @@ fn takes_input_from_the_relay(logs_streams: bool) {
         let (mut cluster, mut peer, _) = Cluster::start(logs_streams);
         let committed = cluster.commit(&peer);
         cluster.lose_host();
-        nft("table ip cut { chain out { type filter hook output priority -1; \
+        nft("table inet cut { chain out { type filter hook output priority -1; \
              tcp flags & psh == psh limit rate 1/hour burst 1 packets accept; tcp flags & psh == psh drop; }; }");
         peer.send(&NOTE).unwrap();
         let (conn, _) = cluster.succeed(committed, &peer);
@@ -544,6 +562,69 @@ fn gossip_is_logged_once_however_often_it_is_sent_and_again_after_a_checkpoint()
     });
 }
 
+/// Runs the tests once more, with that flag set.
+macro_rules! also {
+    ($flag:ident: $($test:ident,)*) => {$(
+        #[test]
+        fn $test() {
+            $flag.store(true, Relaxed);
+            super::$test();
+        }
+    )*};
+}
+
+mod over_ipv6 {
+    use super::*;
+
+    also!(
+        IS_IPV6:
+        neither_an_ack_nor_an_answer_leaves_until_its_turn_has_committed,
+        a_relay_gives_a_successor_what_came_during_the_takeover,
+        a_successor_that_is_lost_before_its_first_commit_ends_no_stream,
+        a_peer_that_missed_the_predecessors_last_ack_does_not_sit_out_its_backoff,
+        so_it_does_with_several_windows_of_them,
+        half_a_frame_is_acknowledged_and_passed_on_with_the_notes_through_a_checkpoint,
+        an_old_log_sends_nothing_new_even_through_a_second_takeover,
+        parking_sends_nothing_and_ends_no_stream_that_has_output_on_its_way,
+    );
+
+    #[test]
+    fn a_dialled_peer_keeps_its_connection_and_its_address_on_the_narrowest_path() {
+        IS_IPV6.store(true, Relaxed);
+        isolated(|| {
+            let (mut cluster, first, _) = Cluster::start(true);
+            cluster.node.keeper.commit(ALL);
+            drop(first);
+            assert!(matches!(cluster.node.next(), Event::Disconnected { .. }));
+            cut("input", "ip6 length > 1240");
+            ip("link set lan gso_max_segs 1");
+            let listener = std::net::TcpListener::bind((PEERS_ADDRESS_V6, 0)).unwrap();
+            let (key, listening) =
+                (picket_transport::noise::KeyPair::random(), listener.local_addr().unwrap());
+            cluster.node.keep(key.public(), &[listening]);
+            let mut peer = Peer::accept(&listener, &key).greet();
+            assert_eq!(peer.stream.peer_addr().unwrap().ip(), ADDRESS_V6);
+            assert!(
+                matches!(cluster.node.next(), Event::Connected { address, .. } if address == listening)
+            );
+            let is_its =
+                |it: picket_transport::floating::Offered| it.ends.2.port() == listening.port();
+            wait_until("it is offered", || cluster.log.replay().offered().any(is_its));
+
+            cluster.lose_host();
+            cluster.node = start_instance(cluster.relay.as_ref(), 2, &cluster.log.so_far(), true);
+            cluster.node.keeper.commit(ALL);
+            let Event::Resumed { conn, address, .. } = cluster.node.next() else { panic!() };
+            assert_eq!(address, listening);
+            let large = update(9_000, 1);
+            cluster.node.send(&peer, conn, 0, &large);
+            assert_eq!(peer.receive().unwrap(), large);
+            peer.send(&large).unwrap();
+            assert_eq!(cluster.node.next(), Event::Message { conn, peer: peer.id, bytes: large });
+        });
+    }
+}
+
 #[test]
 fn parking_sends_nothing_and_ends_no_stream_that_has_output_on_its_way() {
     isolated(|| {
@@ -566,17 +647,8 @@ fn parking_sends_nothing_and_ends_no_stream_that_has_output_on_its_way() {
 mod at_a_floating_address {
     use super::*;
 
-    macro_rules! also {
-        ($($test:ident,)*) => {$(
-            #[test]
-            fn $test() {
-                IS_FLOATING.store(true, Relaxed);
-                super::$test();
-            }
-        )*};
-    }
-
     also!(
+        IS_FLOATING:
         neither_an_ack_nor_an_answer_leaves_until_its_turn_has_committed,
         input_that_was_read_and_never_committed_comes_again,
         a_successor_sends_a_message_that_committed_and_never_arrived,
@@ -637,7 +709,7 @@ mod at_a_floating_address {
             sleep(Duration::from_secs(1));
             cut("input", &format!("ip saddr {ADDRESS} icmp type destination-unreachable counter"));
             cluster.node.keeper.open_until(picket_log::Time::NEVER);
-            wait_until("an error has come", || !nft("list table ip cut").contains("packets 0"));
+            wait_until("an error has come", || !nft("list table inet cut").contains("packets 0"));
             cluster.node.expect_note(&peer, conn);
         });
     }

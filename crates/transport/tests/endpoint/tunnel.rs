@@ -43,9 +43,12 @@ fn start_relay_at(host: u8, outer: Ipv4Addr) -> Relay {
         hosts: Box::new(|| [*FIRST_HOST.lock(); 3]),
         listen,
         outer,
+        outer_v6: None,
         routed: Some(SocketAddrV4::new(ADDRESS, PORT)),
         cut_off_after: PATIENCE,
-        filter: Some(Filter::install_for_relay(listen.port(), outer, &ports, PATIENCE).unwrap()),
+        filter: Some(
+            Filter::install_for_relay(listen.port(), (outer, None), &ports, PATIENCE).unwrap(),
+        ),
         ports,
     };
     Relay::start(options).unwrap()

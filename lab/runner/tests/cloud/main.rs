@@ -1,5 +1,6 @@
 //! The recipes of `docs/operating/cloud.md`, taken from that page and run with the real programs.
 
+mod ipv6;
 mod network;
 
 use std::fs;
@@ -31,8 +32,14 @@ fn keeps_a_connection_when_its_zone_is_lost(cloud: &Cloud) -> usize {
 }
 
 fn start_birds(cloud: &Cloud) {
+    start_birds_with(cloud, |_| String::new());
+}
+
+/// Each machine may have `more` settings.
+fn start_birds_with(cloud: &Cloud, more: impl Fn(usize) -> String) {
     let bird = |machine: usize, settings: &str| {
-        fs::write(path(&format!("bird-{machine}.conf")), settings).unwrap();
+        fs::write(path(&format!("bird-{machine}.conf")), settings.to_owned() + &more(machine))
+            .unwrap();
         let line = format!("bird -d -c bird-{machine}.conf -s bird-{machine}.ctl");
         cloud.spawn(machine, "bird", &line);
     };

@@ -17,7 +17,7 @@ mod rules;
 
 use std::io;
 use std::mem::MaybeUninit;
-use std::net::{Ipv4Addr, UdpSocket};
+use std::net::{Ipv4Addr, Ipv6Addr, UdpSocket};
 use std::os::fd::{AsFd, AsRawFd};
 use std::sync::Arc;
 use std::time::Duration;
@@ -80,7 +80,7 @@ impl Filter {
     /// the kernel from resetting the connections at these `ports` of `outer` `for_up_to` so long after its end.
     pub fn install_for_relay(
         tunnel: u16,
-        outer: Ipv4Addr,
+        outer: (Ipv4Addr, Option<Ipv6Addr>),
         ports: &[u16],
         for_up_to: Duration,
     ) -> io::Result<Self> {

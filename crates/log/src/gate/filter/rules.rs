@@ -1,7 +1,7 @@
 //! The packet filter's tables, and the program that loads them.
 
 use std::io::{self, Write};
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, Ipv6Addr};
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
@@ -33,9 +33,20 @@ impl Tables {
         Self(tables)
     }
 
-    pub(super) fn for_relay(tunnel: u16, outer: Ipv4Addr, ports: &[u16], hush: Duration) -> Self {
+    pub(super) fn for_relay(
+        tunnel: u16,
+        (outer, outer_v6): (Ipv4Addr, Option<Ipv6Addr>),
+        ports: &[u16],
+        hush: Duration,
+    ) -> Self {
         let mut tables = Self::new(false);
-        tables.0.push(("table ip picket_relay", relay_rules(tunnel, outer, ports, hush)));
+        let mut add = |table, key, source| {
+            tables.0.push((table, relay_rules((table, key), tunnel, source, ports, hush)));
+        };
+        add("table ip picket_relay", "meta protocol", format!("ip saddr {outer}"));
+        // The answers that raise the flag go over IPv4, so its key must be the same in both families.
+        outer_v6
+            .inspect(|it| add("table inet picket_relay", "meta mark", format!("ip6 saddr {it}")));
         tables
     }
 
@@ -149,18 +160,25 @@ add rule ip picket deaf ip daddr @floating ip daddr != @held drop
 
 /// The set is a flag, which each of the relay's answers raises for the time `hush`. A reset that refuses a
 /// new connection has the ACK flag, and passes.
-fn relay_rules(tunnel: u16, outer: Ipv4Addr, ports: &[u16], hush: Duration) -> String {
-    let running = renew("running", "meta protocol", hush.as_millis());
+fn relay_rules(
+    (table, key): (&str, &str),
+    tunnel: u16,
+    source: String,
+    ports: &[u16],
+    hush: Duration,
+) -> String {
+    let table = table.trim_start_matches("table ");
+    let running = renew("running", key, hush.as_millis());
     let ports = ports.iter().map(u16::to_string).collect::<Vec<_>>().join(", ");
     format!(
-        "add table ip picket_relay
-add set ip picket_relay running {{ typeof meta protocol; size 4; flags dynamic, timeout; }}
-add chain ip picket_relay hush {{ type filter hook output priority raw; }}
-flush chain ip picket_relay hush
-add rule ip picket_relay hush udp sport {tunnel} {running}
-add rule ip picket_relay hush {} accept
-add rule ip picket_relay hush ip saddr {outer} tcp sport {{ {ports} }} \
-tcp flags & (rst | ack) == rst meta protocol @running drop
+        "add table {table}
+add set {table} running {{ typeof {key}; size 4; flags dynamic, timeout; }}
+add chain {table} hush {{ type filter hook output priority raw; }}
+flush chain {table} hush
+add rule {table} hush udp sport {tunnel} {running}
+add rule {table} hush {} accept
+add rule {table} hush {source} tcp sport {{ {ports} }} \
+tcp flags & (rst | ack) == rst {key} @running drop
 ",
         is_tagged()
     )
