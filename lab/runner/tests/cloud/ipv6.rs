@@ -3,6 +3,7 @@
 use std::io;
 use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::thread;
+use std::time::Duration;
 
 use picket_lab::Scenario;
 use picket_peers::{
@@ -101,7 +102,7 @@ fn keeps_its_peers_through_a_crash_and_the_loss_of_a_zone(cloud: &Cloud) {
     pay_during(&|| {
         _ = cloud.run(active, &format!("kill -KILL $(pgrep -P $(cat node-{active}.pid))"))
     });
-    cloud.wait_until_well();
+    until("its return", || picket("status").ok().filter(|it| it[active - 1]["role"] == "standby"));
 
     let active = host_with("status", "role", "active");
     picket(&format!("entry move {active}")).unwrap();
@@ -130,8 +131,33 @@ fn a_routed_address_keeps_them() {
     isolated(|| keeps_its_peers_through_a_crash_and_the_loss_of_a_zone(&start(ROUTED)));
 }
 
+/// The router goes on sending to that host, as a balancer would for a while.
 #[test]
-fn so_does_an_anycast_address() {
+fn a_host_whose_relay_has_died_resets_no_connection() {
+    isolated(|| {
+        let cloud = start(ROUTED);
+        cloud.start();
+        let host = host_with("status", "role", "standby");
+        let route = format!("{ADDRESS_V6} via 2001:db8:{host}::9 metric 1");
+        cloud.run(ROUTER, &format!("ip -6 route add {route}"));
+        picket(&format!("entry move {host}")).unwrap();
+        let mut visitor = visit(&format!("[{ADDRESS_V6}]"));
+        visitor.ping().unwrap();
+        cloud.run(
+            host,
+            &format!(
+                "id=$(cat node-{host}.pid); kill -KILL $id; while kill -0 $id; do sleep 0.02; done"
+            ),
+        );
+        let ping = thread::spawn(move || visitor.ping());
+        thread::sleep(Duration::from_millis(500));
+        cloud.run(ROUTER, &format!("ip -6 route delete {route}"));
+        ping.join().unwrap().unwrap();
+    });
+}
+
+#[test]
+fn an_anycast_address_keeps_them() {
     isolated(|| {
         let cloud = start(&ROUTED.replace("routed", "anycast"));
         HOSTS.iter().for_each(|&host| drop(cloud.run(host, recipe("notrack"))));
