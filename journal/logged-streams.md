@@ -84,5 +84,5 @@ of 1,154 payments.
 
 ## What is left
 
-- IPv6 peers are outside the tunnel and [the detour](floating-streams.md), and reconnect after a takeover.
+- IPv6 peers are outside the tunnel and [the detour](floating-streams.md), and reconnect after a takeover. They have [since been added](ipv6.md) to the tunnel.
 - New output waits a round trip and a commit for evidence. The model shows that no successor may skip that.
