@@ -35,8 +35,8 @@ pub(super) struct Offers {
     pub is_done: bool,
     /// Whether the operator has asked for a dearer version.
     pub is_raising: bool,
-    /// Our offer that has had no answer.
-    pub awaited: Option<Offer>,
+    /// Our offer that has had no answer. Boxed, since every channel has room for it.
+    pub awaited: Option<Box<Offer>>,
 }
 
 /// What a `closing_complete` and its answer both say.
@@ -222,7 +222,7 @@ impl Channel {
             let sign = |it| self.sign_closing(env, &self.version(Side::Local, &offer, it));
             let signatures = FIELDS.map(|it| kept.contains(&it).then(|| sign(it)));
             effects.messages.push(written!(ClosingComplete, self, offer, signatures));
-            self.session.closing.awaited = Some(offer);
+            self.session.closing.awaited = Some(offer.into());
         }
     }
 
@@ -295,7 +295,7 @@ impl Channel {
         effects: &mut Effects,
     ) -> Result<(), Violation> {
         let (offer, signatures) = read!(message);
-        if self.session.closing.awaited.as_ref() != Some(&offer) {
+        if self.session.closing.awaited.as_deref() != Some(&offer) {
             return Err(self.refusal("`closing_sig` answers no offer of ours"));
         }
         let given = FIELDS.into_iter().zip(signatures).filter_map(|(kept, it)| Some((kept, it?)));
