@@ -26,6 +26,16 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: A deadline, the wallet or the history waits on you, or the active does not say. `picket status` says what to do.
+      - alert: PicketPeerCheated
+        expr: picket_cheats > 0
+        labels: { severity: critical }
+        annotations:
+          summary: A peer has broadcast a revoked commitment. The node punishes it, so keep it running. See `picket channels --pending`.
+      - alert: PicketChannelForceClosed
+        expr: picket_closes_forced_by_us + picket_closes_forced_by_peers > 0
+        labels: { severity: warning }
+        annotations:
+          summary: The last 6 blocks have {{ $value }} forced closes. `picket channels --pending` says by whom, and when the money returns.
       - alert: PicketSpendingLoosened
         expr: picket_spending_requests > 0
         labels: { severity: critical }

@@ -9,6 +9,7 @@ use picket_router::OpenRequest;
 use picket_suspects::{contain, on_behalf};
 use tokio::sync::{Mutex, OnceCell, Semaphore, watch};
 
+use crate::books::KeptOverview;
 use crate::consent::Lapse;
 use crate::lnd::{Feeds, Seat};
 use crate::model::{PolicyChange, View};
@@ -47,6 +48,7 @@ pub struct Active {
     pub acceptor: Seat<crate::lnd::Open>,
     pub interceptor: Seat<()>,
     pub feeds: Feeds,
+    pub overview: KeptOverview,
     /// A permit serves once, and a repeat of the call must not be told that a stop under way is refused.
     pub stop_permitted: OnceCell<()>,
 }
@@ -77,6 +79,7 @@ impl Active {
             acceptor,
             interceptor,
             feeds: Feeds::default(),
+            overview: KeptOverview::default(),
             stop_permitted: OnceCell::new(),
         }
     }

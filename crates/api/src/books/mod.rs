@@ -16,6 +16,7 @@ use picket_history::{Action, Answer, Books, Entry, Failed, WriteOff};
 use picket_router::{Delays, Directory, HtlcEvent, HtlcStep, Limit, Losses};
 use tokio::sync::broadcast;
 
+pub(crate) use self::overview::KeptOverview;
 pub use self::page::TransactionPage;
 pub(crate) use self::service::Bookkeeper;
 use crate::Failure;

@@ -12,7 +12,6 @@ use tonic::{Request, Status};
 
 use super::failures;
 use super::names::name;
-use super::overview::KeptOverview;
 use crate::instance::Instance;
 use crate::lnd::{Answer, address, confirmations};
 use crate::proto::picket::books_server::Books;
@@ -27,14 +26,13 @@ const COUNT_EVERY: Duration = Duration::from_millis(200);
 pub struct Bookkeeper {
     instance: Arc<Instance>,
     counts: Mutex<Interval>,
-    overview: KeptOverview,
 }
 
 impl Bookkeeper {
     pub fn new(instance: Arc<Instance>) -> Self {
         let mut counts = tokio::time::interval(COUNT_EVERY);
         counts.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        Self { instance, counts: counts.into(), overview: KeptOverview::default() }
+        Self { instance, counts: counts.into() }
     }
 }
 
@@ -96,7 +94,8 @@ impl Books for Bookkeeper {
     }
 
     async fn get_overview(&self, _: Request<OverviewQuery>) -> Answer<Overview> {
-        Ok(self.overview.get(self.instance.active()?).await?.into())
+        let active = self.instance.active()?;
+        Ok(active.overview.get(active).await?.into())
     }
 
     async fn write_off_history(&self, _: Request<WriteOffRequest>) -> Answer<WriteOff> {

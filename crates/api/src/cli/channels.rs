@@ -162,23 +162,49 @@ async fn list_open(mut session: Session, printer: Printer<'_>) -> Result<()> {
 async fn list_pending(mut session: Session, printer: Printer<'_>) -> Result<()> {
     let pending =
         session.lnd.pending_channels(PendingChannelsRequest::default()).await?.into_inner();
-    let opening = pending.pending_open_channels.into_iter().map(|c| ("opening", c.channel, 0));
-    let closing = pending.waiting_close_channels.into_iter();
-    let sweeping = pending.pending_force_closing_channels.into_iter();
+    let row =
+        |stage, channel: Option<PendingChannel>, limbo, close: Option<&ForceClosedChannel>| {
+            let c = channel.unwrap_or_default();
+            // A forced close is never of the first type, which an older release leaves in place.
+            let known = close.filter(|it| it.close_type() != ClosureType::CooperativeClose);
+            let id = known.map(|it| short_id::format(it.chan_id));
+            let kind = known.map(|it| it.close_type().as_str_name().to_lowercase());
+            let matures = close.map(|it| it.maturity_height).filter(|height| *height > 0);
+            row![
+                c.channel_point,
+                stage,
+                c.capacity,
+                c.local_balance,
+                limbo,
+                c.remote_node_pub,
+                id,
+                kind,
+                matures
+            ]
+        };
     let stage = |c: &WaitingCloseChannel| match &c.channel {
         _ if c.close_height > 0 => "sweeping",
         Some(channel) if channel.chan_status_flags == IN_DOUBT => "in-doubt",
         _ => "closing",
     };
-    let all = opening
-        .chain(closing.map(|c| (stage(&c), c.channel, c.limbo_balance)))
-        .chain(sweeping.map(|c| ("sweeping", c.channel, c.limbo_balance)));
-    let row = |(stage, channel, limbo): (&str, Option<PendingChannel>, i64)| {
-        let c = channel.unwrap_or_default();
-        row![c.channel_point, stage, c.capacity, c.local_balance, limbo, c.remote_node_pub]
-    };
-    let columns = ["channel_point", "stage", "capacity_sat", "local_sat", "limbo_sat", "peer"];
-    printer.print(columns, all.map(row))
+    let opening = pending.pending_open_channels.into_iter();
+    let closing = pending.waiting_close_channels.into_iter();
+    let forced = pending.pending_force_closing_channels.into_iter();
+    let all = (opening.map(|c| row("opening", c.channel, 0, None)))
+        .chain(closing.map(|c| row(stage(&c), c.channel, c.limbo_balance, None)))
+        .chain(forced.map(|c| row("sweeping", c.channel.clone(), c.limbo_balance, Some(&c))));
+    let columns = [
+        "channel_point",
+        "stage",
+        "capacity_sat",
+        "local_sat",
+        "limbo_sat",
+        "peer",
+        "channel",
+        "kind",
+        "matures",
+    ];
+    printer.print(columns, all)
 }
 
 async fn list_closed(mut session: Session, printer: Printer<'_>) -> Result<()> {

@@ -12,7 +12,7 @@ use super::output::{Printer, printable, row, timestamp};
 use super::session::Session;
 use crate::Health;
 use crate::instance::{ARBITER, CLUSTER_WITHIN};
-use crate::proto::picket::{Cluster, Empty, HandoverRequest, Host, Takeover};
+use crate::proto::picket::{Closes, Cluster, Empty, HandoverRequest, Host, Takeover};
 
 const HANDOVER_WITHIN: Duration = Duration::from_secs(15);
 const ACTIVE_WITHIN: Duration = Duration::from_secs(1);
@@ -79,9 +79,20 @@ pub async fn status(mut session: Session, printer: Printer<'_>) -> Result<()> {
         describe_layout(&cluster);
         let spending = active.activity.iter().flat_map(super::spending::status_lines);
         spending.for_each(|line| eprintln!("{line}"));
+        active.activity.iter().flat_map(|activity| activity.closes).for_each(describe_closes);
         super::outlook::lines(&cluster).for_each(|line| eprintln!("{}", printable(&line)));
     }
     Ok(())
+}
+
+fn describe_closes(Closes { cheats, forced_by_us, forced_by_peers, agreed: _ }: Closes) {
+    let lines = [
+        (cheats, "channels were closed by a cheat"),
+        (forced_by_us + forced_by_peers, "channels were closed by force in the last hour or so"),
+    ];
+    for (count, text) in lines.into_iter().filter(|(count, _)| *count > 0) {
+        eprintln!("Warning: {count} {text}: see `picket channels --pending`.");
+    }
 }
 
 fn describe_layout(cluster: &Cluster) {

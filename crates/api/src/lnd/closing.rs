@@ -102,6 +102,9 @@ pub fn pending(
                     blocks_til_maturity: to_go.try_into().unwrap_or(i32::MAX),
                     recovered_balance: sat(close.progress.recovered),
                     pending_htlcs: htlcs.map(|htlc| describe_htlc(htlc, tip)).collect(),
+                    close_type: closure_type(close.progress.kind.unwrap_or(CloseKind::Unknown))
+                        .into(),
+                    chan_id: channel.id(),
                 });
             }
         }
@@ -110,6 +113,16 @@ pub fn pending(
     let forced = pending.pending_force_closing_channels.iter().map(|it| it.limbo_balance);
     pending.total_limbo_balance = waiting.chain(forced).fold(0, i64::saturating_add);
     pending
+}
+
+fn closure_type(kind: CloseKind) -> ClosureType {
+    match kind {
+        CloseKind::Cooperative => ClosureType::CooperativeClose,
+        CloseKind::LocalForce => ClosureType::LocalForceClose,
+        CloseKind::NeverFunded => ClosureType::FundingCanceled,
+        CloseKind::RemoteForce | CloseKind::Unknown => ClosureType::RemoteForceClose,
+        CloseKind::Breach => ClosureType::BreachClose,
+    }
 }
 
 fn describe_htlc(htlc: &picket_onchain::PendingHtlc, tip: Height) -> PendingHtlc {
@@ -149,14 +162,13 @@ pub fn closed(
     let chain_hash = bitcoin::constants::genesis_block(network).block_hash().to_string();
     let wants_all = *request == ClosedChannelsRequest::default();
     let summarise = |closing: &Close| {
-        let (close_type, is_wanted) = match closing.progress.kind.filter(|_| closing.is_resolved)? {
-            CloseKind::Cooperative => (ClosureType::CooperativeClose, request.cooperative),
-            CloseKind::LocalForce => (ClosureType::LocalForceClose, request.local_force),
-            CloseKind::NeverFunded => (ClosureType::FundingCanceled, request.funding_canceled),
-            CloseKind::RemoteForce | CloseKind::Unknown => {
-                (ClosureType::RemoteForceClose, request.remote_force)
-            }
-            CloseKind::Breach => (ClosureType::BreachClose, request.breach),
+        let close_type = closure_type(closing.progress.kind.filter(|_| closing.is_resolved)?);
+        let is_wanted = match close_type {
+            ClosureType::CooperativeClose => request.cooperative,
+            ClosureType::LocalForceClose => request.local_force,
+            ClosureType::FundingCanceled => request.funding_canceled,
+            ClosureType::BreachClose => request.breach,
+            _ => request.remote_force,
         };
         (wants_all || is_wanted).then(|| ChannelCloseSummary {
             channel_point: closing.funding.to_string(),

@@ -13,22 +13,26 @@ use prometheus_client::registry::Registry;
 use crate::proto::picket::{Activity, Entry, Stopped, Tower};
 use crate::verdict::Verdict;
 
-struct Metrics(Registry);
+pub struct Metrics(Registry);
 
 impl Metrics {
+    pub fn empty() -> Self {
+        Metrics(Registry::with_prefix("picket"))
+    }
+
     fn new(is_sealed: bool) -> Self {
-        let mut metrics = Metrics(Registry::with_prefix("picket"));
+        let mut metrics = Metrics::empty();
         metrics.gauge("sealed", "Whether this host cannot unseal its seed", is_sealed);
         metrics
     }
 
-    fn encode(&self) -> String {
+    pub fn encode(&self) -> String {
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &self.0).expect("a string has room");
         text
     }
 
-    fn gauge(&mut self, name: &str, help: &str, value: impl Into<u64>) {
+    pub fn gauge(&mut self, name: &str, help: &str, value: impl Into<u64>) {
         self.0.register(name, help, ConstGauge::new(value.into() as f64));
     }
 
@@ -224,6 +228,11 @@ fn add_activity(m: &mut Metrics, activity: &Activity) {
     m.gauge("block_height", "The chain's tip", activity.block_height);
     m.gauge("chain_healthy", "Whether the tip is recent enough to forward", activity.chain_healthy);
     m.gauge("alerts", "Matters that wait for an operator", activity.alerts.len() as u64);
+    let closes = activity.closes.unwrap_or_default();
+    m.gauge("closes_agreed", "Closes by agreement in the last 6 blocks", closes.agreed);
+    m.gauge("closes_forced_by_us", "Our commitments in those blocks", closes.forced_by_us);
+    m.gauge("closes_forced_by_peers", "Peers' commitments in those blocks", closes.forced_by_peers);
+    m.gauge("cheats", "Revoked commitments of channels that are not settled", closes.cheats);
     let used = activity.spending_used_percent;
     m.gauge("spending_policy", "Whether the node has a spending policy", used.is_some());
     m.gauge("spending_used_percent", "How much of its limit is used", used.unwrap_or_default());

@@ -4,6 +4,7 @@
 //! serves the page too, over TLS, and there it takes a credential and shows those.
 
 mod metrics;
+mod money;
 mod sealed;
 
 use std::sync::Arc;
@@ -52,13 +53,18 @@ fn page(private_port: Option<u16>) -> Router<Arc<Instance>> {
 /// The page for the API's port. Callers may reach that who cannot reach the health port, so there
 /// even the hosts' status needs a credential.
 pub fn private_page(instance: Arc<Instance>, dispatcher: Arc<Dispatcher>) -> Router {
+    let for_money = dispatcher.clone();
+    let money = move |State(instance): Shared, parts: Parts| async move {
+        let text = money::scrape(instance, &for_money, parts).await;
+        text.map_or_else(crate::rest::refusal, |text| typed(METRICS_TYPE, text))
+    };
     let status = move |State(instance): Shared, mut parts: Parts| async move {
         match dispatcher.admit("/picket.Operator/Status", &mut parts).await {
             Ok(_) => Json(instance.public_cluster().await).into_response(),
             Err(status) => crate::rest::refusal(status),
         }
     };
-    page(None).route("/status.json", get(status)).with_state(instance)
+    page(None).route("/status.json", get(status)).route("/metrics", get(money)).with_state(instance)
 }
 
 pub fn routes(instance: Arc<Instance>) -> Router {

@@ -4,7 +4,7 @@ use base64::Engine;
 use picket_api::model::{Snapshot, Stage};
 use picket_chain::Funds;
 use picket_channel::{ChannelKey, Msat, ShortChannelId};
-use picket_config::HostId;
+use picket_config::{HostId, Service};
 use picket_history::{FAILURES_KEPT, Failed, Forward, Limit, Reason, clock};
 use picket_log::Cause;
 use picket_onchain::CloseKind;
@@ -15,7 +15,7 @@ use crate::browser::Tab;
 use crate::fixture::{Cluster, HOSTILE, scid};
 use crate::lnd::confirmed_close;
 use crate::macaroons::named;
-use crate::rest::call;
+use crate::rest::{call, prepare};
 
 const OVERVIEW: &str = "GET /picket/overview";
 
@@ -82,6 +82,27 @@ fn the_apis_port_tells_nothing_without_a_credential_and_the_health_port_takes_no
         assert_eq!(codes, [401, 403, 200], "{request}");
     }
     assert_eq!(cluster.get(0, "/picket/overview").0, 404);
+}
+
+#[test]
+fn only_the_active_gives_metrics_of_money_and_only_for_a_token() {
+    let cluster = busy_cluster();
+    let scrape = |host: usize, token: &str| {
+        let config = &cluster.configs[host];
+        let (client, request) = prepare(&cluster, &[], "GET /").bearer_auth(token).build_split();
+        let mut request = request.unwrap();
+        *request.url_mut() = (config.url(config.host, Service::Api) + "/metrics").parse().unwrap();
+        let response = client.execute(request).unwrap();
+        (response.status().as_u16(), response.text().unwrap())
+    };
+    let token = cluster.configs[0].readonly_token().unwrap();
+    let (_, text) = scrape(0, token.expose());
+    for line in ["local_sat 1827001.0", "earned_week_sat 21000.0", "wallet_reserve_sat 156100.0"] {
+        assert!(text.contains(&format!("\npicket_{line}\n")), "{line} is not in {text}");
+    }
+    assert_eq!(scrape(1, token.expose()), (200, "# EOF\n".into()));
+    assert_eq!(scrape(0, "guess").0, 401);
+    assert!(!cluster.get(0, "/metrics").1.contains("local_sat"));
 }
 
 #[test]

@@ -17,7 +17,7 @@ use crate::macaroons::{named, with};
 const FROM: [u8; 4] = [127, 0, 0, 9];
 
 /// `request` is a verb, a path and any body. It goes to a standby.
-fn prepare(cluster: &Cluster, token: &[u8], request: &str) -> RequestBuilder {
+pub fn prepare(cluster: &Cluster, token: &[u8], request: &str) -> RequestBuilder {
     let config = &cluster.configs[1];
     let ca = reqwest::Certificate::from_pem(config.tls().unwrap().ca_pem.as_bytes()).unwrap();
     let client =

@@ -39,8 +39,11 @@ pub async fn measure(instance: &Instance, active: &Active) -> Activity {
         activity.channels += (others + funded) as u64;
     }
 
-    let choices = instance.shared.choices();
-    let used = instance.shared.guard.used(Height(activity.block_height as u32));
+    let tip = Height(activity.block_height as u32);
+    let closes = active.chain.with_state(|it| super::closes::count(it.closes().values(), tip));
+    activity.closes = Some(closes);
+
+    let (choices, used) = (instance.shared.choices(), instance.shared.guard.used(tip));
     let percent = |limit_sat: u64| (used.0 / 10).div_ceil(limit_sat.max(1)).min(100);
     activity.spending_used_percent = choices.spending.as_ref().map(|it| percent(it.limit_sat));
     activity.spending_requests = choices.requests.all().len() as u64;

@@ -3,6 +3,7 @@
 
 mod activity;
 mod books;
+mod closes;
 mod control;
 pub mod finalizer;
 mod funding;

@@ -70,6 +70,42 @@ fn the_oldest_and_the_newest_revoked_states_are_punished_with_their_htlcs() {
     });
 }
 
+#[test]
+fn a_cheat_and_forced_closes_are_shown_by_kind_also_by_a_successor() {
+    with_peers(4, |stage| {
+        (1..4).for_each(|channel| stage.pay(0, channel, 10_000));
+        (1..4).for_each(|channel| stage.wait_for_rest(channel, 0));
+        let shows = |counts: [f64; 3]| {
+            let names = ["cheats", "closes_forced_by_us", "closes_forced_by_peers"];
+            let is_so = || names.map(|name| stage.metric(name)) == counts.map(Some);
+            stage.eventually(&format!("{counts:?}"), || is_so().then_some(()));
+        };
+        shows([0.0; 3]);
+        cheat(stage, 1, 1, false, false);
+        // Or its own commitment would race ours.
+        stage.set_presence(2, picket_peers::Presence::Offline);
+        stage.force_close(2);
+        stage.peer_closes(3);
+        (1..4).for_each(|channel| drop(stage.await_spend(stage.funding(channel))));
+        stage.mine(1);
+        stage.take_over();
+        shows([1.0; 3]);
+        let status = stage.testbed.command(stage.testbed.active(), &["status"]).output().unwrap();
+        assert!(String::from_utf8(status.stderr).unwrap().contains("closed by a cheat"));
+        let rows = stage.rows("channels --pending");
+        let of = |channel| {
+            rows.iter()
+                .find(|it| it["channel_point"] == stage.funding(channel).to_string())
+                .unwrap()
+        };
+        let kinds = [1, 2, 3].map(|channel| &of(channel)["kind"]);
+        assert_eq!(kinds, ["breach_close", "local_force_close", "remote_force_close"]);
+        assert!(of(2)["matures"].as_u64() > Some(u64::from(stage.height()) + 100));
+        stage.mine(6);
+        shows([1.0, 0.0, 0.0]);
+    });
+}
+
 /// What a workload's cheater does when its last revocation was lost with the active.
 #[test]
 fn the_newest_state_that_the_store_shows_revoked_is_punished() {
