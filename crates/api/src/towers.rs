@@ -35,7 +35,7 @@ pub async fn parse(instance: &Arc<Instance>, tower: EnrolledTower) -> Result<Enr
         let address = address.parse().map_err(anyhow::Error::msg)?;
         ensure!((1..=u16::MAX.into()).contains(&port), "{port} is not a port");
         ensure!(certificate.len() <= MAX_CERTIFICATE_BYTES, "the tower's certificate is too long");
-        ensure_apart(&address, &config.cluster.machines())?;
+        ensure_apart(&address, &config)?;
         let tower =
             Enrolment { address, port: port as u16, certificate, pay_to: pay_to.to_string() };
         tower.tls(&config).map(|_| tower)
@@ -45,12 +45,17 @@ pub async fn parse(instance: &Arc<Instance>, tower: EnrolledTower) -> Result<Enr
 }
 
 impl Choices {
-    /// It takes the place of any other at its address and port.
     pub(crate) fn add_tower(&mut self, tower: Enrolment) -> Result<()> {
         if !self.towers.contains(&tower) {
-            self.towers.retain(|it| {
-                it.endpoint() != tower.endpoint() && it.certificate != tower.certificate
-            });
+            let is_twin = |it: &&Enrolment| {
+                it.endpoint() == tower.endpoint() || it.certificate == tower.certificate
+            };
+            if let Some(twin) = self.towers.iter().find(is_twin).map(Enrolment::endpoint) {
+                anyhow::bail!(
+                    "{twin} is a tower already; to replace it, run `picket tower remove {twin}`, and then \
+                     this command again"
+                );
+            }
             ensure!(
                 self.towers.len() < MAX_TOWERS,
                 "there are {MAX_TOWERS} towers; remove one first"

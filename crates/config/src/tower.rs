@@ -21,7 +21,7 @@ use crate::file::{self, Document};
 use crate::init::{quoted, split_chain_credentials, write_private};
 use crate::secrets::read_private;
 use crate::tls::{Calendar, provider, read_certificate};
-use crate::{ChainEndpoint, Config, FORMAT, Machines, Network, check};
+use crate::{ChainEndpoint, Config, FORMAT, Network, check};
 
 /// Where the Debian package looks for the file.
 pub const DEFAULT_PATH: &str = "/etc/picket/tower.toml";
@@ -220,10 +220,17 @@ impl Enrolment {
     }
 }
 
-/// Fails if `address` is one of the cluster's `machines`. It blocks to look up a name.
-pub fn ensure_apart(address: &Address, machines: &Machines) -> Result<()> {
+/// Fails if `address` is the cluster's, or that of one of its machines. It blocks to look up a name.
+pub fn ensure_apart(address: &Address, config: &Config) -> Result<()> {
     let found = (address.to_string(), 0).to_socket_addrs().into_iter().flatten();
     let ips: Vec<IpAddr> = found.map(|it| it.ip().to_canonical()).collect();
+    let routed = config.entry.as_ref().and_then(|entry| entry.address).map(IpAddr::from);
+    let mut shared = config.cluster.floating_address.map(|it| it.ip).into_iter().chain(routed);
+    ensure!(
+        !shared.any(|ip| ips.contains(&ip)),
+        "{address} is the cluster's own address, and a tower needs a machine of its own"
+    );
+    let machines = config.cluster.machines();
     for machine in machines.iter() {
         let is_there = machines.ip_of(&machine.address).is_some_and(|ip| ips.contains(&ip));
         ensure!(
@@ -265,4 +272,25 @@ fn parse_address(name: &str, text: &str, network: Network) -> Result<bitcoin::Ad
     let is_known = |it: &bitcoin::Address| it.address_type() != Some(bitcoin::AddressType::P2a);
     let parsed = parsed.filter(|it| it.address_type().is_some() && is_known(it));
     parsed.with_context(|| format!("{name}: {text:?} is not a wallet's address on {network}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::init;
+
+    #[test]
+    fn no_address_of_a_host_an_arbiter_or_the_cluster_is_a_towers() {
+        let (folder, at) = (tempfile::tempdir().unwrap(), |last| IpAddr::from([127, 0, 0, last]));
+        let args = init::Args {
+            arbiters: vec![at(4).into(), at(5).into()],
+            floating_address: Some("127.0.0.6/24".parse().unwrap()),
+            no_floating_address: false,
+            ..init::Args::regtest(folder.path(), [1, 2, 3].map(at), "http://127.0.0.1:1")
+        };
+        let [config, ..] = init::write(&args).unwrap();
+        let is_apart = |last| ensure_apart(&at(last).into(), &config).is_ok();
+        assert_eq!([2, 5, 6, 7].map(is_apart), [false, false, false, true]);
+        assert!(ensure_apart(&"localhost".parse().unwrap(), &config).is_err());
+    }
 }

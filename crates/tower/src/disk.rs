@@ -16,6 +16,7 @@ use serde::de::DeserializeOwned;
 use crate::protocol::encode;
 
 const FILE: &str = "records-1";
+const DRAFT: &str = "draft";
 /// Keeps a small file from being written afresh all the time.
 const SLACK_BYTES: u64 = 1 << 20;
 
@@ -53,7 +54,9 @@ impl Disk {
     /// Syncs the `new` records, or else `all`, which must include what those say.
     pub fn write<T: Serialize>(&mut self, new: &[T], all: impl FnOnce() -> Vec<T>) -> Result<()> {
         let written = self.try_write(new, all);
-        written.with_context(|| format!("cannot write in {}", self.folder.display()))
+        written
+            .inspect_err(|_| _ = fs::remove_file(self.folder.join(DRAFT)))
+            .with_context(|| format!("cannot write in {}", self.folder.display()))
     }
 
     fn try_write<T: Serialize>(&mut self, new: &[T], all: impl FnOnce() -> Vec<T>) -> Result<()> {
@@ -65,7 +68,7 @@ impl Disk {
             (self.file, self.room_bytes) = (Some(file), room);
             return Ok(());
         }
-        let (bytes, draft) = (frames(&all()), self.folder.join("draft"));
+        let (bytes, draft) = (frames(&all()), self.folder.join(DRAFT));
         let mut file =
             OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
         file.write_all(&bytes)?;

@@ -57,7 +57,8 @@ impl Memory {
             warn!(damaged, "records are torn or damaged; the hosts will send what they held");
         }
         let mut memory = Memory { disk, known };
-        memory.save()?;
+        // It can punish with what it has loaded. Each later write tries again, and is reported.
+        memory.save().ok();
         Ok(memory)
     }
 

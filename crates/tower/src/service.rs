@@ -76,8 +76,8 @@ impl Tower {
             );
             match &report.fault {
                 fault if *fault == last.1.fault => {}
-                Some(fault) => error!("the tower could not punish a cheat now: {fault}"),
-                None => info!("the tower follows the chain again"),
+                Some(fault) => error!("the tower is at fault, and may miss a cheat: {fault}"),
+                None => info!("the tower is sound again"),
             }
             if !has_more {
                 return report;

@@ -35,6 +35,8 @@ pub struct Watcher {
     headers: Headers,
     /// When penalties were last offered, unless a block has been read since.
     offered: Option<Instant>,
+    /// What then went wrong, such as a write to a full disk.
+    failure: Option<String>,
     /// When bitcoind was last tried, and what failed.
     trial: Option<(Instant, Option<String>)>,
 }
@@ -53,6 +55,7 @@ impl Watcher {
             rpc,
             headers: Headers::new(network),
             offered: None,
+            failure: None,
             trial: None,
         }
     }
@@ -62,10 +65,12 @@ impl Watcher {
         let (new, old) = (self.read_new(), self.read_old());
         // A block that cannot be had holds up nothing that was found before it.
         let is_due = self.offered.is_none_or(|at| at.elapsed() >= OFFER_EVERY);
-        let saved = if is_due && !matches!(new, Ok(true)) { self.offer() } else { Ok(()) };
+        if is_due && !matches!(new, Ok(true)) {
+            self.failure = self.offer().err().map(|error| format!("{error:#}"));
+        }
         let has_more = matches!(new, Ok(true)) || matches!(old, Ok(true));
-        let fault = new.and(old).and(saved).err().map(|error| format!("{error:#}"));
-        let fault = fault.or_else(|| self.try_calls());
+        let fault = new.and(old).err().map(|error| format!("{error:#}"));
+        let fault = fault.or(self.failure.clone()).or_else(|| self.try_calls());
         (Report { height: self.memory.lock().seen().height(), fault }, has_more)
     }
 

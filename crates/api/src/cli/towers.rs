@@ -41,7 +41,7 @@ impl TowerCommand {
         match self {
             Self::List(_) => {}
             Self::Add(With { own: args, .. }) => {
-                ensure_apart(&args.address, &session.config.cluster.machines())?;
+                ensure_apart(&args.address, &session.config)?;
                 let tower = args.write(session.config.network, &list.hosts_certificate)?;
                 list = session.operator.add_tower(EnrolledTower::from(&tower)).await?.into_inner();
                 eprintln!(

@@ -339,6 +339,22 @@ fn a_tower_that_is_empty_old_or_damaged_is_told_what_it_lacks_and_finds_a_cheat_
 }
 
 #[test]
+fn a_tower_that_starts_on_a_disk_that_takes_no_write_says_so_and_still_punishes() {
+    let mut world = World::open(false);
+    let (mut post, old) = (Post::new(&world), revoked(&mut world));
+    post.tell(&world);
+    std::fs::create_dir(post.file().with_file_name("draft")).unwrap();
+    post.restart();
+    let output = cheat(&mut world, old);
+    world.mine(SIX);
+    for _ in 0..2 {
+        assert!(post.catch_up().fault.unwrap().contains("cannot write"));
+    }
+    assert_eq!(world.spender(output).unwrap().tx.output[0].script_pubkey, cold());
+    assert!(post.runtime.block_on(Link::open(&post.enrolment, &post.host)).is_err());
+}
+
+#[test]
 fn an_old_host_takes_nothing_back_and_only_a_final_close_ends_a_channel() {
     let mut world = World::open(false);
     let post = Post::new(&world);

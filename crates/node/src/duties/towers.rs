@@ -69,7 +69,7 @@ pub fn keep_while_offline(instance: &Instance, visits: &Visits) {
 
 fn stand_in(instance: &Instance, visits: &Visits, tower: &Enrolment) -> Result<()> {
     let (config, runtime) = (&instance.config, &instance.runtime);
-    ensure_apart(&tower.address, &config.cluster.machines())?;
+    ensure_apart(&tower.address, config)?;
     let mut link = runtime.block_on(Link::open(tower, config))?;
     loop {
         let ((reply, answer), held, keys) = (mpsc::channel(), link.held(), config.keys()?);
@@ -123,9 +123,9 @@ fn follow(instance: &Instance, active: &Active, tower: &Enrolment) -> Result<()>
     let mut pruning: Option<JoinHandle<Vec<News>>> = None;
     loop {
         // Its machine may have been made an arbiter since.
-        let now = config.cluster.machines();
-        if machines.replace(now.version()) != Some(now.version()) {
-            ensure_apart(&tower.address, &now)?;
+        let now = config.cluster.machines().version();
+        if machines.replace(now) != Some(now) {
+            ensure_apart(&tower.address, config)?;
         }
         let (began, held, keys) = (Instant::now(), link.held(), keys.clone());
         let look = move |shard: &mut Shard| {

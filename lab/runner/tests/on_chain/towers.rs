@@ -24,6 +24,9 @@ fn a_tower_follows_a_takeover_and_punishes_while_no_instance_runs_and_the_books_
         let refusal = stage.try_picket(&Vec::from_iter(on_a_host.split(' '))).unwrap_err();
         assert!(refusal.contains("a machine of its own"), "{refusal}");
 
+        let refusal = Tower::add(stage, 9741).err().unwrap().to_string();
+        assert!(refusal.contains("picket tower remove"), "{refusal}");
+
         // Neither runs yet.
         stage.pay(0, 1, 10_000);
         tower.restart().unwrap();
