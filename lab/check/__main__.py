@@ -42,7 +42,7 @@ def run(options: argparse.Namespace) -> int:
     print(f"Seed {options.seed}, {options.seconds} s. See {folder}/lab.log.", flush=True)
     with (folder / "lab.log").open("w") as log:
         subprocess.run(command + options.lab_options, check=False, stdout=log, stderr=log)
-    for data in [*folder.glob("hosts/*/data"), *folder.glob("programs")]:
+    for data in [*folder.glob("hosts/*/data*"), *folder.glob("programs")]:
         shutil.rmtree(data)
     if not (folder / "end.json").exists():
         print(f"The run did not finish. See {folder}/lab.log.")
