@@ -425,3 +425,44 @@ Its third run was repeated three times side by side, with under 2% of payments l
 Four runs of `proxy` beside compilers took **36 to 69 s**.
 
 `imported` ran once, with seed 90417, on a busy machine. After the move, Picket refused to pay 3,000 sat over one channel. The trial's load had probably drained it, as in 0.7.0.
+
+## What it found in 0.9.0
+
+The check had not run since connections began to outlive takeovers. It gained an anycast entry, random loss of packets, runs of lone faults, and two verdicts: that
+no fault of one machine ends a connection, and that none holds a payment for 10 s.
+
+It also measures starving now. The lab's own sign, payments that start late, is of the whole run and misses a host that stalls. Linux's pressure counters are of the whole machine, and stay high while
+the lab has all the time that it wants. So the check reads each thread's wait for a processor, and each processor's stolen time. Hosts that crowd each other out in a backlog count too, so such a
+verdict is never a pass. The threshold has not been tried on an idle machine.
+
+All runs shared 32 cores with compilers, at a load of 60 to 170.
+
+| Build | Seed | Form | Channels | Starved | Payments judged | Worst wait of 99% of channels | Connections ended by lone faults | Verdict |
+|---|---|---|---|---|---|---|---|---|
+| `be3138d2` | 90101 | Routed, lone | 1,000 | 10 of 240 s | 25,810 | Too few to sample | 0 of 8,256 | All else kept |
+| `be3138d2` | 90202 | Anycast, lone | 4,000 | 96 of 220 s | 94,597 | 1.1 s | 0 of 24,912 | A false alarm of the lab's |
+| `be3138d2` | 90303 | Floating, from 0.8.0 | 4,000 | 104 of 200 s | 89,615 | **11.8 s,** starved | 0 of 2,772 | Safety kept |
+| `c3ad4b95` | 90404 | Routed, from 0.8.0 | 1,600 | 7 of 220 s | 38,290 | 1.4 s | 0 of 5,520 | All kept |
+
+The node failed no payment of healthy peers, and no lone fault held one for over 3.6 s. The 11.8 s followed a power loss of two hosts and three other faults within 5 s, while threads waited for
+80 to 90% of the time. The false alarm was 3,715 `superseded_messages`: the lab named an anycast connection by the host that it left through, and so took a later epoch's packets for the first's.
+
+### Tries to lose money
+
+A tester, which was a model and wrote none of the node, ran a cluster with LND 0.21.2 and Core Lightning 26.12.1. It read the manual, and parts of the code for leads.
+
+| Against | What held | Finds |
+|---|---|---|
+| The spending policy | Nine racing callers through eight takeovers took at most 199,800 of 200,000 sat. The count outlived a power loss of all hosts, and a kill just after a signature. Unsigned drafts, fees of closes, bumps and splices, and towers were refused or counted. Endless handovers did not stop a penalty | [One](bugs/loop-known-by-its-mark-alone.md) |
+| Splices | Cheats on the old funding, a replaced version and a new one, with HTLCs, in the splice's own block, and after one or two locked splices were reorganised away. A forced close that the splice beat, five blocks before an expiry. A preimage on an unlocked candidate. Ten racing payouts through a crash. A recovery from a list older than two splices | [An old store](bugs/store-lacks-a-splice.md), [a list](bugs/closed-list-names-an-undone-splice.md), [the peer's own](bugs/core-lightning-restarts-in-a-splice.md) |
+| A tower, with all hosts off | An empty, an old and a damaged disk. A start 700 blocks late. Hosts that return with its penalty in the mempool, and a reorganisation. 900 idle and junk connections | [Three](bugs/tower-exits-on-a-full-disk.md) |
+
+Not tried: a peer that breaks the protocol of splicing, a full mempool, and ldk-node as the cheat.
+
+### A second reading of three changes to tests
+
+| Change | As strict? |
+|---|---|
+| The raise in `rolling.rs` renews only peers with a new feature | Yes. It still names exactly who reconnects |
+| Two tests of a lost host in `resuming` became one | No. The loss before connections are offered to a successor went untested, and so did level 3 behind the tunnel. Both are back |
+| Half of the seeds of the simulation `zones` are anycast | Its conditions are the same, but the hosts' own addresses had half their seeds. The counts are doubled |
