@@ -298,6 +298,11 @@ impl GatedSocket {
         }
     }
 
+    /// A peer that has timed out sends one segment, whose ACK the kernel would delay by 40 ms.
+    pub fn acknowledge_at_once(&self) {
+        _ = SockRef::from(&*self.0).set_tcp_quickack(true);
+    }
+
     /// Whether the kernel holds input that cannot be read, because a packet before it is missing.
     pub fn has_gap(&self) -> io::Result<bool> {
         Ok(crate::tcp_options::input_memory(self.descriptor())? > 0

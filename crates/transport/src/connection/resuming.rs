@@ -65,9 +65,13 @@ impl Connection {
         if let Some(route) = &self.route
             && !is_on_trial
             && let Ok(unread) = unread_bytes(self.socket.descriptor())
-            && let Some(pass) = gate.enter()
         {
-            route.hurry(pass, self.socket.offsets().received.wrapping_add(unread), dark_for);
+            let is_idle = self.streaming().map_or(self.is_resting(), Streaming::is_idle);
+            if !is_idle {
+                self.socket.acknowledge_at_once();
+            }
+            let received = self.socket.offsets().received.wrapping_add(unread);
+            route.hurry(gate, (received, is_idle), dark_for);
         }
     }
 

@@ -12,7 +12,8 @@ use picket_sabotage::sabotaged;
 use super::allowance::Allowance;
 use super::{Cipher, Connection, Ended, Phase};
 use crate::floating::{
-    Advance, Bequest, LoggedRoute, Note, Piece, Place, Saved, Saying, Stream, Transcript,
+    Advance, Bequest, LoggedRoute, Note, Piece, Place, SHORTEST_UPDATE_BYTES, Saved, Saying,
+    Stream, Transcript,
 };
 use crate::noise::{Frame, KeyUses};
 use crate::outbox::Flushed;
@@ -100,6 +101,11 @@ impl Streaming {
 
     pub fn is_on_trial(&self) -> bool {
         matches!(self.proof, Proof::Awaited(_))
+    }
+
+    /// Whether it has lately sent nothing but a ping or a pong.
+    pub(super) fn is_idle(&self) -> bool {
+        self.transcript.wire_bytes() < SHORTEST_UPDATE_BYTES as usize
     }
 
     pub(super) fn pass_trial(&mut self) {
@@ -295,7 +301,8 @@ impl Connection {
             if let Proof::Awaited(first) = streaming.proof { Some(first) } else { None };
         let (unacknowledged, clock) =
             (streaming.transcript.wire_bytes() as u32, self.route.as_ref()?.clock());
-        Some(Place { offsets, unacknowledged, uses, clock, unproven_from })
+        let last_byte = streaming.transcript.last_byte.filter(|_| unacknowledged == 0);
+        Some(Place { offsets, unacknowledged, uses, clock, unproven_from, last_byte })
     }
 
     /// The turn's record, if it has one, ends at `position`. Its output and its ACK wait for that.

@@ -74,7 +74,7 @@ impl Endpoint {
         let restored = restored.map_err(|error| error.to_string())?;
         let (subject, address) =
             (restored.subject, floating.real_address(heirloom.remote().into()));
-        let cleared = restored.output.as_ref().map(|(it, _)| it.cleared.clone());
+        let cleared = restored.output.as_ref().map(|(it, _)| it.for_trial());
         let mut connection = Connection::resumed(restored, address, &heirloom);
         connection.set_kept(true);
         let conn = self.insert(connection).ok_or("its socket cannot be watched")?;

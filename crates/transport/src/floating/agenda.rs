@@ -1,17 +1,33 @@
 //! Which peers a successor probes next.
 //!
-//! Most peers are idle, and the tunnel needs a second for the probes of 12,000 and for what follows
-//! from them. Sent at once, those would keep the payments of the busy few waiting, and be repeated
-//! for being unanswered. `journal/probing-peers.md` has the measurements.
+//! Most peers are idle. Sent at once, their probes and what follows from them would keep the payments
+//! of the busy few waiting, and be repeated for being unanswered. `journal/probing-peers.md` has
+//! the measurements.
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-/// An idle peer takes four packets on average, so this is about half of what the tunnel can pass.
-const IDLE_PROBE_EVERY: Duration = Duration::from_micros(80);
+/// That leaves the tunnel room for the busy peers.
+const IDLE_PACKET_EVERY: Duration = Duration::from_micros(15);
+/// With its answer.
+const PACKETS_PER_PROBE: usize = 2;
 /// A turn that comes late makes up for no more than this.
 const LONGEST_TURN: Duration = Duration::from_millis(10);
+
+/// The share of the tunnel that idle peers get.
+#[derive(Default)]
+pub(super) struct Pace {
+    last_turn: Option<Instant>,
+}
+
+impl Pace {
+    /// How many may go in a turn that begins `now`.
+    pub fn packets(&mut self, now: Instant) -> usize {
+        let turn = self.last_turn.replace(now).map_or(LONGEST_TURN, |last| now - last);
+        turn.min(LONGEST_TURN).div_duration_f64(IDLE_PACKET_EVERY) as usize
+    }
+}
 
 /// A peer that needs a probe.
 #[derive(Clone, Copy)]
@@ -24,25 +40,29 @@ pub(super) struct Due<T> {
 pub(super) struct Agenda<T> {
     /// The rest of the present pass over the idle peers.
     idle: VecDeque<T>,
-    last_turn: Option<Instant>,
+    pace: Pace,
 }
 
 impl<T: Copy> Agenda<T> {
     pub fn new() -> Self {
-        Self { idle: VecDeque::new(), last_turn: None }
+        Self { idle: VecDeque::new(), pace: Pace::default() }
     }
 
     /// All that are urgent, the nearest first, and then a few of the others, the farthest first.
-    /// One of those may have had its probe since the pass began.
-    pub fn next(&mut self, due: impl Iterator<Item = Due<T>>, now: Instant) -> Vec<T> {
+    /// One of those may have had its probe since the pass began. They wait unless the tunnel `has_room`.
+    pub fn next(
+        &mut self,
+        due: impl Iterator<Item = Due<T>>,
+        has_room: bool,
+        now: Instant,
+    ) -> Vec<T> {
         let begins_pass = self.idle.is_empty();
         let (mut urgent, mut idle): (Vec<_>, Vec<_>) =
             due.filter(|it| it.is_urgent || begins_pass).partition(|it| it.is_urgent);
         urgent.sort_by_key(|it| it.round_trip);
         idle.sort_by_key(|it| Reverse(it.round_trip));
         self.idle.extend(idle.into_iter().map(|it| it.name));
-        let turn = self.last_turn.replace(now).map_or(LONGEST_TURN, |last| now - last);
-        let share = turn.min(LONGEST_TURN).div_duration_f64(IDLE_PROBE_EVERY) as usize;
+        let share = self.pace.packets(now) / PACKETS_PER_PROBE * usize::from(has_room);
         let idle = self.idle.drain(..share.min(self.idle.len()));
         urgent.into_iter().map(|it| it.name).chain(idle).collect()
     }
@@ -65,18 +85,19 @@ mod tests {
     #[test]
     fn a_peer_that_a_payment_needs_waits_for_no_idle_one() {
         let (mut agenda, start) = (Agenda::new(), Instant::now());
-        assert_eq!(agenda.next(due(0..10_000, &[9, 5]), start)[..4], [5, 9, 9_999, 9_998]);
-        assert_eq!(agenda.next(due(0..9_000, &[7]), start), [7]);
+        assert_eq!(agenda.next(due(0..10_000, &[9, 5]), true, start)[..4], [5, 9, 9_999, 9_998]);
+        assert_eq!(agenda.next(due(0..9_000, &[7]), true, start), [7]);
+        assert_eq!(agenda.next(due(0..9_000, &[8]), false, start + LONGEST_TURN), [8]);
     }
 
     #[test]
     fn idle_peers_go_at_a_steady_rate_and_each_once_before_any_again() {
         let (mut agenda, start, mut all) = (Agenda::new(), Instant::now(), Vec::new());
-        for (ms, count) in [(0, 125), (2, 25), (900, 125), (904, 25), (906, 25)] {
-            let turn = agenda.next(due(0..300, &[]), start + Duration::from_millis(ms));
+        for (ms, count) in [(0, 333), (2, 66), (900, 333), (904, 68), (906, 66)] {
+            let turn = agenda.next(due(0..800, &[]), true, start + Duration::from_millis(ms));
             assert_eq!(turn.len(), count);
             all.extend(turn);
         }
-        assert_eq!(all, Vec::from_iter((0..300).rev().chain((275..300).rev())));
+        assert_eq!(all, Vec::from_iter((0..800).rev().chain((734..800).rev())));
     }
 }

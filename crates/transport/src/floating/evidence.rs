@@ -9,6 +9,8 @@ use crate::tunnel::is_after;
 
 /// So much goes beyond the peer's last ACK. Our kernel has it all too, but waits a second to begin.
 const WINDOW_BYTES: usize = 64 << 10;
+/// Less than this is a ping or a pong.
+pub(crate) const SHORTEST_UPDATE_BYTES: u32 = 100;
 
 /// What a peer's segment says of our stream.
 #[derive(Clone, Copy)]
@@ -41,8 +43,7 @@ impl Evidence {
 
     /// Whether the predecessor had lately sent nothing but a ping or a pong.
     pub fn is_idle(&self) -> bool {
-        const SHORTEST_UPDATE_BYTES: usize = 100;
-        self.output.len() < SHORTEST_UPDATE_BYTES
+        self.output.len() < SHORTEST_UPDATE_BYTES as usize
     }
 
     /// Whether a peer that sends this `report` only needs more time to read the logged output.
@@ -72,8 +73,19 @@ impl Evidence {
     }
 
     /// What has gone so far may be lost.
-    pub fn begin_round(&mut self) {
+    fn begin_round(&mut self) {
         self.resent = 0;
+    }
+
+    /// Begins a round. It has at least the last byte, if the log has that.
+    pub fn poll_probe(&mut self) -> (u32, &[u8]) {
+        self.begin_round();
+        if self.acknowledged == self.output.len()
+            && let Some(last) = self.output.len().checked_sub(1)
+        {
+            return (self.end.wrapping_sub(1), &self.output[last..]);
+        }
+        self.poll_output()
     }
 
     /// The bytes to send now, and the sequence number of the first.
@@ -151,6 +163,23 @@ mod tests {
         assert_eq!(later.map(|it| evidence.shows_reading(it)), [true, true, false, false]);
         evidence.handle_report(report(40, false));
         assert_eq!(evidence.poll_output(), (40, &[0; 60][..]));
+    }
+
+    #[test]
+    fn a_probe_of_a_peer_that_has_everything_is_the_last_byte() {
+        let mut evidence = Evidence::new(vec![1, 2, 3], 10);
+        assert_eq!(evidence.poll_probe(), (7, &[1, 2, 3][..]));
+        let (is_fresh, is_final, is_full) = Default::default();
+        evidence.handle_report(Report {
+            acknowledged: 10,
+            selected: None,
+            is_fresh,
+            is_final,
+            is_full,
+        });
+        assert_eq!(evidence.poll_probe(), (9, &[3][..]));
+        assert!(evidence.poll_output().1.is_empty());
+        assert!(Evidence::new(Vec::new(), 10).poll_probe().1.is_empty());
     }
 
     #[test]

@@ -68,6 +68,16 @@ pub(crate) struct Retold {
     pub unproven: Vec<u8>,
 }
 
+impl Retold {
+    /// What a trial sends again. Only data both sets the timestamp that the peer echoes and obliges it to
+    /// answer, so one that lacks nothing gets the last byte.
+    pub fn for_trial(&self) -> Vec<u8> {
+        let is_all_acknowledged = self.cleared.is_empty() && self.unproven.is_empty();
+        let last = self.transcript.last_byte.filter(|_| is_all_acknowledged);
+        self.cleared.iter().copied().chain(last).collect()
+    }
+}
+
 impl Heirloom {
     pub(super) fn of(id: RouteId, entry: &Entry) -> Option<Self> {
         let Entry { route, offsets, saved, rest, stream, .. } = entry.clone();
@@ -96,8 +106,9 @@ impl Heirloom {
 
     fn retell(&self, updates: impl FnOnce() -> Vec<Vec<u8>>) -> io::Result<Option<Retold>> {
         let Legacy::Stream(stream) = &self.legacy else { return Ok(None) };
-        let (transcript, mut cleared) =
+        let (mut transcript, mut cleared) =
             Transcript::retell(self.session().encryptor, &stream.output, updates);
+        transcript.last_byte = transcript.last_byte.or(stream.place.last_byte);
         let end = cleared.len().checked_sub(stream.unproven_bytes());
         let unproven = cleared.split_off(end.ok_or(io::Error::other("unsent output is lost"))?);
         Ok(Some(Retold { transcript, cleared, unproven }))

@@ -4,9 +4,10 @@ use std::io;
 use std::net::{Ipv6Addr, SocketAddrV4};
 use std::time::Duration;
 
-use picket_log::{Pass, Position};
+use picket_log::{Gate, Pass, Position};
 
 use super::Floating;
+use super::hurrying::Errors;
 use super::keeper::Notice;
 use super::repair::{Clock, Negotiated, Timestamps};
 use super::routes::{Record, Route, RouteId, Saved};
@@ -127,9 +128,16 @@ impl LoggedRoute {
     }
 
     /// Has the peer send again at once what starts at `received`, if that was lost in the dark.
-    pub fn hurry(&self, pass: Pass<'_>, received: u32, dark_for: Duration) {
-        let doublings = doublings(dark_for, self.tcp.round_trip());
-        _ = self.floating.0.shared.packets.hurry(pass, self.route, received, doublings);
+    /// One that `is_idle` waits its turn.
+    pub fn hurry(&self, gate: &Gate, (received, is_idle): (u32, bool), dark_for: Duration) {
+        let (shared, route, round_trip) =
+            (&self.floating.0.shared, self.route, self.tcp.round_trip());
+        let count = doublings(dark_for, round_trip);
+        if is_idle {
+            shared.hurry_idle(Errors { route, received, count, round_trip }, gate);
+        } else if let Some(pass) = gate.enter() {
+            _ = shared.packets.hurry(pass, route, received, count);
+        }
     }
 
     /// Has our own kernel send again at once what starts at `sent`, after so many `doublings`.

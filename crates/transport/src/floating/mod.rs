@@ -17,6 +17,7 @@ mod agenda;
 mod arp;
 mod device;
 mod evidence;
+mod hurrying;
 mod inheritance;
 mod keeper;
 mod leaving;
@@ -52,6 +53,8 @@ pub use self::advances::{Advances, Bequest};
 use self::arp::Arp;
 use self::device::Device;
 pub(crate) use self::device::strip;
+pub(crate) use self::evidence::SHORTEST_UPDATE_BYTES;
+use self::hurrying::Hurrying;
 pub(crate) use self::inheritance::{Heirloom, Legacy, Restored};
 use self::keeper::{Keeper, Notice};
 pub(crate) use self::leaving::Stage;
@@ -133,6 +136,7 @@ struct Shared {
     routes: Mutex<Routes>,
     inherited: Mutex<Unanswered>,
     packets: Packets,
+    hurrying: Hurrying,
     arp: Option<Arp>,
     tunnelled: Option<Tunnelled>,
     /// In its place on a segment, if sessions are resumed.
@@ -236,6 +240,7 @@ impl FloatingAddress {
             routes: Mutex::new(routes),
             inherited: Mutex::new(inherited),
             packets: self.packets,
+            hurrying: Hurrying::default(),
             arp: self.arp,
             // Behind the tunnel, a stalled instance's kernel gets nothing to acknowledge.
             follows_stall: follows_stall && tunnelled.is_none(),

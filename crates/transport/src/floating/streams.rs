@@ -32,6 +32,8 @@ pub(crate) struct Place {
     /// Output from here on was logged by a successor whose peer had yet to confirm the log. On an old
     /// log its places are taken, so it leaves only once a later record has cleared this.
     pub unproven_from: Option<u32>,
+    /// The output's last byte, while none of its messages is kept. A successor probes with it.
+    pub last_byte: Option<u8>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -153,7 +155,14 @@ mod tests {
 
     fn place(sent: u32, unproven_from: Option<u32>) -> Place {
         let (offsets, uses) = (Offsets { sent, received: 0 }, Default::default());
-        Place { offsets, unacknowledged: 0, uses, clock: Clock::default(), unproven_from }
+        Place {
+            offsets,
+            unacknowledged: 0,
+            uses,
+            clock: Clock::default(),
+            unproven_from,
+            last_byte: None,
+        }
     }
 
     fn advance(stream: &mut Stream, place: Place, notes: Option<Vec<Piece>>) {

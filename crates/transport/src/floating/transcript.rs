@@ -104,11 +104,14 @@ pub(crate) struct Transcript {
     messages: VecDeque<Said>,
     wire_bytes: usize,
     stored_bytes: usize,
+    /// That of the last frame, whether or not its message is still kept.
+    pub last_byte: Option<u8>,
 }
 
 impl Transcript {
     pub fn new(next: Encryptor) -> Self {
-        Self { first: next.fork(), next, messages: VecDeque::new(), wire_bytes: 0, stored_bytes: 0 }
+        let (messages, wire_bytes, stored_bytes, last_byte) = Default::default();
+        Self { first: next.fork(), next, messages, wire_bytes, stored_bytes, last_byte }
     }
 
     /// Goes on from a predecessor's `messages`, and gives their frames. Both begin after the last
@@ -132,6 +135,7 @@ impl Transcript {
                 None => (this, wire) = (Self::new(this.next), Vec::new()),
             }
         }
+        this.last_byte = wire.last().copied();
         (this, wire)
     }
 
@@ -139,6 +143,7 @@ impl Transcript {
     pub fn say(&mut self, message: Vec<u8>, wire: &mut Vec<u8>) -> Result<(), noise::Error> {
         self.next.encrypt(&message, wire)?;
         self.push(Said::of(message, wire));
+        self.last_byte = wire.last().copied();
         Ok(())
     }
 

@@ -25,7 +25,8 @@ use picket_log::{Gate, GateState};
 use socket2::Socket;
 
 use super::agenda::{Agenda, Due};
-use super::evidence::{Evidence, Report};
+use super::evidence::{Evidence, Report, SHORTEST_UPDATE_BYTES};
+use super::hurrying::Errors;
 use super::packets::sniffer;
 use super::repair::{Negotiated, Timestamps};
 use super::routes::Route;
@@ -55,8 +56,6 @@ const REVIEW_EVERY_MS: u8 = 3;
 const PROBES_PER_TURN: usize = 64;
 /// A successor does not know how long the outage was. This is enough for about three seconds.
 const LEAST_DOUBLINGS: u32 = 3;
-/// From so far away, even an idle peer is hurried before its answer shows whether it needs that.
-const FAR: Duration = Duration::from_millis(300);
 /// Room for the longest IP and TCP headers.
 const HEADER_BYTES: usize = 120;
 
@@ -108,7 +107,10 @@ pub(crate) struct Trial {
     /// When a stream's peer was last seen to be reading its way through the logged output.
     reading_at: Option<Instant>,
     may_send: bool,
+    /// For a stream, whether the peer has sent its next bytes again, and so needs no hurrying.
     is_input_whole: bool,
+    /// Whether more than a ping of the peer has come.
+    has_spoken: bool,
     is_hurried: bool,
     is_slow: bool,
     /// For a stream.
@@ -142,7 +144,7 @@ impl Trial {
         conn: ConnId,
         worker: (Sender<Ruling>, Arc<Waker>),
     ) -> Self {
-        let [may_send, is_input_whole, is_hurried, is_slow] = [false; 4];
+        let [may_send, is_input_whole, has_spoken, is_hurried, is_slow] = [false; 5];
         Self {
             demand: Demand::default(),
             subject,
@@ -153,6 +155,7 @@ impl Trial {
             reading_at: None,
             may_send,
             is_input_whole,
+            has_spoken,
             is_hurried,
             is_slow,
             evidence: unacknowledged.map(|it| Evidence::new(it.to_vec(), subject.offsets.sent)),
@@ -166,10 +169,12 @@ impl Trial {
         if beyond.unsigned_abs() > PLAUSIBLE_BYTES {
             return None;
         }
+        self.has_spoken |= segment.data_bytes >= SHORTEST_UPDATE_BYTES;
+        let before = received.wrapping_sub(segment.sequence);
         if self.evidence.is_some() {
+            self.is_input_whole |= before < segment.data_bytes;
             return self.hear_stream(segment, now);
         }
-        let before = received.wrapping_sub(segment.sequence);
         self.is_input_whole |= before == 0 || before < segment.data_bytes;
         if before.cast_signed() < 0 {
             self.gap_since.get_or_insert(now);
@@ -238,7 +243,23 @@ impl Trial {
 
     /// Nothing tells of a session at rest whether its peer is busy.
     fn is_urgent(&self) -> bool {
-        self.evidence.as_ref().is_none_or(|it| !it.is_idle()) || self.demand.0.load(Relaxed)
+        self.evidence.as_ref().is_none_or(|it| !it.is_idle())
+            || self.has_spoken
+            || self.demand.0.load(Relaxed)
+    }
+
+    /// They save the round trip in which an answer would show that the peer has sent in vain. A
+    /// session at rest may have lost input, and nothing can hurry that.
+    fn errors(&self, passage: Passage) -> Option<Errors> {
+        let Passage::Open { dark_for, .. } = passage else { return None };
+        let Subject { route, offsets: Offsets { received, .. }, tcp, .. } = self.subject;
+        let (round_trip, count) = (tcp.round_trip(), doublings(dark_for, tcp.round_trip()));
+        (self.evidence.is_some() && !self.is_input_whole).then_some(Errors {
+            route,
+            received,
+            count,
+            round_trip,
+        })
     }
 
     fn needs_probe(&self, now: Instant) -> bool {
@@ -280,7 +301,7 @@ impl Court {
     }
 
     pub fn run(mut self) {
-        let mut agenda = Agenda::new();
+        let (mut agenda, mut was_open) = (Agenda::new(), false);
         self.report_last_inputs();
         while !self.trials.is_empty() {
             let (now, passage) = (Instant::now(), self.shared.passage(self.inner));
@@ -291,17 +312,28 @@ impl Court {
                 // No peer's time runs while it cannot be heard.
                 self.trials.values_mut().for_each(|it| (it.probed, it.is_hurried) = (None, false));
             }
+            // A probe that a parked gate kept back would be repeated only half a second later.
+            let may_probe = passage.is_open() && self.gate.state() == GateState::Open;
+            let has_opened = may_probe && !was_open;
+            was_open = passage.is_open() && (was_open || may_probe);
             let due = self.trials.values().filter(|it| it.needs_probe(now));
             let due = due.map(|trial| Due {
                 name: trial.subject.route,
                 is_urgent: trial.is_urgent(),
                 round_trip: trial.subject.tcp.round_trip(),
             });
-            let due = if passage.is_open() { agenda.next(due, now) } else { Vec::new() };
+            // Errors come first: a probe that a payment needs is sent on demand.
+            let has_room = !has_opened && self.shared.hurrying.is_over();
+            let due = if may_probe { agenda.next(due, has_room, now) } else { Vec::new() };
             for routes in due.chunks(PROBES_PER_TURN) {
                 routes.iter().for_each(|route| self.probe(route, passage));
                 self.shared.tunnelled.iter().for_each(|it| it.carrier.tunnel.flush());
                 self.hear_all();
+            }
+            if has_opened {
+                let idle = self.trials.values().filter(|it| it.probed.is_none() || !it.is_urgent());
+                let errors = idle.filter_map(|it| it.errors(passage));
+                errors.for_each(|errors| self.shared.hurry_idle(errors, &self.gate));
             }
             let review_at = now + Duration::from_millis(REVIEW_EVERY_MS.into());
             while Instant::now() < review_at {
@@ -343,9 +375,9 @@ impl Court {
             return;
         };
         let (offsets, timestamp) = (trial.subject.offsets, trial.subject.timestamp());
-        trial.evidence.iter_mut().for_each(Evidence::begin_round);
-        // Data is answered too, and so saves two packets for each peer in the first round.
-        if !resend(trial, &self.shared, &self.gate) || trial.probed.is_some() {
+        // Linux answers data however often it comes. Other kernels may echo no repeat of it.
+        if !resend(trial, Evidence::poll_probe, &self.shared, &self.gate) || trial.probed.is_some()
+        {
             // A peer echoes only the timestamp of a segment that is in its window.
             if let Some(pass) = self.gate.enter().filter(|_| trial.evidence.is_some()) {
                 let Offsets { sent, received } = offsets;
@@ -357,15 +389,11 @@ impl Court {
         }
         if trial.probed.is_none() {
             self.shared.phases.note(super::Phase::Probed, 1);
-            let round_trip = trial.subject.tcp.round_trip();
-            // It saves a round trip. A session at rest may have lost input, and nothing can hurry that.
-            if trial.evidence.is_some()
-                && (trial.is_urgent() || round_trip >= FAR)
-                && let Passage::Open { dark_for, .. } = passage
+            if let Some(Errors { received, count, .. }) = trial.errors(passage)
+                && trial.is_urgent()
                 && let Some(pass) = self.gate.enter()
             {
-                let doublings = doublings(dark_for, round_trip);
-                _ = self.shared.packets.hurry(pass, *route, offsets.received, doublings);
+                _ = self.shared.packets.hurry(pass, *route, received, count);
             }
         }
         trial.probed = Some((trial.probed.map_or(now, |(first, _)| first), now));
@@ -390,7 +418,7 @@ impl Court {
             let Some(trial) = self.trials.get_mut(&route) else { continue };
             let Some(last) = trial.hear(segment, Instant::now()) else {
                 if trial.probed.is_some() {
-                    resend(trial, &self.shared, &self.gate);
+                    resend(trial, Evidence::poll_output, &self.shared, &self.gate);
                 }
                 if trial.may_send && self.shared.follows_stall {
                     trial.find_slow();
@@ -408,6 +436,7 @@ impl Court {
             trial.tell(last);
             let has_sent_more = trial.evidence.is_some()
                 && last == Verdict::Whole
+                && !trial.is_input_whole
                 && is_after(segment.sequence, trial.subject.offsets.received);
             if let Some(trial) = self.trials.remove(&route).filter(|_| has_sent_more) {
                 self.hurry(trial.subject);
@@ -417,9 +446,14 @@ impl Court {
 }
 
 /// Sends what is due of a stream's logged output, and says whether anything was.
-fn resend(trial: &mut Trial, shared: &Shared, gate: &Gate) -> bool {
+fn resend(
+    trial: &mut Trial,
+    poll: fn(&mut Evidence) -> (u32, &[u8]),
+    shared: &Shared,
+    gate: &Gate,
+) -> bool {
     let (Some(evidence), subject) = (&mut trial.evidence, trial.subject) else { return false };
-    let (mut sequence, output) = evidence.poll_output();
+    let (mut sequence, output) = poll(evidence);
     for data in output.chunks(subject.tcp.segment_bytes()) {
         if let Some(pass) = gate.enter() {
             let numbers = (sequence, subject.offsets.received);

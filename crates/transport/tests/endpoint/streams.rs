@@ -337,6 +337,54 @@ fn a_successor_sends_an_idle_peer_none_of_what_that_has_acknowledged() {
     });
 }
 
+/// Linux answers bare segments only twice a second, and a keepalive may have had that answer.
+#[test]
+fn an_idle_peer_is_probed_with_the_byte_that_it_got_last_also_by_a_second_successor() {
+    isolated(|| {
+        let (mut cluster, mut peer, mut conn) = Cluster::start(true);
+        cluster.node.keeper.commit(ALL);
+        cluster.node.send(&peer, conn, 0, &NOTE);
+        let mut frame = [0; 100];
+        let length = peer.stream.peek(&mut frame).unwrap();
+        peer.receive().unwrap();
+        let offered = |cluster: &Cluster| cluster.log.replay().offered().next().unwrap();
+        wait_until("the log has only the place", || offered(&cluster).unacknowledged == 0);
+        // One byte follows 52 of headers.
+        let last = frame[length - 1];
+        cut("input", &format!("{FROM_NODE} ip length 53 @nh,416,8 {last} accept; {FROM_NODE}"));
+        for _ in 0..2 {
+            cluster.lose_host();
+            conn = cluster.succeed(cluster.log.so_far(), &peer).0;
+            cluster.expect_counted(1, 0);
+        }
+        mend();
+        cluster.talk(&mut peer, conn);
+    });
+}
+
+/// It may have sent in the dark, and its answer would show that only a round trip later.
+#[test]
+fn an_idle_peer_is_hurried_before_it_has_answered() {
+    isolated(|| {
+        let (mut cluster, mut peer, _) = Cluster::start(true);
+        cluster.node.keeper.commit(ALL);
+        wait_for_acks(&peer);
+        // An image has none of the last input, for which there are errors of another kind.
+        let mark = cluster.log.tail();
+        cluster.node.floating.as_ref().unwrap().append_image();
+        let committed = cluster.log.between(mark, cluster.log.tail());
+        cluster.lose_host();
+        nft(&format!(
+            "table inet cut {{ chain in {{ type filter hook input priority -1; {FROM_NODE} drop; \
+             icmp type destination-unreachable ip saddr {ADDRESS} counter; }}; }}"
+        ));
+        let (conn, _) = cluster.succeed(committed, &peer);
+        wait_until("an error has come", || !nft("list table inet cut").contains("packets 0"));
+        mend();
+        cluster.talk(&mut peer, conn);
+    });
+}
+
 /// It could be dialled, which is quicker than waiting for a peer that does not answer.
 #[test]
 fn a_peer_that_is_slow_to_read_its_logged_output_is_waited_for() {
