@@ -155,7 +155,7 @@ impl Flows {
         }
         let is_relayed = config.arrival_address(by) == Some(*source.ip())
             && (port == config.ports.of(Service::Peers) || config.ports.dials().contains(&port));
-        let entry = if config.routed_address().is_some() { 100 } else { by.into() };
+        let entry = if config.shared_address().is_some() { 100 } else { by.into() };
         is_relayed.then_some((Some([169, 254, 97, entry].into()), port, to))
     }
 }
