@@ -8,24 +8,25 @@ use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-/// That leaves the tunnel room for the busy peers.
-const IDLE_PACKET_EVERY: Duration = Duration::from_micros(15);
-/// With its answer.
-const PACKETS_PER_PROBE: usize = 2;
+const IDLE_PROBE_EVERY: Duration = Duration::from_micros(10);
 /// A turn that comes late makes up for no more than this.
 const LONGEST_TURN: Duration = Duration::from_millis(10);
 
-/// The share of the tunnel that idle peers get.
-#[derive(Default)]
+/// A steady rate of packets for idle peers, which leaves the tunnel room for the busy ones.
 pub(super) struct Pace {
+    every: Duration,
     last_turn: Option<Instant>,
 }
 
 impl Pace {
+    pub fn new(every: Duration) -> Self {
+        Self { every, last_turn: None }
+    }
+
     /// How many may go in a turn that begins `now`.
     pub fn packets(&mut self, now: Instant) -> usize {
         let turn = self.last_turn.replace(now).map_or(LONGEST_TURN, |last| now - last);
-        turn.min(LONGEST_TURN).div_duration_f64(IDLE_PACKET_EVERY) as usize
+        turn.min(LONGEST_TURN).div_duration_f64(self.every) as usize
     }
 }
 
@@ -45,7 +46,7 @@ pub(super) struct Agenda<T> {
 
 impl<T: Copy> Agenda<T> {
     pub fn new() -> Self {
-        Self { idle: VecDeque::new(), pace: Pace::default() }
+        Self { idle: VecDeque::new(), pace: Pace::new(IDLE_PROBE_EVERY) }
     }
 
     /// All that are urgent, the nearest first, and then a few of the others, the farthest first.
@@ -62,7 +63,7 @@ impl<T: Copy> Agenda<T> {
         urgent.sort_by_key(|it| it.round_trip);
         idle.sort_by_key(|it| Reverse(it.round_trip));
         self.idle.extend(idle.into_iter().map(|it| it.name));
-        let share = self.pace.packets(now) / PACKETS_PER_PROBE * usize::from(has_room);
+        let share = self.pace.packets(now) * usize::from(has_room);
         let idle = self.idle.drain(..share.min(self.idle.len()));
         urgent.into_iter().map(|it| it.name).chain(idle).collect()
     }
@@ -93,11 +94,11 @@ mod tests {
     #[test]
     fn idle_peers_go_at_a_steady_rate_and_each_once_before_any_again() {
         let (mut agenda, start, mut all) = (Agenda::new(), Instant::now(), Vec::new());
-        for (ms, count) in [(0, 333), (2, 66), (900, 333), (904, 68), (906, 66)] {
-            let turn = agenda.next(due(0..800, &[]), true, start + Duration::from_millis(ms));
+        for (ms, count) in [(0, 1_000), (2, 200), (900, 1_000), (904, 200), (906, 200)] {
+            let turn = agenda.next(due(0..2_400, &[]), true, start + Duration::from_millis(ms));
             assert_eq!(turn.len(), count);
             all.extend(turn);
         }
-        assert_eq!(all, Vec::from_iter((0..800).rev().chain((734..800).rev())));
+        assert_eq!(all, Vec::from_iter((0..2_400).rev().chain((2_200..2_400).rev())));
     }
 }

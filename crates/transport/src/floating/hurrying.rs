@@ -16,6 +16,7 @@ use super::Shared;
 use super::agenda::Pace;
 use super::routes::Route;
 
+const ERROR_EVERY: Duration = Duration::from_micros(15);
 const TURN: Duration = Duration::from_millis(1);
 
 /// A peer that may have backed off.
@@ -74,7 +75,7 @@ impl Shared {
     }
 
     fn send_errors(&self, gate: &Gate) {
-        let mut pace = Pace::default();
+        let mut pace = Pace::new(ERROR_EVERY);
         let mut share =
             || if gate.state() == GateState::Parked { 0 } else { pace.packets(Instant::now()) };
         while let Some(turn) = self.hurrying.take(share()) {
