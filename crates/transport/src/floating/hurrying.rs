@@ -84,6 +84,8 @@ impl Shared {
                     _ = self.packets.hurry(pass, route, received, count);
                 }
             }
+            // What waited in the dark goes first, and no queue builds up behind it.
+            self.tunnelled.iter().for_each(|it| it.carrier.tunnel.flush());
             std::thread::sleep(TURN);
         }
     }

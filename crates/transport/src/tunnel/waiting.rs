@@ -37,6 +37,7 @@ pub(super) struct Arrival {
 pub(super) struct Waiting {
     /// The host whose relay carries the path.
     carrier: Option<usize>,
+    carried_since: Time,
     unsent: VecDeque<Vec<u8>>,
     /// They went to a relay that may have been dead by then, or unable to send.
     unconfirmed: VecDeque<(Time, Vec<u8>)>,
@@ -89,13 +90,15 @@ impl Waiting {
     /// When a relay no longer carries the path, what it may have missed is sent again.
     pub fn follow(&mut self, carrier: Option<usize>, now: Time) {
         if std::mem::replace(&mut self.carrier, carrier) != carrier {
+            self.carried_since = now;
             self.send_again(now);
         }
     }
 
-    /// So it is when packets get out at `host` again, after a cut.
+    /// So it is when packets get out at `host` again, after a cut. A host that has only just got
+    /// the address seems cut too, but a prompt answer shows that what has just gone by it got out.
     pub fn handle_return(&mut self, host: usize, now: Time) {
-        if self.carrier == Some(host) {
+        if self.carrier == Some(host) && now >= self.carried_since + ON_ITS_WAY + ACK_DELAY {
             self.send_again(now);
         }
     }
@@ -165,6 +168,18 @@ mod tests {
         assert!(!waiting.send(9, at(200), |_| false));
         waiting.follow(Some(1), at(250));
         assert_eq!(sent(&mut waiting, at(250)), [50, 120, 200]);
+    }
+
+    #[test]
+    fn the_first_answer_at_a_new_carrier_has_nothing_sent_again_and_the_end_of_a_cut_does() {
+        let mut waiting = Waiting::default();
+        waiting.push(&[7]);
+        waiting.follow(Some(1), at(0));
+        assert_eq!(sent(&mut waiting, at(0)), [7]);
+        for (now, again) in [(at(90), &[][..]), (at(100) + ACK_DELAY, &[7])] {
+            waiting.handle_return(1, now);
+            assert_eq!(sent(&mut waiting, now), again);
+        }
     }
 
     #[test]
