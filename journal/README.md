@@ -143,6 +143,7 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [module-layers](module-layers.md) | The program's modules without a circle of imports |
 | [api](api.md) | Committed answers that cost payments nothing |
 | [status-page](status-page.md) | Earnings, liquidity and failures on the page, behind a credential |
+| [seeing-closes](seeing-closes.md) | Alerts for a cheat and a forced close, and why balances need a token |
 | [spending-policy](spending-policy.md) | What a stolen admin token can take, and where that is checked |
 | [macaroons](macaroons.md), [rest](rest.md), [streams](streams.md) | LND's credentials, its REST paths and its subscriptions |
 | [everyday-calls](everyday-calls.md) | What `lncli` needs each day, and closes to an address |

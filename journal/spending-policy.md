@@ -9,7 +9,7 @@ guarded less well than the hosts.
 |---|---|
 | In the dispatcher, by decoding each request | One place, but it cannot know a fee: the wallet chooses the coins later, and a search the route. Reserving the worst case refuses honest calls |
 | By the books, after the fact | They lag, so callers that race all pass |
-| **Where value leaves** | Chosen. Seven places serve all 19 methods that spend: an attempt, a peer's acceptance, a close's order, and the wallet's payment, bump, signed draft and splice |
+| **Where value leaves** | Chosen. Seven places serve all methods that spend: an attempt, a peer's acceptance, a close's order, and the wallet's payment, bump, signed draft and splice |
 
 Those run on different threads, so they share one `Guard`, which checks and counts under one lock. Forwards never touch it.
 A turn pays one test of an empty list.
