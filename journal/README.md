@@ -62,11 +62,11 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 |---|---|
 | [channel-engine](channel-engine.md) | Our own channel state machine, on LDK's parts |
 | [ldk-hub](ldk-hub.md) † | The design that we turned down, built for comparison |
-| [splices-on-chain](splices-on-chain.md) | The chain, the wallet, the books and recovery for a channel with several fundings, and what they lack |
+| [splices-on-chain](splices-on-chain.md) | The chain, the wallet, the books and recovery for a channel with several fundings, and what is left |
 | [towers](towers.md) | A tower with constant space, which costs a forward nothing and holds a secret that can steal |
 | [simple-close](simple-close.md) | Closes that either side can raise, with no record of their versions |
 | [fundings](fundings.md) | A channel's fixed terms and its fundings, as separate types |
-| [splicing](splicing.md) | The protocol of splicing, with every step logged, and what the node still lacks for it |
+| [splicing](splicing.md) | The protocol of splicing, with every step logged, its command, and what real peers needed |
 | [forwarding](forwarding.md) | Exactly once across shards; checkpoints inside the log |
 | [channel-limits](channel-limits.md) | What a channel may lose to fees and dust, the state's size, and replayed onions |
 | [on-chain](on-chain.md) | Claims, penalties and fee bidding. The next entry replaces its fixed reserve |

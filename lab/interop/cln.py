@@ -84,6 +84,23 @@ class CoreLightning(Peer):
 
         threading.Thread(target=wait, daemon=True).start()
 
+    def splice(self, channel: Channel, sat: int) -> None:
+        verb = "splicein" if sat > 0 else "spliceout"
+        self.call(verb, channel=self.id_of(channel), amount=str(abs(sat)))
+
+    def replace_splice(self, channel: Channel, fee_sat: int) -> None:
+        """With one that only pays this fee."""
+        which = {"channel_id": self.id_of(channel)}
+        terms = {"relative_amount": -fee_sat, "feerate_per_kw": fee_sat, "force_feerate": True}
+        step = self.call("splice_init", **which, **terms)
+        while not step.get("commitments_secured"):
+            step = self.call("splice_update", **which, psbt=step["psbt"])
+        self.call("splice_signed", **which, psbt=step["psbt"])
+
+    def id_of(self, channel: Channel) -> str:
+        [row] = self.call("listpeerchannels", short_channel_id=channel.short_id)["channels"]
+        return str(row["channel_id"])
+
     def offer_simple_close(self) -> None:
         self.more_options = "experimental-simple-close"
 

@@ -57,6 +57,9 @@ class LdkNode(Peer):
     def close(self, channel: Channel, force: bool) -> None:
         self.call("close", channel.point, "force" if force else "agree")
 
+    def splice(self, channel: Channel, sat: int) -> None:
+        self.call("splice-in" if sat > 0 else "splice-out", channel.point, abs(sat))
+
     def invoice(self, amount_msat: int) -> Invoice:
         return Invoice(*self.call("invoice", amount_msat))
 

@@ -4,6 +4,8 @@ import random
 import threading
 import time
 from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from statistics import median
@@ -46,6 +48,8 @@ class Load:
         self.payments: list[Payment] = []
         self.errors: list[str] = []
         self.is_over = threading.Event()
+        # No payment of these begins.
+        self.resting: set[Peer] = set()
         self.threads = [
             threading.Thread(target=self.keep_paying, args=(peer,), daemon=True)
             for peer in peers * lanes
@@ -56,6 +60,8 @@ class Load:
     def keep_paying(self, payer: Peer) -> None:
         while not self.is_over.wait(random.uniform(0, 2 * self.pause_s)):
             payee = random.choice([peer for peer in self.peers if peer is not payer])
+            if self.resting & {payer, payee}:
+                continue
             amount_sat = random.choice((random.randint(2, 300), random.randint(1000, 9000)))
             try:
                 invoice = payee.invoice(amount_sat * 1000)
@@ -67,6 +73,21 @@ class Load:
                 self.errors.append(str(failure))
             if not self.payments or not self.payments[-1].is_paid:
                 self.is_over.wait(0.05)
+
+    @contextmanager
+    def without(self, peer: Peer) -> Iterator[None]:
+        """Its payments have ended, and it has none meanwhile."""
+
+        def is_busy() -> bool:
+            time.sleep(1)
+            return any(not p.end and peer in (p.payer, p.payee) for p in self.payments[:])
+
+        self.resting.add(peer)
+        try:
+            until(f"{peer.name}'s payments to end", lambda: not is_busy() and not is_busy())
+            yield
+        finally:
+            self.resting.remove(peer)
 
     def record(self, file: Path) -> None:
         """What each payer asked, and what it was told."""

@@ -94,6 +94,10 @@ class Peer(ABC):
     def close(self, channel: Channel, force: bool) -> None:
         """Starts the close, and does not wait for it."""
 
+    def splice(self, channel: Channel, sat: int) -> None:
+        """Starts to add so much from its wallet, or to take it out."""
+        raise NotImplementedError("it does not splice")
+
     def offer_simple_close(self) -> None:
         """From its next start."""
         raise NotImplementedError("it has no option for that")

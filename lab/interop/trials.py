@@ -140,8 +140,11 @@ def simple_close(setup: Setup, _: str) -> Iterator[bool]:
 
 
 def splicing(setup: Setup, _: str) -> Iterator[bool]:
-    network = setup.network(setup.chain(), setup.picket("routed"), ["cln"])
-    for what, flow in Splicing(network).all().items():
+    chain, picket = setup.chain(), setup.picket("routed")
+    wire, network = Wire(picket.hosts), setup.network(chain, picket, ["cln", "ldk"])
+    yield judge("payments between every pair", partial(pairs, network))
+    trial = Streams(network, wire, setup.takeovers, setup.seed, setup.out)
+    for what, flow in Splicing(trial).all().items():
         if setup.only in what:
             yield judge(what, flow)
 

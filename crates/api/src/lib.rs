@@ -39,6 +39,7 @@ mod server;
 pub mod shared;
 mod short_id;
 pub mod spending;
+mod splicing;
 mod stamp;
 mod streams;
 mod towers;

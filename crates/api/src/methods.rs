@@ -144,6 +144,7 @@ pub const METHODS: &[(&str, Call, &str)] = &[
     ("/picket.Operator/RevokeToken", Set, SEED),
     ("/picket.Operator/SetFees", Set, "offchain:write"),
     ("/picket.Operator/SetPeerLimits", Set, "offchain:write"),
+    ("/picket.Operator/Splice", Spend, "onchain:write offchain:write"),
     ("/picket.Operator/Start", Local, WHOLE_NODE),
     ("/picket.Operator/Status", Call::Status, "info:read"),
     ("/picket.Operator/Stop", Repeatable, "info:write"),

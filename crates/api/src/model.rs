@@ -12,6 +12,8 @@ use picket_channel::{
 };
 pub use picket_router::{Bounds, Policy as Fees, PolicyChange, Uptime};
 
+pub use crate::splicing::{Splices, Version};
+
 /// The node's channels and peers. Each channel is consistent in itself, but two channels may have
 /// been read a few commits apart.
 #[derive(Clone)]
@@ -48,10 +50,12 @@ pub struct Channel {
     pub key: ChannelKey,
     /// The other end.
     pub peer: NodeId,
-    /// What was agreed when it opened.
+    /// What was agreed when it opened, with the reserves of the funding in force.
     pub terms: Arc<Terms>,
     /// The funding that is in force.
     pub funding: Funding,
+    /// Its splices, if it has had any.
+    pub splices: Option<Box<Splices>>,
     /// Its place in the chain, once it is deep enough.
     pub scid: Option<ShortChannelId>,
     /// The made-up id that also routes to it.
@@ -195,6 +199,11 @@ impl Channel {
         Msat(balance.0.saturating_sub(cost_sat * 1000))
     }
 
+    /// The fundings that splices have replaced, oldest first.
+    pub(crate) fn replaced(&self) -> &[picket_channel::Replaced] {
+        self.splices.as_ref().map_or(&[], |it| &it.replaced)
+    }
+
     pub(crate) fn id(&self) -> u64 {
         self.terms.usable_id(self.scid, self.alias).map_or(0, |scid| scid.0)
     }
@@ -217,6 +226,10 @@ impl View {
                 by_funding.insert(channel.funding.outpoint, index);
             }
             by_peer.entry(channel.peer).or_default().push(index);
+            for old in channel.replaced() {
+                by_scid.entry(old.scid).or_insert(index);
+                by_funding.insert(old.funding.outpoint, index);
+            }
         }
         Self { snapshot, by_scid, by_funding, by_peer }
     }

@@ -181,6 +181,15 @@ pub trait Node: Send + Sync {
     fn glance(&self) -> Snapshot;
     /// Starts closing a channel, unless it is in doubt.
     fn close(&self, channel: ChannelKey, how: Closing, consent: Consent) -> Result<(), Failure>;
+    /// Orders a splice, or with no `resize` a higher fee for the pending one, and waits until we have
+    /// signed its transaction. `None` if that takes long: the order then stands.
+    fn splice(
+        &self,
+        channel: ChannelKey,
+        resize: Option<picket_chain::Resize>,
+        rate: Option<FeeRate>,
+        consent: Consent,
+    ) -> Result<Option<Txid>, Failure>;
     /// How far a channel has come, unless it is gone. It waits for a commit only if that is news to
     /// a caller that has `known`, so it is cheap to ask often.
     fn progress(

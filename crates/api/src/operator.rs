@@ -169,6 +169,10 @@ impl Operator for Operations {
         self.close_channel(request).await
     }
 
+    async fn splice(&self, request: Request<SpliceRequest>) -> Answer<Spliced> {
+        Ok(crate::splicing::splice(&self.0, request.into_inner()).await?.into())
+    }
+
     async fn vouch(&self, request: Request<VouchRequest>) -> Answer<Empty> {
         let active = self.0.active()?;
         let (key, _) = locate(active, &request.get_ref().channel).await?;

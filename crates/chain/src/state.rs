@@ -290,6 +290,11 @@ impl State {
         self.balance.confirmed + self.balance.unconfirmed + limbo - in_both
     }
 
+    /// The channel's newest splice in a block, and what all in blocks have added to our balance.
+    pub fn spliced(&self, key: ChannelKey) -> (Option<Txid>, bitcoin::SignedAmount) {
+        (self.splices.latest(key).map(|it| it.txid), self.splices.change(key))
+    }
+
     /// What the chain has confirmed of the channel's close.
     pub fn trail(&self, key: ChannelKey) -> Option<&Trail> {
         self.trails.get(&key)

@@ -63,6 +63,8 @@ pub enum Notice {
     /// The wallet or the chain has something new to do for the
     /// [candidates](crate::Channel::candidates): one was built, signed or dropped.
     Candidates,
+    /// The channel is no longer quiet, and both sides may send updates again.
+    PauseEnded,
     /// A splice has taken force. The channel has a new funding and short id, and no announcement.
     Spliced,
     /// The splice that was [ordered](crate::Channel::splice) will not happen, and its coins are free.

@@ -73,7 +73,8 @@ struct Entries {
     by_peer: BTreeSet<(NodeId, ChannelKey)>,
     /// A reorganisation can give a closed channel's short id to another.
     names: HashMap<ShortChannelId, SmallVec<[ChannelKey; 1]>>,
-    /// The new places of fundings that have moved. Core Lightning names its channel by that.
+    /// The new places of fundings that have moved, by which Core Lightning names its channel, and
+    /// of splices that are deep enough.
     moved: HashMap<ShortChannelId, ChannelKey>,
     /// Channels that payers may know only by their alias, with that.
     alias_only: HashMap<ChannelKey, ShortChannelId>,

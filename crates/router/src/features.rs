@@ -13,6 +13,8 @@ const LATER: &[(Level, SetFeature)] = &[
     (Level::TWO, set_attribution_data_optional),
     (Level::TWO, InitFeatures::set_zero_conf_optional),
     (Level::FOUR, InitFeatures::set_simple_close_optional),
+    (Level::FOUR, InitFeatures::set_quiescence_optional),
+    (Level::FOUR, InitFeatures::set_splicing_production_optional),
 ];
 
 type SetFeature = fn(&mut InitFeatures);

@@ -51,7 +51,7 @@ pub use resume::Share;
 pub use settings::{Backlog, Now, Settings, Store, Tools};
 pub use shard::{
     Applicant, HtlcEvent, HtlcStep, InDoubt, Legs, Logging, OpenRequest, Paused, PolicyChange,
-    SCREENING_WITHIN, Shard, Stats, Stock, Testimony,
+    SCREENING_WITHIN, Shard, SpliceOutcome, Stats, Stock, Testimony,
 };
 pub use stale::Stale;
 pub use state::{Link, State};

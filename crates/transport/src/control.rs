@@ -19,6 +19,10 @@ const LARGE_BYTES: u16 = 1_500;
 /// BOLT 9's features that need another, each with that one, by their even bits.
 const DEPENDENCIES: [(usize, usize); 5] = [(16, 14), (40, 44), (50, 46), (60, 26), (66, 38)];
 
+/// Quiescence and splicing, by their even bits. Nearly every peer has one and few are about to use it,
+/// while a payer may fail its own payments when its connection ends.
+const CAN_WAIT: [usize; 2] = [34, 62];
+
 /// What to do with a message that follows `init`.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Disposal {
@@ -63,11 +67,13 @@ impl Offer {
         *self = Self::new(self.features.clone() | features, self.chain_hash);
     }
 
-    /// Whether it has a feature that an earlier `init` of ours lacked, and that the peer has too.
+    /// Whether it has a feature that an earlier `init` of ours lacked, that the peer has too, and that
+    /// is worth a new connection.
     pub fn has_news(&self, init: &[u8], of_peer: &InitFeatures) -> bool {
         let earlier = features_of(init).unwrap_or_else(InitFeatures::empty);
         let is_news = |bit| has(&self.features, bit) && !has(&earlier, bit) && has(of_peer, bit);
-        (0..8 * self.features.le_flags().len()).step_by(2).any(is_news)
+        let all = (0..8 * self.features.le_flags().len()).step_by(2);
+        all.filter(|bit| !CAN_WAIT.contains(bit)).any(is_news)
     }
 
     /// Whether it has all that an earlier `init` of ours promised.

@@ -116,6 +116,8 @@ async fn liquidity(active: &Active, view: &View) -> Result<Liquidity, Failure> {
     };
     for channel in view.open_channels() {
         let [ours, theirs] = [Side::Local, Side::Remote].map(|it| channel.spendable(it).0 / 1000);
+        let is_splicing = channel.splices.as_ref().is_some_and(|it| it.is_pending());
+        sums.splicing_channels += u64::from(is_splicing && channel.stage == Stage::Active);
         if channel.stage != Stage::Active {
             sums.unusable_channels += 1;
             sums.unusable_sat = sums.unusable_sat.saturating_add(ours);

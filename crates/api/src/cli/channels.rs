@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
 
-use super::funding;
 use super::output::{Printer, row};
 use super::session::Session;
+use super::{funding, splicing};
 use crate::lnd::{CLOSING, IN_DOUBT};
 use crate::proto::lnrpc::*;
 use crate::proto::picket::{
@@ -23,6 +23,9 @@ pub struct List {
     /// List those that are closed and settled instead
     #[arg(long)]
     closed: bool,
+    /// List each version of the splices that have not taken force instead
+    #[arg(long)]
+    splices: bool,
 }
 
 #[derive(clap::Args)]
@@ -129,6 +132,7 @@ impl List {
         match self {
             Self { pending: true, .. } => list_pending(session, printer).await,
             Self { closed: true, .. } => list_closed(session, printer).await,
+            Self { splices: true, .. } => splicing::list(session, printer).await,
             Self { .. } => list_open(session, printer).await,
         }
     }
@@ -151,11 +155,21 @@ async fn list_open(mut session: Session, printer: Printer<'_>) -> Result<()> {
             c.remote_balance,
             htlcs,
             c.remote_pubkey,
-            c.peer_alias
+            c.peer_alias,
+            splicing::stage(&c)
         ]
     };
-    let columns =
-        ["channel", "state", "capacity_sat", "local_sat", "remote_sat", "htlcs", "peer", "alias"];
+    let columns = [
+        "channel",
+        "state",
+        "capacity_sat",
+        "local_sat",
+        "remote_sat",
+        "htlcs",
+        "peer",
+        "alias",
+        "splice",
+    ];
     printer.print(columns, open_channels(&mut session).await?.into_iter().map(row))
 }
 

@@ -18,6 +18,7 @@ mod receipt;
 mod session;
 mod shared;
 mod spending;
+mod splicing;
 mod stopping;
 mod towers;
 
@@ -68,6 +69,8 @@ pub enum Command {
     Open(With<channels::Open>),
     /// Fund the channels of `open --psbt` with what an outside wallet has signed
     Fund(With<funding::Fund>),
+    /// Add funds to a channel or take some out, while it goes on forwarding
+    Splice(With<splicing::Splice>),
     /// Close a channel
     Close(With<channels::Close>),
     /// Declare that a channel in doubt has its latest state, so that it may be force-closed. If
@@ -206,6 +209,7 @@ async fn execute(command: Command, out: &mut dyn Write) -> Result<()> {
         | Command::Disconnect(With { common, .. })
         | Command::Open(With { common, .. })
         | Command::Fund(With { common, .. })
+        | Command::Splice(With { common, .. })
         | Command::Vouch(With { common, .. })
         | Command::BookDeposit(With { common, .. })
         | Command::WriteOffHistory(With { common, .. })
@@ -249,6 +253,7 @@ async fn execute(command: Command, out: &mut dyn Write) -> Result<()> {
         Command::Disconnect(with) => with.own.run(session, printer).await,
         Command::Open(with) => with.own.run(session, printer).await,
         Command::Fund(with) => with.own.run(session, printer).await,
+        Command::Splice(with) => with.own.run(session, printer).await,
         Command::Close(with) => with.own.run(session, printer).await,
         Command::Vouch(with) => with.own.run(session, printer).await,
         Command::Fees(with) => with.own.run(session, printer).await,

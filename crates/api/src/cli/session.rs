@@ -97,6 +97,16 @@ impl Session {
         request: R,
         call: impl AsyncFn(&mut OperatorClient<Transport>, Request<R>) -> Result<Response<T>, Status>,
     ) -> Result<T> {
+        self.spend_as("`picket transactions` lists the transaction", request, call).await
+    }
+
+    /// The same, for one that is `listed` in another way.
+    pub async fn spend_as<R: Clone, T>(
+        &mut self,
+        listed: &str,
+        request: R,
+        call: impl AsyncFn(&mut OperatorClient<Transport>, Request<R>) -> Result<Response<T>, Status>,
+    ) -> Result<T> {
         let mut resends = 0..MAX_RESENDS;
         loop {
             let answer = match self.operator.get_epoch(Empty {}).await {
@@ -114,7 +124,7 @@ impl Session {
                 Err(status) if is_cut_off(&status) && !is_unstarted(&status) => bail!(
                     "cannot tell ({}). The call may have taken effect, so a repeat could spend twice. \
                      Wait until `picket status` has shown one active instance for a minute. Then \
-                     `picket transactions` lists the transaction, or there will be none",
+                     {listed}, or there will be none",
                     status.message()
                 ),
                 answer => return Ok(answer?.into_inner()),

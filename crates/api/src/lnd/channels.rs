@@ -79,6 +79,7 @@ pub fn describe(view: &View, channel: &model::Channel) -> Channel {
             .filter(|_| terms.is_zero_conf())
             .map_or(0, |it| it.0),
         peer_alias: view.alias_of(&channel.peer),
+        pending_splices: channel.splices.as_ref().map(|it| it.pending()).unwrap_or_default(),
     }
 }
 
@@ -123,7 +124,9 @@ pub fn balance(view: &View) -> ChannelBalanceResponse {
         let htlcs = view.open_channels().flat_map(|channel| &channel.htlcs);
         total(htlcs.filter(|htlc| htlc.direction == direction).map(|htlc| htlc.amount))
     };
+    let splices = view.open_channels().filter_map(|channel| channel.splices.as_ref());
     ChannelBalanceResponse {
+        splicing_balance: splices.map(|it| (it.gained_on_chain - it.gained).to_sat()).sum(),
         balance: super::signed(open(Side::Local).sat),
         pending_open_balance: super::signed(pending(Side::Local).sat),
         local_balance: Some(open(Side::Local)),

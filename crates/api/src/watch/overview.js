@@ -70,6 +70,7 @@ function cards({ at_unix_ms: at, earned, earned_error, liquidity, wallet, wallet
       ["Can send and receive", count(liquidity.balanced_channels)],
       ["Little to send: under 10% ours", count(liquidity.drained_channels)],
       ["Little to receive: over 90% ours", count(liquidity.full_channels)],
+      ["Of these, being spliced", count(liquidity.splicing_channels)],
       ["Offline, closing or in doubt", count(total(liquidity.unusable_channels, liquidity.closing_channels))],
     ], `${money(total(liquidity.unusable_sat, liquidity.closing_sat))} of ours is in channels that cannot forward now.`));
 }

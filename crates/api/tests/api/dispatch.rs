@@ -118,6 +118,18 @@ fn a_payment_of_unknown_outcome_is_not_made_again() {
 }
 
 #[test]
+fn a_splice_is_not_sent_again_after_a_takeover_and_says_how_to_find_out() {
+    let cluster = Cluster::start(&[Stage::Active]);
+    let splice = format!("splice {} --out 5000 --host 2", funding(0));
+    let error = across_a_takeover(&cluster, || cluster.picket(&splice)).unwrap_err();
+    assert!(
+        error.contains("cannot tell") && error.contains("`picket channels --splices`"),
+        "{error}"
+    );
+    assert!(cluster.world.lock().count("splice") <= 1);
+}
+
+#[test]
 fn a_withdrawal_that_cannot_tell_says_how_to_find_out() {
     let cluster = Cluster::start(&[]);
     let address = cluster.json("wallet address")[0]["address"].as_str().unwrap().to_owned();

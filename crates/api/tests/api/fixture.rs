@@ -456,6 +456,7 @@ fn channel(index: u64, stage: Stage, fees: Fees) -> Channel {
         alias: ShortChannelId(u64::MAX - index),
         peer_alias: None,
         stage,
+        splices: None,
         is_given_up: false,
         is_close_withheld: false,
         is_announced: index != 1 && stage != Stage::Opening,
@@ -705,6 +706,16 @@ impl Node for Scripted {
             return Err(Failure::Refused("that is no raise".into()));
         }
         self.spend("close", &consent).map(|()| self.1.lock().last_closing = Some(how))
+    }
+
+    fn splice(
+        &self,
+        _: ChannelKey,
+        _: Option<picket_chain::Resize>,
+        _: Option<FeeRate>,
+        consent: Consent,
+    ) -> Result<Option<Txid>, Failure> {
+        self.spend("splice", &consent).map(|()| Some(Txid::all_zeros()))
     }
 
     fn progress(&self, _: ChannelKey, _: Option<Progress>) -> Result<Option<Progress>, Failure> {

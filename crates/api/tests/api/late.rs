@@ -75,7 +75,10 @@ fn calls(to: &Connection) -> Vec<(&'static str, Call)> {
     let bump = walletrpc::BumpFeeRequest { outpoint, sat_per_vbyte: 9, ..Default::default() };
     let withdraw =
         picket::WithdrawRequest { address: withdrawal().addr, amount_sat: 5_000, sat_per_vb: None };
+    let (channel, out_sat) = (close.channel.clone(), Some(5_000));
+    let splice = picket::SpliceRequest { channel, out_sat, ..Default::default() };
     vec![
+        call(to, "/picket.Operator/Splice", splice),
         call(to, "/lnrpc.Lightning/SendCoins", withdrawal()),
         call(to, "/lnrpc.Lightning/CloseChannel", force),
         call(to, "/routerrpc.Router/SendPaymentV2", pay),

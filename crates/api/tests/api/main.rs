@@ -22,5 +22,6 @@ mod planned_stop;
 mod queries;
 mod relay;
 mod rest;
+mod splices;
 mod subscriptions;
 mod watch;

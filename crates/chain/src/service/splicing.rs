@@ -6,7 +6,7 @@
 use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use bitcoin::{Amount, BlockHash, FeeRate, OutPoint, ScriptBuf, TxOut, Txid, Witness};
 use picket_channel::{ChannelKey, Coin, Contribution, Feerate, Height, Side, Splice, SpliceOrder};
 use picket_onchain::Finding;
@@ -134,14 +134,14 @@ impl Running {
         let stand_in = [TxOut { value: value + order.fee(), script_pubkey: change.clone() }];
         let rate = FeeRate::from_sat_per_kwu(feerate.0.into());
         let payment = self.payment(Some(key), &stand_in, rate)?;
-        let free = self.wallet.coins().iter().filter(|coin| !taken.contains(&coin.outpoint));
-        let (chosen, ..) = payment.plan(free.collect())?;
         let state = self.journal.state();
         let parents = state.wallet_transactions().map(|tx| (tx.compute_txid(), tx));
         let parents = HashMap::<_, _>::from_iter(parents);
+        let can_show = |txid| parents.get(&txid).is_some_and(|it| Coin::can_show(it));
+        let free = self.wallet.coins().iter().filter(|coin| !taken.contains(&coin.outpoint));
+        let (chosen, ..) = payment.plan(free.filter(|it| can_show(it.outpoint.txid)).collect())?;
         for OutPoint { txid, vout } in chosen.iter().map(|coin| coin.outpoint) {
-            let parent = *parents.get(&txid).context("the wallet lacks a coin's transaction")?;
-            order.coins.push(Coin { parent: parent.clone(), vout });
+            order.coins.push(Coin { parent: parents[&txid].clone(), vout });
         }
         let spare = chosen.iter().map(|coin| coin.value).sum::<Amount>() - value;
         order.outputs.push(TxOut { value: Amount::ZERO, script_pubkey: change });

@@ -90,6 +90,11 @@ impl Channel {
         self.backing().reserve(side)
     }
 
+    /// What the peer is sure to keep, whichever funding confirms.
+    pub fn enforced_reserve(&self) -> Amount {
+        self.backings().map(|it| it.enforced_reserve).min().expect("one is in force")
+    }
+
     /// What we may not spend, if the commitment has so many HTLC `outputs`.
     pub(super) fn kept_back(
         &self,

@@ -126,6 +126,8 @@ struct Session {
     batch: Option<Box<batch::Batch>>,
     /// For how many seconds a splice has paused the channel.
     paused_ticks: u16,
+    /// Whether the peer has answered the `stfu` of our order with a warning. It outlasts the connection.
+    is_stfu_refused: bool,
     /// Ours, between `offer` and `sign`.
     offers: Vec<NewHtlc>,
     /// The HTLCs whose preimages have gone ahead of our next signature.

@@ -64,8 +64,9 @@ impl Channel {
             held_ticks: _,
             held_at: _,
             fresh_ticks: _,
-            // And this, the end of a connection that a splice has stalled.
+            // And these, a step of a splice or the end of a connection that it has stalled.
             paused_ticks: _,
+            is_stfu_refused: _,
             // These only save work.
             next_point: _,
             peer_point: _,

@@ -93,6 +93,11 @@ impl Splice {
         self.given.is_some() || self.is_finished
     }
 
+    /// Whether the peer has our signature, and has kept its own.
+    pub fn awaits_peer(&self) -> bool {
+        self.given.is_some() && self.taken.is_none()
+    }
+
     /// The indices of the inputs that spend the coins of `side`, in order.
     pub fn inputs_of(&self, side: Side) -> impl Iterator<Item = usize> {
         (0..self.owners.len()).filter(move |&index| self.owners[index] == Some(side))

@@ -23,6 +23,8 @@ const P2TR_WITNESS_WEIGHT: u64 = 67;
 const MOST_PARTS: usize = 125;
 /// What `tx_add_input` has room for.
 const MOST_PARENT_BYTES: usize = 65_000;
+/// Of all coins together. Each version of a splice is logged and kept with them.
+const MOST_SHOWN_BYTES: usize = 200_000;
 const MOST_DATA_BYTES: usize = 83;
 
 /// A confirmed P2WPKH or P2TR output of our wallet.
@@ -64,6 +66,11 @@ impl Coin {
         OutPoint::new(self.parent.compute_txid(), self.vout)
     }
 
+    /// Whether a message has room for this `parent`.
+    pub fn can_show(parent: &Transaction) -> bool {
+        parent.base_size() <= MOST_PARENT_BYTES
+    }
+
     /// `None` if its parent has no such output.
     pub fn output(&self) -> Option<&TxOut> {
         self.parent.output.get(self.vout as usize)
@@ -93,11 +100,16 @@ impl SpliceOrder {
             };
             demand!(seen.insert(outpoint), "{outpoint} is given twice");
             demand!(
-                coin.parent.total_size() <= MOST_PARENT_BYTES,
+                Coin::can_show(&coin.parent),
                 "the transaction of {outpoint} is too large to show to the peer"
             );
             change += signed(output.value)?;
         }
+        demand!(
+            self.coins.iter().map(|it| it.parent.base_size()).sum::<usize>() <= MOST_SHOWN_BYTES,
+            "the coins' transactions have over {MOST_SHOWN_BYTES} bytes; first pay the amount to \
+             the wallet's own address, which makes one coin of it"
+        );
         for output in &self.outputs {
             check_output(output)?;
             demand!(output.value >= dust_limit, "an output is under {} sat", dust_limit.to_sat());

@@ -42,6 +42,15 @@ pub enum SpliceMessage {
 }
 
 impl SpliceMessage {
+    /// What its sender's balance is to gain, if it asks for a splice or a replacement.
+    pub fn requested_sat(&self) -> Option<i64> {
+        match self {
+            Self::Init(it) => Some(it.funding_contribution_satoshis),
+            Self::InitRbf(it) => Some(it.funding_output_contribution.unwrap_or(0)),
+            _ => None,
+        }
+    }
+
     /// Whether messages of this type are among them.
     pub fn has_type(kind: u16) -> bool {
         matches!(kind, 2 | 66..=74 | 77 | 80 | 81 | 127)

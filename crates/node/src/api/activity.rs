@@ -61,6 +61,7 @@ pub async fn measure(instance: &Instance, active: &Active) -> Activity {
     activity.wallet_shortfall_sat =
         needs.reserve.unwrap_or_default().to_sat().saturating_sub(needs.funds.to_sat());
     let unsaved = instance.history.state.lock().as_ref().map_or(0, |all| all.unsaved_segments());
+    let stuck = active.workers.ask_each(|shard| shard.stuck_splices()).await;
     let strays = *instance.health.strays.lock();
     let alerts = [
         (
@@ -72,6 +73,11 @@ pub async fn measure(instance: &Instance, active: &Active) -> Activity {
             needs.withheld_closes as usize,
             1,
             "force closes are held back, since their channels are in doubt; the log names them",
+        ),
+        (
+            stuck.into_iter().sum(),
+            1,
+            "splices lack their peer's signature, or are late; see `picket channels --splices`",
         ),
         (unknown, 1, "payments have an outcome that the node cannot know; the log names them"),
         (

@@ -11,6 +11,7 @@ mod member;
 mod payments;
 mod snapshot;
 mod spending;
+mod splicing;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -348,6 +349,16 @@ impl Node for Ties {
             _ if force => self.insist(),
             _ => self.committed(async {}),
         }
+    }
+
+    fn splice(
+        &self,
+        key: ChannelKey,
+        resize: Option<picket_chain::Resize>,
+        rate: Option<FeeRate>,
+        consent: Consent,
+    ) -> Result<Option<Txid>, Failure> {
+        self.order_splice(key, resize, rate, consent)
     }
 
     fn progress(

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use bitcoin::Txid;
-use picket_api::model::{Channel, Htlc, Peer, Policy, Progress, Snapshot, Stage, Tip};
-use picket_channel::{ChannelKey, Closure, Direction, NodeId};
+use picket_api::model::{Channel, Htlc, Peer, Policy, Progress, Snapshot, Splices, Stage, Tip};
+use picket_channel::{ChannelKey, Closure, Direction, NodeId, Side};
 use picket_onchain::PendingHtlc;
 use picket_router::{Link, Shard};
 
@@ -56,6 +56,9 @@ pub async fn take(Active { workers, chain, .. }: &Active) -> Snapshot {
         for channel in &mut snapshot.channels {
             channel.is_given_up = awaited_funding(&channel.terms, &channel.funding, channel.scid)
                 .is_some_and(|txid| chain.lacks_funding(channel.key, txid));
+            if let Some(splices) = &mut channel.splices {
+                (splices.mined, splices.gained_on_chain) = chain.spliced(channel.key);
+            }
         }
     });
     snapshot
@@ -140,10 +143,17 @@ fn channel(shard: &Shard, link: &Link) -> Channel {
     let outgoing =
         channel.outgoing().map(|h| htlc(Direction::Outgoing, h.id, h.amount, h.hash, h.expiry));
     let (policy, peer_policy) = policies(shard, link);
+    let mut terms = channel.shared_terms();
+    if channel.last_splice().is_some() {
+        let own = std::sync::Arc::make_mut(&mut terms);
+        [own.local.reserve, own.remote.reserve] =
+            [Side::Local, Side::Remote].map(|it| channel.reserve(it));
+    }
     Channel {
         key: channel.key(),
         peer: channel.peer(),
-        terms: channel.shared_terms(),
+        terms,
+        splices: Splices::of(channel),
         funding: *channel.funding(),
         scid: channel.scid(),
         alias: channel.alias(),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::thread::sleep;
 use std::time::Duration;
 
-use bitcoin::Txid;
+use bitcoin::{SignedAmount, Txid};
 use picket_channel::{ChannelKey, Funding, Msat, ShortChannelId, Side, Terms};
 use picket_router::{Funds, Shard};
 
@@ -22,10 +22,16 @@ pub fn keep(instance: &Arc<Instance>) {
 }
 
 async fn count(active: &Active) -> Funds {
-    let each = active.workers.ask_each(|shard| (shard.funds(), awaited(shard))).await;
+    let each =
+        active.workers.ask_each(|shard| (shard.funds(), awaited(shard), spliced(shard))).await;
     active.chain.with_state(|chain| {
         let on_chain = Funds { owned: chain.funds().into(), ..Funds::default() };
-        each.into_iter().fold(on_chain, |all, (mut part, awaited)| {
+        each.into_iter().fold(on_chain, |all, (mut part, awaited, spliced)| {
+            // The wallet follows a splice from its block, and the channel only once it is locked.
+            let ahead = spliced.into_iter().map(|(key, in_force)| chain.spliced(key).1 - in_force);
+            part.owned = Msat(
+                part.owned.0.saturating_add_signed(1000 * ahead.sum::<SignedAmount>().to_sat()),
+            );
             // The wallet has the coins of a funding that was given up.
             let void =
                 awaited.into_iter().filter(|(key, txid, _)| chain.lacks_funding(*key, *txid));
@@ -33,6 +39,12 @@ async fn count(active: &Active) -> Funds {
             all + part
         })
     })
+}
+
+/// The open channels that are being spliced, with what earlier splices have added to each.
+fn spliced(shard: &Shard) -> Vec<(ChannelKey, SignedAmount)> {
+    let open = shard.state().links().map(|link| &link.channel).filter(|it| !it.is_closed());
+    open.filter(|it| it.is_splicing()).map(|it| (it.key(), it.spliced())).collect()
 }
 
 /// The open channels that await a funding of ours, with what each is worth.

@@ -19,7 +19,7 @@ impl Link {
     pub(crate) fn higher_burn(&self) -> Option<Msat> {
         let burn = self.channel.remote_burn();
         // The peer's reserve covers a usual one, and rounding up saves a record for each small rise.
-        (burn > self.burn.max(self.channel.terms().remote.reserve.into()))
+        (burn > self.burn.max(self.channel.enforced_reserve().into()))
             .then(|| burn + Msat(burn.0 / 32))
     }
 }

@@ -25,7 +25,7 @@ pub(super) fn usable<'a>(context: &Context<'a>) -> Result<&'a Link, Grounds> {
         || context.is_unfunded
     {
         Err(FailureCode::ChannelDisabled.into())
-    } else if channel.is_parked() || context.is_stalled {
+    } else if channel.is_parked() && !channel.is_parked_after_pause() || context.is_stalled {
         Err(Grounds::temporarily(Reason::PeerOffline))
     } else {
         Ok(link)

@@ -114,6 +114,9 @@ impl Shard {
         if was_in_doubt {
             self.change(Item::Vouched(key));
             self.directory.lift_doubt(key);
+            // A lost state may have told the operator that it had failed.
+            let reason = "the channel's state was in doubt";
+            self.decide(key, |channel, _, effects| channel.withdraw_splice(reason, effects));
             self.admission.note_changed(key);
         }
         self.close_if_unfunded(key);

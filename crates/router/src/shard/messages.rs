@@ -91,7 +91,9 @@ impl Shard {
                 return self.answer_violation(peer, key, violation);
             }
         }
-        if matches!(&message, Message::ChannelReady(ready) if self.is_spare_alias(key, ready)) {
+        if matches!(&message, Message::ChannelReady(ready) if self.is_spare_alias(key, ready))
+            || matches!(&message, Message::Splice(_, it) if self.declines_splice(key, it))
+        {
             return;
         }
         let is_reestablish = matches!(message, Message::Reestablish(_));

@@ -37,6 +37,7 @@ mod resuming;
 mod screening;
 mod sources;
 mod spending;
+mod splice_stalls;
 mod splicing;
 mod stalls;
 mod strays;
@@ -75,6 +76,7 @@ use self::proposing::Proposals;
 use self::receiving::Receiving;
 use self::relaying::Relaying;
 pub use self::screening::{Applicant, SCREENING_WITHIN};
+pub use self::splicing::SpliceOutcome;
 pub use self::trial::Testimony;
 use self::trial::Trial;
 pub use self::turn::Logging;
@@ -103,6 +105,7 @@ pub struct Shard {
     peers: Peers,
     openings: Openings,
     proposals: Proposals,
+    splicing: splicing::Splicing,
     deadlines: Deadlines,
     admission: Admission,
     peak: Peak,
@@ -183,6 +186,7 @@ impl Shard {
             peers: Peers { contacts, awaited, ..Peers::default() },
             openings: Openings::default(),
             proposals: Proposals::new(),
+            splicing: Default::default(),
             deadlines: Deadlines::default(),
             admission,
             peak: Peak::default(),
@@ -304,7 +308,8 @@ impl Shard {
             self.scheduler.tick();
             self.note_feerate();
             self.hang_up_on_stalls();
-            self.hang_up_on_pauses();
+            self.review_splices();
+            self.end_closed_orders();
             self.give_up_on_peers();
             self.give_up_on_forwards();
             self.retry_unrouted();
@@ -441,12 +446,10 @@ impl Shard {
             }
             Notice::CooperativeClose(_) | Notice::ForceClosed => self.enforce(key),
             Notice::Settled(_) | Notice::Removed(_) => {}
-            Notice::Candidates => self.watch_again(key),
+            Notice::Candidates => self.candidates_changed(key),
+            Notice::PauseEnded => self.pause_ended(key),
             Notice::Spliced => self.spliced(key),
-            Notice::SpliceFailed(reason) => {
-                tracing::warn!(?key, reason, "a splice has failed");
-                self.watch_again(key);
-            }
+            Notice::SpliceFailed(reason) => self.splice_failed(key, reason),
         }
     }
 

@@ -1,28 +1,42 @@
-//! A shard's part in splicing: who may, the wallet's and the chain's answers, and a peer that stalls.
-//!
-//! The node does not offer the feature yet. `journal/splicing.md` lists what it lacks.
+//! A shard's part in splicing: who may, the operator's orders, and the wallet's and the chain's answers.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::sync::{Arc, OnceLock};
 
 use bitcoin::{Txid, Witness};
 use lightning::ln::msgs::{ChannelReestablish, FundingLockedFlags};
 use lightning::types::features::InitFeatures;
 use picket_channel::{
-    ChannelKey, DecodeError, Message, NodeId, ShortChannelId, SpliceMessage, SpliceOrder, Unfit,
+    Channel, ChannelKey, DecodeError, Message, Msat, NodeId, ShortChannelId, Side, Splice,
+    SpliceMessage, SpliceOrder, Unfit,
 };
+use picket_format::Level;
 
 use super::Shard;
-use crate::features;
+use crate::{Link, features};
+
+/// How an order has ended: with our signature on this transaction, or with nothing spent, for this
+/// reason. It is set within a turn, whose record may not have committed.
+pub type SpliceOutcome = Arc<OnceLock<Result<Txid, String>>>;
+
+#[derive(Default)]
+pub(super) struct Splicing {
+    /// Those that this instance has taken, each with the candidate that it replaces.
+    orders: BTreeMap<ChannelKey, (Option<Txid>, SpliceOutcome)>,
+    pub(super) waits: super::splice_stalls::Waits,
+}
 
 impl Shard {
     /// Whether both sides have offered splicing on `peer`'s present connection.
     pub(super) fn may_splice(&self, peer: NodeId) -> bool {
-        self.negotiated(peer, InitFeatures::supports_splicing_production)
-            && self.negotiated(peer, InitFeatures::supports_quiescence)
+        self.negotiated(peer, splices)
     }
 
     /// The same for a connection that is just beginning, when the node's own offer is not noted yet.
     pub(super) fn will_splice(&self, peer: NodeId) -> bool {
-        self.session(peer).is_some_and(|it| it.features.supports_splicing_production())
-            && features(self.settings.level.get()).supports_splicing_production()
+        self.peer_features(peer).is_some_and(splices)
+            && splices(&features(self.settings.level.get()))
     }
 
     /// Parses a message. Those of splicing are of unknown types, unless it was negotiated.
@@ -35,25 +49,109 @@ impl Shard {
         }
     }
 
-    /// Begins a splice, or a replacement of the pending one. See [`Channel::splice`](picket_channel::Channel::splice).
-    pub fn splice(&mut self, key: ChannelKey, order: SpliceOrder) -> Result<(), Unfit> {
-        let refusal = match self.state.link(key) {
-            None => "there is no such channel",
-            Some(link) if !self.may_splice(link.channel.peer()) => {
-                "the peer is not connected, or does not splice"
+    /// Why neither side may splice the channel now.
+    fn obstacle_to_splices(&self, link: &Link) -> Option<&'static str> {
+        if link.is_in_doubt() {
+            Some("the channel's state may be old")
+        } else if link.is_on_probation() {
+            Some("the channel has moved in, and must first carry a payment each way")
+        } else if self.is_unfunded(link.channel.key()) {
+            Some("the channel's funding is not in the chain")
+        } else if self.admission.storage.is_crowded() {
+            Some("the node's store is short of room; try again later")
+        } else {
+            None
+        }
+    }
+
+    /// The channel, if the operator may order a splice of it now. One that `grows` counts as an opening.
+    pub fn spliceable(&self, key: ChannelKey, grows: bool) -> Result<&Channel, Unfit> {
+        let link = self.state.link(key).filter(|link| !link.channel.is_closed());
+        let link = link.ok_or(Unfit("the channel has closed".into()))?;
+        let peer = link.channel.peer();
+        let refusal = match self.peer_features(peer) {
+            _ if !self.settings.level.allows(Level::FOUR) => {
+                "that needs format level 4; see `picket upgrade finish`"
             }
-            Some(link) if link.is_in_doubt() || link.is_on_probation() => {
-                "the channel's state may be old"
+            None => "the peer is not connected; try again later",
+            Some(theirs) if !splices(theirs) => "the peer does not offer splicing",
+            Some(_) if !self.may_splice(peer) => {
+                "the peer's connection is older than `picket upgrade finish`; renew it with \
+                 `picket disconnect`"
             }
-            Some(_) if self.is_unfunded(key) => "the channel's funding is not in the chain",
-            Some(_) => {
-                self.take_in_unread(key);
-                let ordered = self.decide(key, |it, env, fx| it.splice(env, order, fx));
-                self.watch_again(key);
-                return ordered.unwrap_or(Ok(()));
+            Some(_) if !link.channel.is_live() => "the channel is not active; try again later",
+            Some(_) if !self.chain.is_fresh => {
+                "the node is not in step with the chain; try again later"
             }
+            Some(_) if link.channel.is_pausing() => "another splice is being negotiated",
+            Some(_) => match self.obstacle_to_splices(link) {
+                Some(obstacle) => obstacle,
+                None => {
+                    let room = if grows { self.settings.ceiling.check(Msat::ZERO) } else { Ok(()) };
+                    return room.map(|()| &link.channel).map_err(|why| Unfit(why.to_string()));
+                }
+            },
         };
         Err(Unfit(refusal.into()))
+    }
+
+    /// Begins a splice, or a replacement of the pending one, that was planned on this
+    /// [`base`](Channel::splice_base). See [`Channel::splice`].
+    pub fn splice(
+        &mut self,
+        key: ChannelKey,
+        base: (Txid, Option<Txid>),
+        order: SpliceOrder,
+    ) -> Result<SpliceOutcome, Unfit> {
+        self.take_in_unread(key);
+        // On top of the splice that it was to replace, it would pay a second time.
+        if self.spliceable(key, !order.coins.is_empty())?.splice_base() != base {
+            return Err(Unfit("another splice came first".into()));
+        }
+        self.decide(key, |it, env, fx| it.splice(env, order, fx)).expect("it is here")?;
+        self.watch_again(key);
+        let outcome = SpliceOutcome::default();
+        self.splicing.orders.insert(key, (base.1, outcome.clone()));
+        Ok(outcome)
+    }
+
+    /// Refuses a splice that the peer asks for, if the node would refuse it a channel. A tool that
+    /// accepts channels cannot be asked about a splice, so none may get round it.
+    pub(super) fn declines_splice(&mut self, key: ChannelKey, message: &SpliceMessage) -> bool {
+        let Some(sat) = message.requested_sat() else { return false };
+        let link = &self.state.links[&key];
+        // A higher fee for what was accepted brings nothing more.
+        let accepted = link.channel.candidates().last().map_or(0, |it| it.remote_change.to_sat());
+        let is_closed =
+            || self.awaits_acceptor() || self.settings.ceiling.check(Msat::ZERO).is_err();
+        let is_too_much = sat > accepted.max(0) && is_closed();
+        let too_much = is_too_much.then_some("this node takes no more funds by a splice for now");
+        let Some(reason) = self.obstacle_to_splices(link).or(too_much) else { return false };
+        tracing::debug!(channel = %link.channel.id(), reason, "refused a splice");
+        self.decide(key, |channel, _, fx| channel.decline_splice(reason, fx)) == Some(true)
+    }
+
+    pub(super) fn candidates_changed(&mut self, key: ChannelKey) {
+        self.watch_again(key);
+        // A candidate can lower the reserve that has covered the peer's present commitment.
+        self.note_burn(key);
+        let channel = &self.state.links[&key].channel;
+        let is_ours = |it: &&Splice| it.initiator == Side::Local && it.may_confirm();
+        if let Some(txid) = channel.candidates().last().filter(is_ours).map(Splice::txid)
+            && let Entry::Occupied(order) = self.splicing.orders.entry(key)
+            && order.get().0 != Some(txid)
+        {
+            order.remove().1.get_or_init(|| Ok(txid));
+        }
+    }
+
+    pub(super) fn splice_failed(&mut self, key: ChannelKey, reason: String) {
+        let channel = self.state.links[&key].channel.id();
+        tracing::warn!(%channel, reason, "a splice has failed");
+        self.watch_again(key);
+        if let Some((_, outcome)) = self.splicing.orders.remove(&key) {
+            outcome.get_or_init(|| Err(reason));
+        }
     }
 
     /// The wallet has signed for our coins in the splice that [waits](picket_channel::Channel::awaits_witnesses) for it.
@@ -67,6 +165,10 @@ impl Shard {
     /// This candidate is deep enough, or none is any longer.
     pub fn splice_confirmed(&mut self, key: ChannelKey, confirmed: Option<(Txid, ShortChannelId)>) {
         self.decide(key, |channel, _, effects| channel.splice_confirmed(confirmed, effects));
+        // The peer may hint at the new id in an invoice while its `splice_locked` is on its way.
+        if let Some((_, scid)) = confirmed.filter(|_| self.state.link(key).is_some()) {
+            self.directory.note_moved(key, scid);
+        }
     }
 
     /// A splice has taken force.
@@ -86,15 +188,15 @@ impl Shard {
                 .is_some_and(|it| it.should_retransmit(FundingLockedFlags::AnnouncementSignatures))
     }
 
-    /// Ends the connection of each peer that has kept a channel paused for too long.
-    pub(super) fn hang_up_on_pauses(&mut self) {
-        let paused = self.state.links().map(|link| &link.channel);
-        let paused = paused.filter(|it| it.is_pausing() && !it.is_closed());
-        for (key, peer, id) in Vec::from_iter(paused.map(|it| (it.key(), it.peer(), it.id()))) {
-            let is_overdue = self.decide(key, |it, env, fx| it.age_pause(env, fx)) == Some(true);
-            if is_overdue && self.session(peer).is_some() {
-                self.disconnect(peer, id, "the channel has been quiet for too long");
-            }
+    /// Tells the callers whose channels have closed.
+    pub(super) fn end_closed_orders(&mut self) {
+        let is_open = |key: &_| self.state.link(*key).is_some_and(|it| !it.channel.is_closed());
+        for (_, (_, outcome)) in self.splicing.orders.extract_if(.., |key, _| !is_open(key)) {
+            outcome.get_or_init(|| Err("the channel has closed".into()));
         }
     }
+}
+
+fn splices(features: &InitFeatures) -> bool {
+    features.supports_splicing_production() && features.supports_quiescence()
 }

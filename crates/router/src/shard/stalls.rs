@@ -71,7 +71,7 @@ impl Shard {
             it.silent_ticks >= SILENT_TICKS && Some(it.owed) == channel.owed_by_peer()
         };
         stalls.unanswered.get(&key).is_some_and(is_silent)
-            || channel.paused_s() >= SILENT_TICKS
+            || self.paused_s(channel) >= SILENT_TICKS
             || !channel.is_reestablished() && stalls.dead.get(&key) >= Some(&HOPELESS_TICKS)
     }
 

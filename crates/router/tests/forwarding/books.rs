@@ -40,7 +40,9 @@ pub fn check(node: &mut Fixture) {
     let all = Stock::join(node.shards.iter().map(Shard::stock).collect());
     let gains = all.channels.iter().map(|(_, now, first)| now.0 as i64 - first.0 as i64);
     let is_stranded = |it: Source| books.stranded.contains(&(it.channel.0, it.htlc.0));
-    let gain = gains.sum::<i64>() + all.in_transit_msat(is_stranded);
+    // The chain books those.
+    let spliced_msat = all.spliced.values().map(|it| it.to_sat() * 1000).sum::<i64>();
+    let gain = gains.sum::<i64>() - spliced_msat + all.in_transit_msat(is_stranded);
     assert!(reader.is_done || gain == books.total_msat() + reader.fees_msat, "{all:?} {books:?}");
 }
 

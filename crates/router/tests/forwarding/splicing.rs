@@ -1,20 +1,24 @@
-//! Splices under payments and takeovers. The node offers none yet, so these tests say that it has.
+//! Splices under payments and takeovers.
 
 use bitcoin::transaction::Version;
-use bitcoin::{Amount, Transaction, TxIn, TxOut, Witness, absolute};
+use bitcoin::{Amount, Transaction, TxIn, TxOut, Txid, Witness, absolute};
 use lightning::ln::msgs::{
-    ChannelAnnouncement, ChannelUpdate, FundingLocked, FundingLockedFlags, StartBatch, Stfu,
+    ChannelAnnouncement, ChannelReestablish, ChannelUpdate, FundingLocked, FundingLockedFlags,
+    StartBatch, Stfu, TxAbort,
 };
+use lightning::types::features::InitFeatures;
 use picket_channel::*;
 use picket_format::Level;
 use picket_gossip::Announcement;
-use picket_router::{Backlog, Limit, Store, features};
+use picket_onchain::{Finding, Standing};
+use picket_router::{Backlog, Limit, SpliceOutcome, Store, features};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
 use crate::announcing::announced;
 use crate::assert_each_ended_once;
 use crate::fixture::*;
+use crate::old_stores::at_each_step_and_record;
 use crate::waiting::{limits, payment};
 
 const BOTH: [usize; 2] = [PAYER, RECEIVER];
@@ -40,15 +44,39 @@ fn splice_in() -> SpliceOrder {
 
 impl Fixture {
     fn with_splicing(mut self) -> Self {
-        self.offered.set_quiescence_optional();
-        self.offered.set_splicing_production_optional();
+        self.offered = features(Level::NEWEST);
         for peer in BOTH {
-            self.peers[peer].features |= self.offered.clone();
             self.hang_up(peer);
             self.connect(peer);
         }
         self.settle();
         self
+    }
+
+    fn order(&mut self, peer: usize, order: SpliceOrder) -> Result<SpliceOutcome, Unfit> {
+        let (key, base) = (self.key(peer), self.channel(peer).splice_base());
+        self.order_on(peer, (key, base), order)
+    }
+
+    fn order_on(
+        &mut self,
+        peer: usize,
+        (key, base): (ChannelKey, (Txid, Option<Txid>)),
+        order: SpliceOrder,
+    ) -> Result<SpliceOutcome, Unfit> {
+        let mut answer = None;
+        self.turn(peer, |shard| answer = Some(shard.splice(key, base, order)));
+        answer.unwrap()
+    }
+
+    /// The receiver splices in or out. Gives the node's reason, if it refuses.
+    fn refusal_of(&mut self, order: SpliceOrder) -> Option<String> {
+        self.peers[RECEIVER].heard.clear();
+        self.as_peer(RECEIVER, |channel, env, fx| channel.splice(env, order, fx).unwrap());
+        self.settle();
+        let abort = read::<TxAbort>(self.heard(RECEIVER, 74).first()?).unwrap();
+        assert!(self.is_connected(RECEIVER) && !self.channel(RECEIVER).is_splicing());
+        Some(String::from_utf8(abort.data).unwrap())
     }
 
     fn splice_by_peer(&mut self, peer: usize) {
@@ -109,9 +137,8 @@ fn at_each_message(begin: fn(&mut Fixture)) -> Vec<Fixture> {
 #[test]
 fn forwards_wait_for_a_splice_of_ours_through_a_takeover_at_any_message() {
     let ends = at_each_message(|node| {
-        let key = node.key(RECEIVER);
         node.pay_two();
-        node.turn(RECEIVER, |shard| shard.splice(key, splice_in()).unwrap());
+        node.order(RECEIVER, splice_in()).unwrap();
     });
     assert!(ends.iter().all(|node| node.channel(RECEIVER).candidates()[0].signed().is_some()));
 }
@@ -232,7 +259,7 @@ fn a_forward_goes_on_at_once_when_the_order_that_held_it_up_is_withdrawn() {
     node.settle();
     let (key, txid) = (node.key(RECEIVER), node.channel(RECEIVER).candidates()[0].txid());
     let replacement = SpliceOrder { feerate: Feerate(2_000), ..splice_out() };
-    node.turn(RECEIVER, |shard| shard.splice(key, replacement).unwrap());
+    node.order(RECEIVER, replacement).unwrap();
     node.hang_up(RECEIVER);
     node.pay_two();
     node.settle();
@@ -245,8 +272,7 @@ fn a_forward_goes_on_at_once_when_the_order_that_held_it_up_is_withdrawn() {
 #[test]
 fn a_splice_that_the_peer_warns_about_is_not_tried_again() {
     let mut node = Fixture::new().with_splicing();
-    let (key, id) = (node.key(RECEIVER), node.channel(RECEIVER).id());
-    node.turn(RECEIVER, |shard| shard.splice(key, splice_out()).unwrap());
+    let (id, outcome) = (node.channel(RECEIVER).id(), node.order(RECEIVER, splice_out()).unwrap());
     while node.coming_to(RECEIVER) != [80] {
         assert!(node.step());
     }
@@ -259,6 +285,7 @@ fn a_splice_that_the_peer_warns_about_is_not_tried_again() {
     node.settle();
     assert_each_ended_once(&node);
     assert!(!node.channel(RECEIVER).is_splicing());
+    assert!(outcome.get().unwrap().as_ref().unwrap_err().contains("above our maximum"));
 }
 
 #[test]
@@ -304,12 +331,12 @@ fn a_spliced_channel_is_announced_under_its_new_short_id() {
 }
 
 #[test]
-fn splicing_is_not_offered_and_its_messages_are_of_unknown_types() {
-    let offered = features(Level::NEWEST);
+fn on_a_connection_from_before_level_4_the_messages_of_splicing_are_of_unknown_types() {
+    let offered = features(Level::THREE);
     assert!(!offered.supports_quiescence() && !offered.supports_splicing_production());
     let mut node = Fixture::new();
-    let (key, channel_id) = (node.key(PAYER), node.channel(PAYER).id().into());
-    node.turn(PAYER, |shard| assert!(shard.splice(key, splice_out()).is_err()));
+    let channel_id = node.channel(PAYER).id().into();
+    assert!(node.order(PAYER, splice_out()).unwrap_err().0.contains("`picket disconnect`"));
     node.send_raw(
         PAYER,
         encode(&StartBatch { channel_id, batch_size: 2, message_type: Some(132) }),
@@ -348,4 +375,218 @@ fn a_channel_has_little_at_stake_either_way_until_its_splice_is_deep() {
         node.settle();
         assert_eq!(node.channel(RECEIVER).outgoing().len(), 2);
     }
+}
+
+#[test]
+fn an_order_ends_with_its_own_transaction_and_a_late_raise_pays_nothing_again() {
+    let mut node = Fixture::new().with_splicing();
+    let at = |rate| SpliceOrder { feerate: Feerate(rate), ..splice_out() };
+    for rate in [1_000, 2_000] {
+        let outcome = node.order(RECEIVER, at(rate)).unwrap();
+        assert!(outcome.get().is_none() && node.order(RECEIVER, at(rate)).is_err());
+        node.settle();
+        let signed = node.channel(RECEIVER).candidates().last().unwrap();
+        assert_eq!((outcome.get(), signed.feerate.0), (Some(&Ok(signed.txid())), rate));
+    }
+    let planned = (node.key(RECEIVER), node.channel(RECEIVER).splice_base());
+    node.bury_splice(RECEIVER);
+    node.settle();
+    let refusal = node.order_on(RECEIVER, planned, at(3_000)).unwrap_err();
+    assert_eq!(refusal.0, "another splice came first");
+
+    let outcome = node.order(RECEIVER, at(1_000)).unwrap();
+    node.peers[RECEIVER].is_reckless = true;
+    node.turn(RECEIVER, |shard| shard.force_close(planned.0, "by the operator"));
+    node.wait(2);
+    assert_eq!(outcome.get(), Some(&Err("the channel has closed".into())));
+}
+
+#[test]
+fn a_peer_adds_no_funds_past_the_ceiling_or_an_acceptor_and_may_still_take_its_own_out() {
+    let obstacles: [fn(&mut picket_router::Shard); 2] = [
+        |shard| _ = shard.applicants(),
+        |shard| {
+            shard.settings().ceiling.set(Some(Amount::ONE_SAT), false);
+            shard.settings().ceiling.recount(|| shard.funds());
+        },
+    ];
+    for (obstacle, binds_us) in obstacles.into_iter().zip([false, true]) {
+        let mut node = Fixture::new().with_splicing();
+        node.turn(RECEIVER, obstacle);
+        assert!(node.refusal_of(splice_in()).unwrap().contains("no more funds"));
+        assert_eq!(node.refusal_of(splice_out()), None);
+        assert_eq!(node.order(PAYER, splice_in()).is_err(), binds_us);
+    }
+}
+
+#[test]
+fn neither_side_splices_a_channel_whose_funding_has_left_the_chain() {
+    let mut node = Fixture::new().with_splicing();
+    let key = node.key(RECEIVER);
+    node.turn(RECEIVER, |shard| shard.handle_finding(key, Finding::Funding(Standing::Missing)));
+    let ours = node.order(RECEIVER, splice_out()).unwrap_err().0;
+    assert!(ours.contains("not in the chain"));
+    assert_eq!(node.refusal_of(splice_out()), Some(ours));
+}
+
+#[test]
+fn a_peer_that_keeps_its_signature_gets_no_forward_on_a_new_connection_and_raises_an_alert() {
+    let mut node = Fixture::new().with_splicing();
+    node.peers[RECEIVER].is_reckless = true;
+    node.splice_by_peer(RECEIVER);
+    assert_eq!(node.settle_losing(RECEIVER, &[71]), 1);
+    node.wait(80);
+    node.hang_up(RECEIVER);
+    node.connect(RECEIVER);
+    assert_eq!(node.settle_losing(RECEIVER, &[71]), 1);
+    node.pay(Payment::new(2));
+    node.settle();
+    assert_eq!((node.refusals().len(), node.shards[RECEIVER].stuck_splices()), (1, 0));
+    node.wait(521);
+    assert_eq!(node.shards[RECEIVER].stuck_splices(), 1);
+
+    node.hang_up(RECEIVER);
+    node.connect(RECEIVER);
+    node.wait(2);
+    node.pay(Payment::new(4));
+    node.settle();
+    assert_eq!((node.ledger().len(), node.shards[RECEIVER].stuck_splices()), (1, 0));
+}
+
+#[test]
+fn the_new_short_id_works_before_the_peers_lock_has_come() {
+    let mut node = Fixture::new().with_splicing();
+    node.splice_by_peer(RECEIVER);
+    node.settle();
+    node.bury_splice(RECEIVER);
+    assert_eq!(node.settle_losing(RECEIVER, &[77]), 1);
+    node.hang_up(RECEIVER);
+    node.pay(Payment { scid: new_scid(RECEIVER), ..Payment::new(2) });
+    node.settle();
+    node.connect(RECEIVER);
+    node.settle();
+    assert_eq!((node.ledger().len(), node.refusals()), (1, Vec::new()));
+}
+
+/// The peer may have a splice that the store has lost, and nothing in `channel_reestablish` says so.
+#[test]
+fn wherever_the_store_is_put_back_in_a_splice_nothing_is_paid_twice_or_on_too_few_fundings() {
+    let begin = || {
+        let mut node = Fixture::new().with_splicing();
+        node.peers[RECEIVER].is_reckless = true;
+        node.order(RECEIVER, splice_out()).unwrap();
+        node
+    };
+    let lost = std::cell::Cell::new(0);
+    at_each_step_and_record(begin, |mut node, records| {
+        node.put_back(records);
+        let known = Vec::from_iter(node.channel(RECEIVER).candidates().iter().map(Splice::txid));
+        BOTH.into_iter().for_each(|peer| node.connect(peer));
+        node.settle();
+        node.pay(Payment::new(2));
+        node.settle();
+        let signed = |channel: &Channel| {
+            Vec::from_iter(
+                channel.candidates().iter().filter(|it| it.may_confirm()).map(Splice::txid),
+            )
+        };
+        let ours = signed(node.channel(RECEIVER));
+        assert!(ours.iter().all(|it| known.contains(it)), "an order has outlived the doubt");
+        let is_lost = ours != signed(node.peers[RECEIVER].channel.as_ref().unwrap());
+        assert_eq!(node.peers[RECEIVER].received.is_empty(), is_lost);
+        assert!(!node.channel(RECEIVER).is_closed());
+        lost.set(lost.get() + usize::from(is_lost));
+    });
+    assert!(lost.get() > 0);
+}
+
+#[test]
+fn only_a_peer_that_splices_is_told_which_funding_is_in_force() {
+    for level in [Level::THREE, Level::FOUR] {
+        let mut node = Fixture::new();
+        node.peers[PAYER].features = features(level);
+        node.peers[PAYER].heard.clear();
+        let node = node.with_splicing();
+        let ours = read::<ChannelReestablish>(node.heard(PAYER, 136)[0]).unwrap();
+        let in_force = (level == Level::FOUR).then(|| node.channel(PAYER).funding().outpoint.txid);
+        assert_eq!(ours.my_current_funding_locked.map(|it| it.txid), in_force);
+    }
+}
+
+#[test]
+fn a_splice_that_stays_unconfirmed_raises_an_alert() {
+    let mut node = Fixture::new().with_splicing();
+    node.splice_by_peer(RECEIVER);
+    node.wait(2);
+    let depth = node.channel(RECEIVER).candidates()[0].depth;
+    for (blocks, alerts) in [(71, 0), (72, 1)] {
+        node.turn(RECEIVER, |shard| shard.set_chain(view(TIP.plus(depth + blocks), true)));
+        node.wait(2);
+        assert_eq!(node.shards[RECEIVER].stuck_splices(), alerts);
+    }
+}
+
+/// Core Lightning 26.12 signs nothing once it has sent `stfu`.
+#[test]
+fn a_peer_that_asks_for_quiet_and_owes_a_signature_soon_gets_a_new_connection() {
+    let mut node = Fixture::new().with_splicing();
+    (node.peers[RECEIVER].holds, node.peers[PAYER].is_reckless) = (true, true);
+    node.pay(Payment::new(2));
+    node.settle();
+    node.peers[RECEIVER].fulfil(0, Payment::new(2).preimage);
+    while !node.coming_to(PAYER).contains(&132) {
+        assert!(node.step());
+    }
+    let stfu = Stfu { channel_id: node.channel(PAYER).id().into(), initiator: true };
+    node.send_raw(PAYER, encode(&stfu));
+    assert_eq!(node.settle_losing(PAYER, &[132]), 1);
+    node.wait(4);
+    assert!(node.is_connected(PAYER));
+    node.wait(1);
+    assert!(!node.is_connected(PAYER));
+}
+
+/// It also loses track of its HTLCs in a pause, until it connects again.
+#[test]
+fn such_a_peer_gets_a_new_connection_after_a_pause_and_none_of_its_updates_count_before() {
+    for takes_over in [false, true] {
+        let mut node = Fixture::new();
+        node.peers[PAYER].features |= InitFeatures::from_le_bytes(vec![0, 1 << 3]);
+        let mut node = node.with_splicing();
+        node.logs_streams = true;
+        BOTH.into_iter().for_each(|peer| node.splice_by_peer(peer));
+        node.pay(Payment::new(2));
+        node.settle();
+        if takes_over {
+            assert_eq!(node.take_over_resuming(), [true; 2]);
+        }
+        node.wait(2);
+        assert_eq!(BOTH.map(|peer| node.is_connected(peer)), [false, true]);
+        assert_eq!(node.channel(PAYER).counters().incoming_htlcs, 0);
+        node.connect(PAYER);
+        node.wait(30);
+        assert!(node.is_connected(PAYER) && node.ledger().len() == 1);
+    }
+}
+
+#[test]
+fn forwards_wait_for_that_connection() {
+    let mut node = Fixture::new();
+    node.peers[RECEIVER].features |= InitFeatures::from_le_bytes(vec![0, 1 << 3]);
+    let mut node = node.with_splicing();
+    node.order(RECEIVER, splice_out()).unwrap();
+    node.settle();
+    node.pay_two();
+    node.wait(3);
+    node.connect(RECEIVER);
+    node.settle();
+    assert_each_ended_once(&node);
+    assert_eq!(node.refusals(), []);
+}
+
+#[test]
+fn a_successor_takes_a_peers_splice_before_it_has_heard_from_the_chain() {
+    let mut node = Fixture::new().with_splicing();
+    node.turn(RECEIVER, |shard| shard.set_chain(view(TIP, false)));
+    assert_eq!(node.refusal_of(splice_in()), None);
 }

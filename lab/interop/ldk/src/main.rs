@@ -9,7 +9,7 @@ use anyhow::{Context, Result, anyhow, bail};
 use ldk_node::bitcoin::Network;
 use ldk_node::bitcoin::hashes::sha256::Hash;
 use ldk_node::bitcoin::hex::FromHex;
-use ldk_node::bitcoin::secp256k1::{Secp256k1, SecretKey};
+use ldk_node::bitcoin::secp256k1::{PublicKey, Secp256k1, SecretKey};
 use ldk_node::lightning::ln::channelmanager::PaymentId;
 use ldk_node::lightning::routing::router::RouteParametersConfig;
 use ldk_node::lightning_invoice::{
@@ -17,7 +17,7 @@ use ldk_node::lightning_invoice::{
     RouteHintHop, RoutingFees,
 };
 use ldk_node::lightning_types::payment::{PaymentHash, PaymentPreimage};
-use ldk_node::{Builder, ChannelDetails, LightningBalance, Node};
+use ldk_node::{Builder, ChannelDetails, LightningBalance, Node, UserChannelId};
 use serde_json::{Value, json};
 use tiny_http::{Response, Server};
 
@@ -69,14 +69,19 @@ fn answer(node: &Node, call: &[&str]) -> Result<Value> {
         }
         ["channels"] => node.list_channels().iter().filter_map(|c| describe(node, c)).collect(),
         ["close", point, how] => {
-            let point = Some(point.parse()?);
-            let channel = node.list_channels().into_iter().find(|c| c.funding_txo == point);
-            let channel = channel.context("no such channel")?;
-            let (id, peer) = (channel.user_channel_id, channel.counterparty_node_id);
+            let (id, peer) = find(node, point)?;
             match how {
                 "force" => json!(node.force_close_channel(&id, peer, None)?),
                 _ => json!(node.close_channel(&id, peer)?),
             }
+        }
+        ["splice-in", point, sat] => {
+            let (id, peer) = find(node, point)?;
+            json!(node.splice_in(&id, peer, sat.parse()?)?)
+        }
+        ["splice-out", point, sat] => {
+            let ((id, peer), to) = (find(node, point)?, node.onchain_payment().new_address()?);
+            json!(node.splice_out(&id, peer, &to, sat.parse()?)?)
         }
         ["invoice", msat] => {
             let invoice = bolt11.receive(msat.parse()?, &blank, INVOICE_LIFE_S)?;
@@ -121,6 +126,12 @@ fn answer(node: &Node, call: &[&str]) -> Result<Value> {
         ["cancel", hash] => json!(bolt11.fail_for_hash(PaymentHash(bytes(hash)?))?),
         _ => bail!("no such call"),
     })
+}
+
+fn find(node: &Node, point: &str) -> Result<(UserChannelId, PublicKey)> {
+    let point = Some(point.parse()?);
+    let channel = node.list_channels().into_iter().find(|c| c.funding_txo == point);
+    channel.map(|it| (it.user_channel_id, it.counterparty_node_id)).context("no such channel")
 }
 
 /// An invoice of the node with this key. Its hint, if any, is a node, a channel, a fee and a delta.

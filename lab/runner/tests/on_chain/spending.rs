@@ -167,6 +167,13 @@ async fn steal(stage: &Stage, link: Transport, name: &str, stuck: &str) -> tonic
             let request = CloseRequest { address: Some(his_address), ..close };
             operator.close_channel_on_terms(request).await.map(drop)
         }
+        "/picket.Operator/Splice" => {
+            let (channel, out_sat, address) = (close.channel, Some(10_000), Some(his_address));
+            operator
+                .splice(SpliceRequest { channel, out_sat, address, ..Default::default() })
+                .await
+                .map(drop)
+        }
         "/picket.Operator/ChangeSpendingPolicy" => {
             let request = SpendingChange { allow: vec![his_address], ..Default::default() };
             operator.change_spending_policy(request).await.map(drop)

@@ -23,7 +23,7 @@ use rand::Rng;
 use super::own::{self, Calls, Own};
 use super::payment::Payment;
 use super::peer::{self, Peer, onion};
-use super::splices::{self, Splices};
+use super::splices::Splices;
 use super::streams::{Offered, Streams, terms};
 use super::{App, Input, PEERS, blinded, siblings};
 use crate::audit::Audit;
@@ -241,7 +241,8 @@ impl Worker {
 
     fn offer_splicing(&mut self, peer: NodeId, has_splices: bool) {
         if has_splices {
-            self.shard.handle_offered(peer, splices::features());
+            self.shard
+                .handle_offered(peer, picket_router::features(self.shard.settings().level.get()));
         }
     }
 

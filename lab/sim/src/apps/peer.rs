@@ -24,7 +24,7 @@ pub struct Peer {
 
 /// What each peer offers.
 pub fn features() -> InitFeatures {
-    picket_router::features(Level::NEWEST) | super::splices::features()
+    picket_router::features(Level::NEWEST)
 }
 
 impl Peer {

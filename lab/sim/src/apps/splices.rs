@@ -7,7 +7,6 @@ use std::rc::Rc;
 use bitcoin::hashes::Hash;
 use bitcoin::transaction::Version;
 use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Txid, Witness, absolute};
-use lightning::types::features::InitFeatures;
 use picket_channel::{
     Channel, ChannelId, Coin, Effects, Env, Feerate, Height, ShortChannelId, Side, SpliceOrder,
 };
@@ -28,14 +27,6 @@ struct Shared {
     mined: BTreeMap<OutPoint, (Txid, ShortChannelId)>,
     /// What those have added to the node's balances.
     gained_sat: i64,
-}
-
-/// The node does not offer these yet.
-pub fn features() -> InitFeatures {
-    let mut features = InitFeatures::empty();
-    features.set_quiescence_optional();
-    features.set_splicing_production_optional();
-    features
 }
 
 /// A splice in or out, at a rate that replaces the pending one.
@@ -113,7 +104,8 @@ impl Splices {
         for key in Vec::from_iter(shard.state().links().map(|link| link.channel.key())) {
             let channel = &shard.state().link(key).expect("just listed").channel;
             let is_ordered = shared.orders.pop_front_if(|id| *id == channel.id()).is_some();
-            let order = is_ordered.then(|| order(channel, schedule));
+            let (base, order) =
+                (channel.splice_base(), is_ordered.then(|| order(channel, schedule)));
             let (witnesses, mined) =
                 (witnesses(channel), shared.mined.get(&channel.funding().outpoint));
             if let Some((txid, witnesses)) = witnesses {
@@ -122,7 +114,7 @@ impl Splices {
             if let Some(&mined) = mined {
                 shard.splice_confirmed(key, Some(mined));
             }
-            if order.is_some_and(|order| shard.splice(key, order).is_ok()) {
+            if order.is_some_and(|order| shard.splice(key, base, order).is_ok()) {
                 schedule.coverage.note("splices ordered at the node");
             }
         }

@@ -45,7 +45,9 @@ impl Watcher for Fundings {
 async fn unclosed(lnd: &Lnd) -> Result<HashSet<OutPoint>, Status> {
     let view = lnd.view().await?;
     let channels = view.snapshot.channels.iter().filter(|it| it.stage != Stage::Closed);
-    Ok(channels.map(|channel| channel.funding.outpoint).collect())
+    // The list names a spliced channel by its first funding.
+    let first = channels.map(|it| it.replaced().first().map_or(&it.funding, |old| &old.funding));
+    Ok(first.map(|funding| funding.outpoint).collect())
 }
 
 /// This host's file, once it has every channel that had committed before the call.

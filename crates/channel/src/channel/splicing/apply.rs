@@ -14,8 +14,14 @@ impl Channel {
     pub(in crate::channel) fn apply_splice(&mut self, step: &Step, notices: &mut Vec<Notice>) {
         assert!(!self.is_closed(), "{OUT_OF_ORDER}");
         let splices = self.splices.get_or_insert_with(|| UNSPLICED.clone().into());
-        let before = splices.progress();
+        let (before, was_quiet) = (splices.progress(), splices.is_quiet());
         splices.apply(step, notices);
+        if *step == Step::Interrupted {
+            splices.has_paused = false;
+        } else if was_quiet && !splices.is_quiet() {
+            splices.has_paused = true;
+            notices.push(Notice::PauseEnded);
+        }
         let agreed = splices.locked.filter(|(txid, _)| splices.peer_locked == Some(*txid));
         if let Some((txid, scid)) = agreed {
             self.put_in_force(txid, scid);

@@ -39,6 +39,8 @@ pub struct Splices {
     locked: Option<(Txid, ShortChannelId)>,
     peer_locked: Option<Txid>,
     past: Option<Past>,
+    /// Whether a pause that the peer knew of has ended on this connection.
+    has_paused: bool,
 }
 
 /// How far the channel is on its way to quiescence.
@@ -86,6 +88,7 @@ static UNSPLICED: Splices = Splices {
     locked: None,
     peer_locked: None,
     past: None,
+    has_paused: false,
 };
 
 impl Splices {
@@ -95,6 +98,11 @@ impl Splices {
 
     fn candidate(&self, txid: Txid) -> Option<&Splice> {
         self.candidates.iter().find(|it| it.txid() == txid)
+    }
+
+    /// Whether the peer knows of a pause.
+    fn is_quiet(&self) -> bool {
+        self.quiet.sent.or(self.quiet.heard).is_some() || self.is_under_way()
     }
 
     /// Whether a transaction is being negotiated, signed or aborted.
@@ -112,6 +120,11 @@ impl Channel {
     /// Each spends it, so at most one confirms. Commitments are signed for all.
     pub fn candidates(&self) -> &[Splice] {
         &self.splices().candidates
+    }
+
+    /// What the next order would build on: the funding in force, and the candidate that it replaces.
+    pub fn splice_base(&self) -> (Txid, Option<Txid>) {
+        (self.funding().outpoint.txid, self.candidates().last().map(Splice::txid))
     }
 
     /// The splice that made the funding in force, if one did.
@@ -184,7 +197,7 @@ impl Channel {
             self.approach_quiescence(env, effects);
         }
         if !self.is_pausing() {
-            self.session.paused_ticks = 0;
+            (self.session.paused_ticks, self.session.is_stfu_refused) = (0, false);
         }
     }
 }

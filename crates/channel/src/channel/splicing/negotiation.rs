@@ -71,6 +71,27 @@ impl Channel {
         }
     }
 
+    /// Withdraws our order, unless its transaction is built: the peer may have signed that.
+    pub fn withdraw_splice(&mut self, reason: &str, effects: &mut Effects) {
+        if self.splices().order.is_some() && !self.is_signing_splice() && !self.is_closed() {
+            self.step(Step::Withdrawn(reason.into()), effects);
+        }
+    }
+
+    /// Answers the peer's `splice_init` or `tx_init_rbf` with a refusal, in place of
+    /// [`Channel::handle`]. Returns false, and does nothing, if that came out of turn.
+    pub fn decline_splice(&mut self, reason: &str, effects: &mut Effects) -> bool {
+        let is_in_turn = self.is_live() && self.may_be_asked();
+        if is_in_turn {
+            self.abort(reason, effects);
+        }
+        is_in_turn
+    }
+
+    fn may_be_asked(&self) -> bool {
+        self.initiator() == Some(Side::Remote) && !self.splices().is_under_way()
+    }
+
     /// Whether there may be another candidate now, at this rate.
     fn check_timing(&self, env: &Env, feerate: Feerate, most: usize) -> Result<(), Unfit> {
         let mut least = env.least_feerate.max(Feerate::FLOOR);
@@ -108,6 +129,9 @@ impl Channel {
             return Err(Unfit(format!("the capacity must stay within {least} to {most} sat")));
         };
         let (capacity, contents) = (Amount::from_sat(capacity), self.planned_contents());
+        if remote.is_positive() {
+            self.check_growth(env, capacity)?;
+        }
         let backing = self.backing_after(capacity, local, remote);
         let outputs = self.most_outputs(contents.htlcs.iter().map(|htlc| htlc.amount));
         let (theirs, is_funder) =
@@ -133,6 +157,19 @@ impl Channel {
             "the balance would not cover the reserve and the commitment's fee"
         );
         Ok(capacity)
+    }
+
+    /// A peer must not get by a splice what it would be refused in an opening. No message changes
+    /// the contest delay, which is our time to punish it.
+    fn check_growth(&self, env: &Env, capacity: Amount) -> Result<(), Unfit> {
+        let (agreed, due) = (self.terms.remote.delay, env.limits.contest_delay_for(capacity));
+        demand!(env.limits.admits(self.peer), "this node does not accept more funds from you");
+        demand!(
+            agreed >= due / 2,
+            "a `to_self_delay` of {agreed} blocks is too short for {} sat; open another channel",
+            capacity.to_sat()
+        );
+        Ok(())
     }
 
     /// Speaks first on a quiescent channel.
@@ -167,7 +204,7 @@ impl Channel {
         effects: &mut Effects,
     ) -> Result<(), Violation> {
         use SpliceMessage::*;
-        let may_ask = self.initiator() == Some(Side::Remote) && !self.splices().is_under_way();
+        let may_ask = self.may_be_asked();
         let outcome = match (message, &self.splices().talk) {
             (Init(it), _) if may_ask => {
                 let offer = (Some(it.funding_pubkey.into()), it.funding_contribution_satoshis);
@@ -337,6 +374,8 @@ impl Channel {
     /// Core Lightning and LDK refuse a splice with a warning, and hang up. To try again would only
     /// cost more connections.
     pub fn splice_warned(&mut self, text: &str, effects: &mut Effects) {
+        let quiet = self.splices().quiet;
+        self.session.is_stfu_refused |= quiet.sent == Some(true) && quiet.heard.is_none();
         if self.is_live() && matches!(self.splices().talk, Talk::Asked | Talk::Building(_)) {
             self.fail_order(&refusal(text.as_bytes()), effects);
         }

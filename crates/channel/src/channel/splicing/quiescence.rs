@@ -9,12 +9,14 @@ use super::{LOUD, Talk};
 use crate::channel::Channel;
 use crate::htlc::{IncomingStage as In, OutgoingStage as Out};
 use crate::splice::Step;
-use crate::{Effects, Env, Message, Side, Violation, encode};
+use crate::{Effects, Env, Message, Owed, Side, Violation, encode};
 
 /// BOLT 2's limit while HTLCs are pending, in calls of [`Channel::age_pause`].
 const TICKS_WITH_HTLCS: u16 = 60;
 /// Core Lightning's operator may be signing by hand, and it waits this long itself.
 const TICKS_WITHOUT_HTLCS: u16 = 600;
+/// For so long we wait for a moment with no update of the peer's under way, before we ask.
+const TICKS_FOR_A_LULL: u16 = 2;
 /// LDK force-closes if a transaction is aborted once it has our commitment. So a connection that is
 /// merely dead must not end one, and it is given up only when it has stalled on so many.
 const MOST_STALLS: u8 = 3;
@@ -134,12 +136,16 @@ impl Channel {
         self.hold_outcomes(effects);
         let (quiet, is_ordered) = (self.splices().quiet, self.splices().order.is_some());
         if quiet.is_held && quiet.sent.is_none() {
-            // LDK hangs up on an answer that finds any update under way, also one of its own. To
-            // wait for that before we ask would be to wait for a busy peer to pause.
+            // LDK hangs up on an answer that finds any update under way, also one of its own, and
+            // Core Lightning on a request. But a busy peer may never pause unasked.
             let leads = quiet.heard.is_none();
+            // On a new connection, its first updates are on their way before we see any.
+            let first_tick = TICKS_FOR_A_LULL * u16::from(leads && self.session.is_stfu_refused);
+            let Some(ticks) = self.session.paused_ticks.checked_sub(first_tick) else { return };
+            let is_overdue = leads && ticks >= TICKS_FOR_A_LULL;
             if leads && !is_ordered {
                 self.step(Step::Ended, effects);
-            } else if if leads { !self.has_pending_updates() } else { self.is_in_step() } {
+            } else if self.is_in_step() || is_overdue && !self.has_pending_updates() {
                 self.step(Step::StfuSent(leads), effects);
                 let channel_id = self.id().into();
                 effects.messages.push(encode(&Stfu { channel_id, initiator: leads }));
@@ -176,6 +182,18 @@ impl Channel {
             }
         }
         true
+    }
+
+    /// Whether the peer has sent `stfu`, and owes a signature. Core Lightning 26.12 never sends that.
+    pub fn is_pause_blocked(&self) -> bool {
+        self.splices().quiet.heard.is_some()
+            && self.is_live()
+            && matches!(self.owed_by_peer(), Some(Owed::Signature(_)))
+    }
+
+    /// Whether it was [parked](Channel::park) after a pause, to go on with the next connection.
+    pub fn is_parked_after_pause(&self) -> bool {
+        self.is_parked() && self.splices().has_paused
     }
 
     /// For how many seconds a splice has paused the channel on this connection.

@@ -14,7 +14,8 @@ use crate::{Effects, Env, Violation};
 impl Channel {
     /// Forgets what belonged to the last connection, ahead of our `channel_reestablish`.
     pub(in crate::channel) fn interrupt_splices(&mut self, effects: &mut Effects) {
-        if self.splices().quiet != LOUD || self.splices().talk != Talk::None {
+        let splices = self.splices();
+        if splices.quiet != LOUD || splices.talk != Talk::None || splices.has_paused {
             self.step(Step::Interrupted, effects);
         }
         self.lock_on_connecting(effects);

@@ -35,6 +35,9 @@ fn a_channel_that_is_never_idle_still_becomes_quiescent() {
                 pair.order(side, 100_000, 1_000).unwrap();
                 assert_eq!(pair.offer(side, AMOUNT), Err(Refusal::Busy));
             }
+            if round % 10 == 0 {
+                assert!(!pair.with(side, |channel, env, effects| channel.age_pause(env, effects)));
+            }
             for side in SIDES {
                 _ = pair.offer(side, AMOUNT);
                 pair.settle(side);
@@ -45,6 +48,38 @@ fn a_channel_that_is_never_idle_still_becomes_quiescent() {
         assert!(pair.channel(side).candidates()[0].signed().is_some());
         pair.assert_works();
     }
+}
+
+#[test]
+fn we_ask_while_an_update_of_the_peers_is_under_way_only_after_two_seconds() {
+    let mut pair = Pair::new();
+    pair.offer(1, AMOUNT).unwrap();
+    while pair.deliver(1) {}
+    pair.order(0, 100_000, 1_000).unwrap();
+    for _ in 0..2 {
+        assert!(!pair.sent(0).contains(&STFU));
+        pair.with(0, |channel, env, effects| channel.age_pause(env, effects));
+    }
+    assert!(pair.sent(0).contains(&STFU));
+}
+
+#[test]
+fn a_peer_that_has_hung_up_on_our_request_is_not_asked_at_once_on_the_next_connection() {
+    let mut pair = Pair::new();
+    pair.order(0, 100_000, 1_000).unwrap();
+    assert_eq!(pair.sent(0), [STFU]);
+    pair.end(0).outbox.clear();
+    pair.with(0, |channel, _, effects| channel.splice_warned("updates are pending", effects));
+    for side in SIDES {
+        pair.with(side, |channel, env, effects| channel.connected(env, effects));
+    }
+    for _ in 0..2 {
+        pair.run();
+        assert!(pair.channel(0).candidates().is_empty());
+        pair.with(0, |channel, env, effects| channel.age_pause(env, effects));
+    }
+    pair.run();
+    assert!(pair.channel(0).candidates()[0].may_confirm());
 }
 
 #[test]

@@ -4,7 +4,7 @@ use bitcoin::{Amount, ScriptBuf, Witness};
 use lightning::ln::msgs::{SpliceInit, TxAddInput, TxAddOutput, TxSignatures};
 use lightning::ln::wire::Type;
 use lightning::util::ser::LengthReadable;
-use picket_channel::{Msat, SpliceOrder, Violation, encode, read};
+use picket_channel::{Coin, Msat, SpliceOrder, Violation, encode, read};
 use picket_format::Level;
 
 use super::pair::{Pair, SHARE};
@@ -297,4 +297,47 @@ fn no_splice_begins_while_much_is_pending_either_way() {
     pair.run();
     assert!(pair.failures(0)[0].contains("are pending"), "{:?}", pair.failures(0));
     pair.assert_works();
+}
+
+#[test]
+fn a_peer_grows_no_channel_that_it_could_not_open_or_past_its_contest_delay() {
+    let mut pair = Pair::new();
+    let (peer, agreed) = (pair.channel(1).peer().key(), pair.channel(1).terms().remote.delay);
+    pair.hubs[1].settings.limits.deny_peers = vec![peer];
+    pair.order(0, 100_000, RATE.0).unwrap();
+    pair.run();
+    pair.hubs[1].settings.limits.deny_peers.clear();
+    pair.hubs[1].settings.limits.contest_delay_blocks = Some(2 * agreed + 2);
+    pair.order(0, 100_000, RATE.0).unwrap();
+    pair.run();
+    let [denied, short] = pair.failures(0)[..] else { panic!("{:?}", pair.failures(0)) };
+    assert!(denied.contains("more funds from you") && short.contains("is too short"));
+    pair.splice(0, -100_000, RATE.0);
+    pair.hubs[1].settings.limits.contest_delay_blocks = Some(2 * agreed);
+    pair.splice(0, 100_000, 2 * RATE.0);
+}
+
+#[test]
+fn a_pending_splice_lowers_the_reserve_that_the_peer_is_sure_to_keep() {
+    let mut pair = Pair::new();
+    assert_eq!(pair.channel(1).enforced_reserve().to_sat(), 100_000);
+    pair.splice(0, -4_000_000, RATE.0);
+    assert_eq!(
+        pair.channel(1).enforced_reserve(),
+        pair.channel(1).candidates()[0].funding.capacity / 100
+    );
+}
+
+#[test]
+fn an_order_shows_the_peer_only_so_many_bytes() {
+    let with_coins = |count: usize| {
+        let mut order = wallet::order(100_000, RATE, 0);
+        let mut parent = order.coins[0].parent.clone();
+        parent.output.resize(2_000, parent.output[0].clone());
+        order.coins =
+            Vec::from_iter((0..count as u32).map(|vout| Coin { parent: parent.clone(), vout }));
+        Pair::new().with(0, |channel, env, effects| channel.splice(env, order, effects))
+    };
+    assert_eq!(with_coins(3), Ok(()));
+    assert!(with_coins(4).unwrap_err().0.contains("over 200000 bytes"));
 }
