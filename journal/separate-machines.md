@@ -249,3 +249,8 @@ which went together. A loss killed the processes and dropped their unsynced writ
 | 92,145 | 8 | 0 | 0 | 0.68 / 1.13 s |
 
 That is one run. The worst was a successor that lost power in its turn, half a second after it took over. The arbiters' one core was 50 to 70% busy, the network's tunnels included.
+
+## The rate with the peers in parts
+
+On one machine of 32 cores the lab's peers fill it at about 5,000 payments a second, before the node does. The question for other machines: with three hosts of 8 cores to themselves, what is the
+highest rate at a p99 of 250 ms, what bounds it, and how long does a takeover take at two thirds of it? Peers cost about 3 ms an attempt, so 12,000 a second need five more machines of 8 cores.

@@ -142,6 +142,24 @@ fn a_payer_waits_for_a_slot() {
 }
 
 #[test]
+fn a_payer_keeps_its_order_at_the_slots_that_the_node_named() {
+    const SLOTS: usize = 50;
+    isolated(|| {
+        let lab = &Scenario::start(Setup { default_limits: true, ..Setup::with_peers(3) });
+        let dust = |it: &mut Payment| (it.amount_msat, it.hold) = (1_000, Duration::MAX);
+        let held = Vec::from_iter((0..SLOTS).map(|n| send(lab, 0, 1 + n % 2, dust)));
+        held.iter().for_each(|id| lab.wait_for_step(*id, Step::Held));
+        let mut waiting = send(lab, 0, 1, dust);
+        for id in &held[..5] {
+            lab.swarm.release(*id);
+            lab.outcome(*id);
+            let later = send(lab, 0, 1, dust);
+            lab.wait_for_step(std::mem::replace(&mut waiting, later), Step::Held);
+        }
+    });
+}
+
+#[test]
 fn a_payer_without_a_connection_gives_up_in_time() {
     let patience = Duration::from_millis(200);
     isolated(|| {

@@ -60,7 +60,8 @@ pub(super) struct Channel {
     pub signed_at: Option<Instant>,
     pub revoked_at: Option<Instant>,
     pub waiting: VecDeque<Order>,
-    pub slots_used: u16,
+    /// How many more payments the node accepts on it.
+    pub free_slots: u16,
 }
 
 impl Channel {
@@ -165,13 +166,21 @@ impl Peer {
                     tx,
                 );
             }
-            LdkEvent::ChannelPending { channel_id, user_channel_id, funding_txo, .. } => {
+            LdkEvent::ChannelPending {
+                channel_id,
+                user_channel_id,
+                funding_txo,
+                former_temporary_channel_id: former_id,
+                ..
+            } => {
+                let slots = former_id.and_then(|id| self.slots_named.remove(&id));
                 self.by_id.insert(channel_id, index(user_channel_id));
                 let is_connected = self.current.is_some();
                 let channel = self.channel_mut(index(user_channel_id));
                 (channel.wanted, channel.is_negotiating, channel.is_live) =
                     (None, false, is_connected);
                 channel.funding = Some((channel_id, funding_txo));
+                channel.free_slots = slots.expect("the node has named its terms");
                 self.open_next();
             }
             LdkEvent::ChannelReady { .. } => self.terms_changed = true,

@@ -3,6 +3,7 @@
 use std::time::Instant;
 
 use lightning::ln::msgs::RoutingMessageHandler;
+use lightning::ln::types::ChannelId;
 
 use super::Peer;
 use crate::witness::Numbering;
@@ -19,6 +20,18 @@ pub(super) struct Revocation {
 pub(super) struct Withheld {
     to_node: Vec<Message>,
     from_node: Vec<(Message, Instant)>,
+}
+
+fn slots_named_by(message: &Message) -> Option<(ChannelId, u16)> {
+    Some(match message {
+        Message::OpenChannel(it) => {
+            (it.common_fields.temporary_channel_id, it.common_fields.max_accepted_htlcs)
+        }
+        Message::AcceptChannel(it) => {
+            (it.common_fields.temporary_channel_id, it.common_fields.max_accepted_htlcs)
+        }
+        _ => return None,
+    })
 }
 
 impl Peer {
@@ -165,6 +178,7 @@ impl Peer {
         for (payment, step) in covered {
             self.observe_at(arrived, Event::Payment(payment, step));
         }
+        self.slots_named.extend(slots_named_by(&message));
         self.terms_changed |= matches!(message, Message::ChannelUpdate(_));
         self.terms_changed |=
             !self.has_announced && matches!(message, Message::ChannelReestablish(_));

@@ -87,6 +87,8 @@ pub(crate) struct Peer {
 
     channels: BTreeMap<ChannelIndex, Channel>,
     by_id: HashMap<ChannelId, ChannelIndex>,
+    /// The node's `max_accepted_htlcs` in each negotiation, by its temporary id. LDK does not tell it.
+    slots_named: HashMap<ChannelId, u16>,
     /// Whether a channel's short id or the node's policy may have changed.
     terms_changed: bool,
     has_closed_channel: bool,
@@ -150,6 +152,7 @@ impl Peer {
             script: None,
             channels: BTreeMap::new(),
             by_id: HashMap::new(),
+            slots_named: HashMap::new(),
             terms_changed: false,
             has_closed_channel: false,
             has_cheated: false,

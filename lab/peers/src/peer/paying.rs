@@ -14,7 +14,7 @@ use rand::Rng;
 
 use super::{Peer, Timer};
 use crate::ldk::unix_time;
-use crate::{Answer, ChannelIndex, MAX_HTLCS, Message, Outcome, Outgoing, Payment, Routing, Step};
+use crate::{Answer, ChannelIndex, Message, Outcome, Outgoing, Payment, Routing, Step};
 
 /// The wait after LDK itself finds no room for a payment.
 const RETRY_WAIT: Duration = Duration::from_millis(100);
@@ -72,9 +72,9 @@ impl Peer {
         self.queues.retain(|index| {
             let channel = self.channels.get_mut(index).expect("channels stay");
             if channel.is_live {
-                let room = usize::from(MAX_HTLCS - channel.slots_used).min(channel.waiting.len());
+                let room = usize::from(channel.free_slots).min(channel.waiting.len());
                 orders.extend(channel.waiting.drain(..room));
-                channel.slots_used += room as u16;
+                channel.free_slots -= room as u16;
             }
             !channel.waiting.is_empty()
         });
@@ -192,7 +192,7 @@ impl Peer {
     pub(super) fn free_slot(&mut self, hash: PaymentHash) -> Option<Sending> {
         self.blinded.remove(&hash);
         let sending = self.sending.remove(&hash)?;
-        self.channel_mut(sending.order.payment.from).slots_used -= 1;
+        self.channel_mut(sending.order.payment.from).free_slots += 1;
         Some(sending)
     }
 
