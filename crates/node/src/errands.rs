@@ -4,6 +4,7 @@
 //! `journal/errands.md` has the measurements.
 
 use std::sync::{Arc, Weak};
+use std::thread::available_parallelism;
 use std::time::{Duration, Instant};
 
 use axum::Router;
@@ -11,7 +12,7 @@ use axum::routing::post;
 use picket_channel::{Answer, Errand, Keys, Question};
 use picket_mesh::{Bytes, StatusCode};
 use tokio::runtime::Handle;
-use tokio::sync::{Mutex, mpsc};
+use tokio::sync::{Mutex, Semaphore, mpsc};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
@@ -22,6 +23,7 @@ const PATH: &str = concat!("/errands/", env!("CARGO_PKG_VERSION"));
 const MOST_WAITING: usize = 8_192;
 /// About 8 ms of one core.
 const COST_PER_REQUEST: usize = 240;
+const FEWEST_REQUESTS: usize = 4;
 /// Each request costs the active as much as verifying several signatures.
 const GATHER: Duration = Duration::from_millis(2);
 /// An answer that comes this soon is worth waiting for, and so are others for a while.
@@ -43,12 +45,12 @@ struct Queue {
 
 impl Errands {
     /// Keeps each of the other hosts busy on all but one of so many `cores`, which is for its store
-    /// member. Two requests at least, since one is on its way for part of the time.
+    /// member. A small host gets more requests than it has cores, since each is on its way for part of the time.
     pub fn start(hosts: &Hosts, cores: usize, runtime: &Handle) -> Self {
         let (sender, receiver) = mpsc::channel(MOST_WAITING);
         let queue =
             Arc::new(Queue { waiting: receiver.into(), prompt_until: Instant::now().into() });
-        for other in (0..cores.saturating_sub(1).max(2)).flat_map(|_| [0, 1]) {
+        for other in (0..cores.saturating_sub(1).max(FEWEST_REQUESTS)).flat_map(|_| [0, 1]) {
             runtime.spawn(keep_asking(hosts.clone(), other, queue.clone()));
         }
         Self { sender, queue }
@@ -110,10 +112,13 @@ impl Queue {
 
 /// What this host answers when the active asks.
 pub fn routes(keys: Keys) -> Router {
+    // More threads than cores would only take time from this host's copy of the state.
+    let cores = Arc::new(Semaphore::new(available_parallelism().map_or(1, usize::from)));
     let answer = async move |request: Bytes| {
         let questions: Vec<Question> =
             postcard::from_bytes(&request).map_err(|_| StatusCode::BAD_REQUEST)?;
         let work = move || Vec::from_iter(questions.iter().map(|each| each.work_out(&keys)));
+        let _core = cores.acquire().await;
         let answers = spawn_blocking(work).await.expect("curve work does not panic");
         Ok::<_, StatusCode>(postcard::to_stdvec(&answers).expect("writing to memory succeeds"))
     };

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use picket_channel::{Channel, Failure, FailureCode, Route};
 use rand::Rng;
 
-use super::window::Window;
+use super::window;
 use crate::schedule::BEHIND;
 
 /// Above the rate that Picket is built for, which is therefore never refused.
@@ -46,15 +46,13 @@ pub(crate) struct Intake {
     shards: usize,
     /// Whether many of its forwards had waited long at the last tick.
     is_choked: bool,
-    window: Window,
     /// Until when overload is not reported again.
     reported_until: Duration,
 }
 
 impl Intake {
     pub(super) fn new(allowance: Arc<Mutex<Allowance>>, whole: usize, shards: usize) -> Self {
-        let window = Window::default();
-        Self { allowance, whole, shards, is_choked: false, window, reported_until: Duration::ZERO }
+        Self { allowance, whole, shards, is_choked: false, reported_until: Duration::ZERO }
     }
 
     /// In overload, how many of the channel's new offers may be forwarded, with the line at this `lag`.
@@ -81,7 +79,7 @@ impl Intake {
                  it needs more cores or a faster store"
             );
         }
-        let window = self.window.size(lag) + rng.random::<f64>();
+        let window = window::size(lag) + rng.random::<f64>();
         let pending = channel.incoming().filter(|it| it.route().and_then(Route::refusal).is_some());
         Some((window as usize).saturating_sub(pending.count()))
     }
@@ -129,9 +127,8 @@ impl Intake {
         self.allowance.lock().is_spent
     }
 
-    /// A second has passed. The line has this `lag`, and so many forwards have waited [`LONG`] for room.
-    pub(super) fn tick(&mut self, lag: Duration, waiting: usize) {
-        self.window.tick(lag);
+    /// A second has passed. So many forwards have waited [`LONG`] for room.
+    pub(super) fn tick(&mut self, waiting: usize) {
         self.is_choked = waiting >= MANY_WAITING.div_ceil(self.shards);
         let mut allowance = self.allowance.lock();
         allowance.used = allowance.used.saturating_sub(ALLOWANCE_PER_TICK.div_ceil(self.shards));
@@ -186,8 +183,7 @@ mod tests {
         let mut intake = Intake::new(Arc::default(), 40_000, 1);
         offers_until_overload(&intake);
         assert_eq!(
-            std::iter::from_fn(|| intake.is_overloaded().then(|| intake.tick(Duration::ZERO, 0)))
-                .count(),
+            std::iter::from_fn(|| intake.is_overloaded().then(|| intake.tick(0))).count(),
             8
         );
     }

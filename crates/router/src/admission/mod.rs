@@ -185,10 +185,10 @@ impl Admission {
     }
 
     /// Counts those that have waited long, and forgets what no longer bears on any wait.
-    pub fn tick(&mut self, now: Duration, lag: Duration, settings: &Settings) {
+    pub fn tick(&mut self, now: Duration, settings: &Settings) {
         let inward = self.inward.values().flat_map(inward::Line::held_up_since);
         let outward = self.outward.values().flatten().filter_map(|it| it.limit.and(Some(it.since)));
-        self.intake.tick(lag, inward.chain(outward).filter(|since| now >= *since + LONG).count());
+        self.intake.tick(inward.chain(outward).filter(|since| now >= *since + LONG).count());
         self.awaiting.retain(|(_, key)| self.outward.contains_key(key));
         self.refilled_at.retain(|_, at| *at > now);
         self.paces.retain(|_, pace| !pace.is_over(now, longest_wait(settings.reconnect_wait)));

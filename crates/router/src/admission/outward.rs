@@ -76,6 +76,11 @@ impl Admission {
         self.outward.get(&key).map_or(0, VecDeque::len)
     }
 
+    /// Whether one of them is the node's own payment.
+    pub fn has_own(&self, key: ChannelKey) -> bool {
+        self.outward.get(&key).into_iter().flatten().any(|it| it.forward.htlc.source.is_own())
+    }
+
     /// Puts a forward in the channel's line, or gives it back.
     pub fn enqueue(&mut self, context: &Context, forward: Forward) -> Option<Refused> {
         if let Err(grounds) = self.check_new(context, &forward) {

@@ -17,8 +17,10 @@ pub(crate) const BEHIND: Duration = Duration::from_millis(250);
 /// What a commitment costs by itself, in HTLCs.
 pub(super) const COMMITMENT_COST: usize = 4;
 const CROWD_JOBS: usize = 12;
-/// Time for another host to verify a signature.
+/// Time for another host to verify a signature. It gets as long as the line's lag, within these
+/// bounds: a hub's offers alone take more than the first, and a secret stays unlogged for that time.
 const SHORTLY: Duration = Duration::from_millis(40);
+const LONGEST_MOMENT: Duration = Duration::from_millis(400);
 
 /// With so many signatures unanswered the peers are the bottleneck, and no job goes ahead of its
 /// turn. The queue then forms here, where it is in order and gathers updates.
@@ -70,7 +72,18 @@ impl Line {
     /// As [`join`](Self::join), for a check that another host gets a moment to make.
     pub(super) fn check_shortly(&mut self, key: ChannelKey, now: Duration, gives_way: Duration) {
         self.arrivals.insert((key, Job::Check), now);
-        self.coming.insert(key, (now + SHORTLY, now + gives_way));
+        let moment = self.lag(now).clamp(SHORTLY, LONGEST_MOMENT);
+        self.coming.insert(key, (now + moment, now + gives_way));
+    }
+
+    /// The jobs that the channel has in line go ahead of all others.
+    pub(super) fn put_first(&mut self, key: ChannelKey) {
+        for job in [Job::Check, Job::Sign].map(|job| (key, job)) {
+            if self.ready.contains(job) {
+                self.ready.insert(job, Duration::ZERO);
+            }
+        }
+        self.coming.entry(key).and_modify(|(_, turn)| *turn = Duration::ZERO);
     }
 
     pub(super) fn is_coming(&self, key: ChannelKey) -> bool {
@@ -236,6 +249,25 @@ mod tests {
         line.hasten(|key| key == ChannelKey(1));
         assert_eq!(turn(&mut line, 0, START), [1]);
         assert_eq!(turn(&mut line, 0, SHORTLY), [0]);
+    }
+
+    #[test]
+    fn that_moment_grows_with_the_lag_up_to_a_bound() {
+        for (lag_ms, moment_ms) in [(10, 40), (300, 300), (5_000, 400)] {
+            let (mut line, ms) = (line(), Duration::from_millis);
+            line.check_shortly(ChannelKey(100), ms(lag_ms), Duration::ZERO);
+            assert_eq!(line.begin_turn(ms(lag_ms + moment_ms - 1)), []);
+            assert_eq!(line.begin_turn(ms(lag_ms + moment_ms)), [ChannelKey(100)]);
+        }
+    }
+
+    #[test]
+    fn a_channel_that_is_put_first_passes_the_line_with_the_jobs_that_it_has() {
+        let mut line = Line { htlcs: usize::MAX, ..Line::new(Backlog::default(), 1) };
+        (0..3).for_each(|key| line.join(ChannelKey(key), Job::Sign, SECOND, Duration::ZERO));
+        line.check_shortly(ChannelKey(3), SECOND, Duration::ZERO);
+        [2, 3, 4].into_iter().for_each(|key| line.put_first(ChannelKey(key)));
+        assert_eq!(turn(&mut line, 0, 2 * SECOND), [2, 3, 0, 1]);
     }
 
     #[test]

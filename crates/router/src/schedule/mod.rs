@@ -18,6 +18,10 @@ use self::pacing::Pacing;
 pub(crate) use self::pacing::Signed;
 use crate::{Backlog, Store};
 
+/// A store that is slow or silent for less piles up too little to put in order. Under a high load,
+/// which is what makes single commits slow, that order would keep its own backlog alive.
+const SHORTEST_OUTAGE: Duration = Duration::from_millis(500);
+
 /// One shard's scheduling policy. Times are those of [`Now::online`](crate::Now::online).
 pub(crate) struct Scheduler {
     now: Duration,
@@ -29,6 +33,8 @@ pub(crate) struct Scheduler {
     pacing: Pacing,
     /// When the takeover was, the store was last slow, or no forward could leave.
     outage_at: Duration,
+    /// For how long the store has now been slow, or the node parked.
+    hindered_for: Duration,
     is_overloaded: bool,
     /// Whether an outage explains what has piled up, so that it will drain.
     follows_outage: bool,
@@ -46,21 +52,28 @@ impl Scheduler {
             line: Line::new(backlog, shards),
             pacing: Pacing::default(),
             outage_at: Duration::ZERO,
+            hindered_for: Duration::ZERO,
             is_overloaded: false,
             follows_outage: true,
             has_prompt_help: false,
         }
     }
 
-    pub(crate) fn set_time(&mut self, now: Duration) {
+    /// Since the last call, the node has also been `parked` for so long.
+    pub(crate) fn set_time(&mut self, now: Duration, parked: Duration) {
+        if self.line.store.is_slow || !parked.is_zero() {
+            self.hindered_for += now.saturating_sub(self.now) + parked;
+        } else {
+            self.hindered_for = Duration::ZERO;
+        }
+        if self.hindered_for >= SHORTEST_OUTAGE {
+            self.outage_at = now;
+        }
         self.now = now;
     }
 
     pub(crate) fn set_store(&mut self, store: Store) {
         self.line.store = store;
-        if store.is_slow {
-            self.outage_at = self.now;
-        }
     }
 
     /// No forward can leave at this moment, or none could until now.
@@ -128,6 +141,11 @@ impl Scheduler {
 
     fn is_draining(&self) -> bool {
         self.line.is_behind() && self.follows_outage && !self.is_overloaded
+    }
+
+    /// The jobs that the channel has in line go ahead of all others.
+    pub(crate) fn put_first(&mut self, key: ChannelKey) {
+        self.line.put_first(key);
     }
 
     pub(crate) fn leave(&mut self, key: ChannelKey, job: Job) {
@@ -203,6 +221,11 @@ impl Scheduler {
         self.line.lag(self.now)
     }
 
+    /// Whether there is a backlog, and the line is long.
+    pub(crate) fn is_behind(&self) -> bool {
+        self.line.is_behind()
+    }
+
     /// When the shard's last outage ended. `None` in overload, which has no end.
     pub(crate) fn caught_up_at(&self) -> Option<Duration> {
         (!self.is_overloaded).then_some(self.line.behind_at)
@@ -257,7 +280,7 @@ mod tests {
         scheduler.set_load(false, false);
         let jobs = [(0, 1), (lag_ms, 0), (lag_ms, 0), (lag_ms, 1), (lag_ms + 1_001, 1)];
         for (key, (at_ms, forwards)) in (0..).zip(jobs) {
-            scheduler.set_time(Duration::from_millis(at_ms));
+            scheduler.set_time(Duration::from_millis(at_ms), Duration::ZERO);
             scheduler.begin_turn(|_| false);
             scheduler.wait_to_sign(ChannelKey(key), Work::default(), forwards, key == 2);
         }
@@ -267,6 +290,21 @@ mod tests {
             Some(key.0)
         };
         std::iter::from_fn(serve).collect()
+    }
+
+    #[test]
+    fn one_slow_commit_is_no_outage_but_a_lasting_one_is() {
+        let ms = Duration::from_millis;
+        for (slow_ms, parked_ms, is_outage) in [(200, 200, false), (500, 0, true), (0, 500, true)] {
+            let mut scheduler = Scheduler::new(Backlog::default(), 1);
+            for at_ms in [60_000, 70_000] {
+                scheduler.set_time(ms(at_ms), Duration::ZERO);
+                scheduler.set_store(Store { is_slow: slow_ms > 0, ..Store::default() });
+                scheduler.set_time(ms(at_ms + slow_ms), ms(parked_ms));
+                scheduler.set_store(Store::default());
+            }
+            assert_eq!(scheduler.outage_at() >= ms(70_000), is_outage);
+        }
     }
 
     #[test]

@@ -293,9 +293,9 @@ impl Shard {
         if now.parked > self.now.parked {
             self.peers.cut_off_at = Some(now.online);
         }
+        self.scheduler.set_time(now.online, now.parked.saturating_sub(self.now.parked));
         self.now = now;
-        self.scheduler.set_time(now.online);
-        let outage_at = self.scheduler.outage_at().max(self.peers.cut_off_at.unwrap_or_default());
+        let outage_at = self.scheduler.outage_at();
         self.admission.intake.follow_outages(now.online.saturating_sub(outage_at));
         let intake = &self.admission.intake;
         self.scheduler.set_load(intake.is_overloaded(), intake.follows_outage());

@@ -55,9 +55,20 @@ impl Shard {
             let forwards = if has_forwards { self.admission.waiting(key) } else { 0 };
             let is_cramped = self.admission.is_cramped(link);
             self.scheduler.wait_to_sign(key, channel.work(), forwards, is_cramped);
+            self.hurry_own_payments(key);
         } else if !self.unread.contains_key(&key) {
             // It may still owe a fee rate or a closing signature.
             self.offer_and_sign(key);
+        }
+    }
+
+    /// The node's own payments are few, and none is shed, so they need not wait in a long line.
+    pub(super) fn hurry_own_payments(&mut self, key: ChannelKey) {
+        let has_own = |channel: &Channel| channel.outgoing().any(|it| it.source.is_own());
+        if self.scheduler.is_behind()
+            && (self.channel(key).is_some_and(has_own) || self.admission.has_own(key))
+        {
+            self.scheduler.put_first(key);
         }
     }
 
@@ -144,7 +155,7 @@ impl Shard {
         if !self.chain.is_fresh {
             self.scheduler.note_outage();
         }
-        self.admission.tick(self.now.online, self.scheduler.lag(), &self.settings);
+        self.admission.tick(self.now.online, &self.settings);
         for key in Vec::from_iter(self.admission.wanted()) {
             let peer = self.channel(key).and_then(|channel| self.state.peers.get(&channel.peer()));
             let is_absent = peer.is_some_and(|peer| peer.absent);

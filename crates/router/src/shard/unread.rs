@@ -46,6 +46,7 @@ impl Shard {
                     self.delegate(key, |channel, env| channel.delegate_check(env, &heard.message));
                 }
                 self.scheduler.wait_to_check(key, self.state.links[&key].channel.work());
+                self.hurry_own_payments(key);
                 self.unread.insert(key, Unread { peer, signature: heard, behind: Vec::new() });
             }
             RevokeAndAck(_) if self.scheduler.is_short_of_time() => {

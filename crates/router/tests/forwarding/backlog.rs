@@ -105,32 +105,43 @@ fn pay_while_behind(node: &mut Fixture, number: u8) {
     node.wait(1);
 }
 
+/// More than the window at the lag of [`pay_while_behind`].
+const BUSY: usize = 17;
+
+/// The receiver holds so many of the payer's payments.
+fn with_busy_payer(allowance: usize) -> Fixture {
+    let mut node = Fixture::with(Backlog { allowance, ..IN_LINE });
+    node.peers[RECEIVER].holds = true;
+    for half in 50..50 + BUSY as u8 {
+        node.pay(Payment::new(2 * half));
+        node.wait(1);
+    }
+    node.wait(60);
+    node
+}
+
 #[test]
 fn overload_fails_a_busy_channels_offers_back_but_only_past_the_allowance_and_while_it_lasts() {
-    for (allowance, refused) in [(1, 0), (0, 19)] {
-        let mut node = Fixture::with(Backlog { allowance, ..IN_LINE });
-        node.peers[RECEIVER].holds = true;
-        (0..20).for_each(|half| pay_while_behind(&mut node, 2 * half));
+    for (allowance, refused) in [(1, 0), (0, 3)] {
+        let mut node = with_busy_payer(allowance);
+        (0..3).for_each(|half| pay_while_behind(&mut node, 2 * half));
         assert_eq!(node.refusals(), vec![FailureCode::TemporaryChannelFailure; refused]);
         assert_eq!(limits(&node), vec![Limit::Load; refused]);
         node.pay(Payment::new(40));
         node.wait(1);
-        assert_eq!(node.peers[RECEIVER].received.len(), 21 - refused);
+        assert_eq!(node.peers[RECEIVER].received.len(), BUSY + 4 - refused);
         assert_eq!(node.peers[PAYER].outcomes.len(), refused);
     }
 }
 
 #[test]
 fn a_successor_in_overload_takes_the_first_offers_of_a_busy_channel_and_sheds_later_ones() {
-    let mut node = Fixture::with(Backlog { allowance: 0, ..IN_LINE });
-    node.peers[RECEIVER].holds = true;
-    node.pay(Payment::new(2));
-    node.wait(60);
+    let mut node = with_busy_payer(0);
     take_over_and_reconnect(&mut node);
     pay_while_behind(&mut node, 4);
-    assert_eq!((node.peers[RECEIVER].received.len(), limits(&node)), (2, vec![]));
+    assert_eq!((node.peers[RECEIVER].received.len(), limits(&node)), (BUSY + 1, vec![]));
     pay_while_behind(&mut node, 6);
-    assert_eq!((node.peers[RECEIVER].received.len(), limits(&node)), (2, vec![Limit::Load]));
+    assert_eq!((node.peers[RECEIVER].received.len(), limits(&node)), (BUSY + 1, vec![Limit::Load]));
 }
 
 #[test]
@@ -148,14 +159,20 @@ fn a_lag_of_a_second_in_overload_refuses_no_small_sender() {
     assert_eq!((node.peers[RECEIVER].received.len(), node.refusals()), (3, vec![]));
 }
 
+#[test]
+fn a_lag_of_seconds_in_overload_leaves_each_channel_several_forwards() {
+    let mut node = Fixture::with(Backlog { allowance: 0, ..IN_LINE });
+    node.peers[RECEIVER].holds = true;
+    node.wait(60);
+    (0..8).for_each(|half| pay_while_behind(&mut node, 2 * half));
+    assert_eq!((node.peers[RECEIVER].received.len(), node.refusals()), (8, vec![]));
+}
+
 /// A longer line or a later peer outlasts the successor's grace, and a second try ends after 10 s.
 #[test]
 #[should_panic(expected = "known bug core 5")]
 fn a_channels_first_payment_after_a_takeover_is_not_shed_however_late_its_turn_comes() {
-    let mut node = Fixture::with(Backlog { allowance: 0, ..IN_LINE });
-    node.peers[RECEIVER].holds = true;
-    node.pay(Payment::new(2));
-    node.wait(60);
+    let mut node = with_busy_payer(0);
     take_over_and_reconnect(&mut node);
     node.wait(3);
     pay_while_behind(&mut node, 4);
