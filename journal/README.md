@@ -123,6 +123,7 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [backlogs](backlogs.md) † | A queue for signatures, longer turns for offers, and checkpoints that give way. The next entry replaces its stages |
 | [overload](overload.md) | A plain queue, waiting for a slot, larger batches, and shedding load |
 | [lines-for-room](lines-for-room.md) | Loans for HTLCs of mixed sizes, the log in a storm of probes, and why overload collapses |
+| [overload-cost](overload-cost.md) | Overload without a collapse: waiting for the standbys, a wide window, and back-pressure that gained nothing |
 | [overload-window](overload-window.md) | Why channels are slow after a crash in overload, a slower window, and the tail of `capacity` |
 | [backlog-order](backlog-order.md) | The floor of a backlog, its order, early preimages, and standbys that verify |
 | [errands](errands.md) | Curve work on the standbys' cores |

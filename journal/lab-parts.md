@@ -28,4 +28,4 @@ We chose the last. The node cannot tell parts apart, since it divides peers amon
 
 ## Not done
 
-It has run only as processes on one machine. Each part still follows the whole log and reads the head 100 times a second, so the store serves that once for each. We did not measure that cost.
+Each part still follows the whole log and reads the head 100 times a second, so the store serves that once for each. [On separate machines](separate-machines.md#the-rate-with-the-peers-in-parts) that did not bound the rate.

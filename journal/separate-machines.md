@@ -253,4 +253,27 @@ That is one run. The worst was a successor that lost power in its turn, half a s
 ## The rate with the peers in parts
 
 On one machine of 32 cores the lab's peers fill it at about 5,000 payments a second, before the node does. The question for other machines: with three hosts of 8 cores to themselves, what is the
-highest rate at a p99 of 250 ms, what bounds it, and how long does a takeover take at two thirds of it? Peers cost about 3 ms an attempt, so 12,000 a second need five more machines of 8 cores.
+highest rate at a p99 of 250 ms, what bounds it, and how long does a takeover take at two thirds of it? By the peers' earlier cost of 3 ms an attempt, 12,000 a second need four or five more machines of 8 cores.
+
+`experiments/separate-machines/machine.sh` starts each machine's share. All were virtual machines of 8 AMD EPYC cores, 2 ms apart through tunnels. The load was `capacity.toml`'s mix for 24 to 28 s, with the limits lifted,
+since on the shipped ones its busiest small channels [run out of slots](overload-window.md#the-tail-of-capacity-is-slots). It began about 15 s after the start. Each row is one run, and the waits are the worst part's.
+
+| Build | Parts | Offered | Completed | p50 / p99, ms | Refused | A commit, ms | Cores: workers; the active's host | Withheld from the standbys |
+|---|---|---|---|---|---|---|---|---|
+| `be3138d2`, with the longer wait for checks | 5 | 4,000 | 3,880 | 167 / 483 | 0 | 39 | 4.0; 5.6 | 43%, 46% |
+| `be3138d2` | 5 | 5,000 | 4,040 | 455 / 5,030 | 5,668 | 40 | 2.9; 4.6 | 37%, 28% |
+| | 5 | 6,000 | 2,840 | 846 / 19,540 | 68,000 | 34 | 4.1; 6.1 | 5%, 55% |
+| `08094cb5` with [the changes for overload](overload-cost.md), on other machines | 4 | 5,000 | 4,960 | 62 / 194 | 0 | 11 | 3.0; 5.0 | 9%, 3% |
+| | 4 | **7,000** | 6,916 | **77 / 224** | 0 | 10 | Not noted; 5.5 | 1%, 1% |
+| | 4 | 8,000 | 7,900 | 115 / **424** | 0 | 14 | 4.0; 6.2 | 1%, 24% |
+| Invalid: one part started 2.2% late | 4 | 12,000 | 10,650 | 325 / **2,605** | 6,284 | 17 | 4.2; 6.8 | 1%, 0% |
+
+**7,000 a second hold, and 12,000 do not.** The two sets of machines differ too much to compare the builds. A second run at 8,000 had a p99 of 265 ms before its crash.
+
+- **After that crash** the first payment took 0.6 s, and 99% of channels **2.1 s**, against the 3 s wanted. Every connection ended, since the hosts had no common address. The successor fell behind, and refused 496 payments.
+  A host's loss was not run. No safety check found anything in any of these runs.
+- **At 12,000 the active's host is nearly full.** Its workers took 0.37 ms for a forward, of which 36% was the curve, nearly all signing, and 13% the kernel. The network's own tunnels took about 1.3 cores, and the store's member 0.8.
+  The peers' machines were full too, and the three valid parts had a p99 of 620 to 930 ms.
+- **On a slow commit the log is the limit.** Where the standbys lost a third of their time, commits took 35 to 40 ms, and the log was congested in most turns while the workers were half idle.
+  The writes in flight may hold only what commits in 48 ms, so they no longer overlapped. That guards the lease, and was not changed.
+- **A part costs the store a watch.** The standbys' members, which served two each, used 0.3 to 0.5 cores, about as much as the leader's.

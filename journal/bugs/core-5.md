@@ -1,6 +1,6 @@
 # core 5: a takeover in overload takes over 10 s
 
-Rank 3. Partly fixed: at twice the highest rate it takes 9.4 to 11.4 s.
+Rank 3. Partly fixed: [now](../overload-cost.md#as-it-landed) 4.8 s at 4,000 a second on two cores, and 33 s at 10,000. The rest of this page is older.
 
 **Found** by the project's own [measurements](../backlog-order.md#a-takeover-in-overload-unsolved-at-high-rates), which say what bounds it.
 
