@@ -26,7 +26,7 @@ fn start_on_the_last_release(folder: &Path) -> Scenario {
 }
 
 fn start_peers_on_the_last_release(folder: &Path, setup: Setup) -> Scenario {
-    let mut setup = Setup { floating_address: true, ..setup };
+    let mut setup = Setup { floating_address: setup.layout.entry.is_none(), ..setup };
     setup.node.keep = Some(folder.into());
     setup.node.picket = Some(executable(LAST).unwrap());
     Scenario::start(setup)
@@ -153,6 +153,28 @@ fn both_standbys_of_the_last_release_take_over_with_all_that_todays_active_has_l
         held.into_iter().for_each(|payment| scenario.swarm.release(payment));
         assert_eq!(held.map(|payment| scenario.outcome(payment)), [Outcome::Settled; 2]);
         scenario.assert_nothing_stale();
+    });
+}
+
+#[test]
+fn the_tunnel_of_each_release_passes_payments_through_the_relay_of_the_other() {
+    isolated(|| {
+        let scratch = tempfile::tempdir().unwrap();
+        let setup =
+            Setup { layout: toml::from_str("entry = 'routed'").unwrap(), ..Setup::with_peers(5) };
+        let scenario = &start_peers_on_the_last_release(&scratch.path().join("cluster"), setup);
+        let [new, old] = scenario.testbed.active().others();
+        restart_as(scenario, new, TODAY);
+        for (active, entry) in [(new, old), (old, new)] {
+            make_active(scenario, active);
+            let line = format!("entry move {}", entry.to_string().trim_start_matches("host-"));
+            scenario.eventually("the move", || scenario.ask(active, &line).ok());
+            let send =
+                |turn: usize| scenario.send(scenario.payment(turn % 5, (turn + 1) % 5, 5_000));
+            let payments = Vec::from_iter((0..200).map(send));
+            payments.into_iter().for_each(|it| assert_eq!(scenario.outcome(it), Outcome::Settled));
+        }
+        scenario.assert_safe();
     });
 }
 
