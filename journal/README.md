@@ -120,6 +120,7 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 |---|---|
 | [commitment-crypto](commitment-crypto.md) | The fewest curve operations for a commitment |
 | [node-cost](node-cost.md) † | Where an attempt's CPU time, wait and stored bytes go |
+| [cost-by-cause](cost-by-cause.md) | Why an attempt takes over 3 ms, cheaper errands, and what the log keeps twice |
 | [hot-channels](hot-channels.md) † | Signing less often under load |
 | [backlogs](backlogs.md) † | A queue for signatures, longer turns for offers, and checkpoints that give way. The next entry replaces its stages |
 | [overload](overload.md) | A plain queue, waiting for a slot, larger batches, and shedding load |

@@ -16,7 +16,7 @@ and any further message on a channel had the active verify at once. Twice the ra
 | Signing: 10% | Stays. A signature on uncommitted state would exist outside the gate |
 
 A standby may have other secrets than the active, as one without the imported keys would. A wrong key would have us sign what the peer rejects, and it would close.
-So each answer is right or unused whatever the standby holds. Keys are derived from public points alone, for 12 µs more. A claim is true only with the channel's real seed.
+So each answer is right or unused whatever the standby holds. Keys were derived from public points alone, for 12 µs more, and a true claim was [wrongly](bugs/errand-with-other-secrets.md) taken to prove the seed. A question [now names the secrets](cost-by-cause.md#two-cores-a-host).
 An onion's secret is used only if the onion's own HMAC holds under it.
 
 ## Each step

@@ -3,7 +3,7 @@
 ## The problem
 
 With 200,000 channels and 12,000 peers, a host's loss cost 2.4 s to the first forward, a cold start 11.7 s for 99% of channels, and an instance took 2.3 GB. At about 206,000 the default
-quota refused further channels. The goals at 250,000 were 1.5 times the takeover at 4,000, 5 s, and 1.2 GB. **None of the three is met.**
+quota refused further channels. The goals at 250,000 were 1.5 times the takeover at 4,000, 5 s, and 1.2 GB. **None of the three was met;** [the latest runs](#sharing-the-terms) reach the first.
 
 The workload has 15,000 connected peers and 400 payments a second. The active's host loses power, and later all three instances are killed for a second. Three hosts and the peers shared 16 cores of a
 machine whose load was 40 to 170. **Each figure is one run,** and the two of the same build show the noise. Each takeover waited out the wary lease, 0.32 s.
@@ -74,6 +74,34 @@ probably for the lab's request for all channels.
 
 `channels.json` was parsed and written whole, and now goes a row at a time. By the sizes of the types, what is left of a channel is 2.1 KB of state, 0.9 for gossip on the active, 0.65 for that list's copy of the terms, 0.4 for the chain service and 0.4 for the directory.
 Reaching 1.2 GB needs the list and the gossip to stop copying, and the API to stream.
+
+## Sharing the terms
+
+[Five changes to memory](speed-bounds.md#memory) are now in the product: the list, the API and the channel share its terms, the catalog keeps only keys and signatures, and queues and emptied maps hold no room.
+A close's pending offer is also boxed, since it took a channel from 1,008 bytes to 1,064, for which the allocator gives 1,280.
+
+One run each of the same workload, on 32 Xeon cores with other work at a load of 75 to 100. Both passed every safety check. The times are only hints, and the second build has other changes to takeovers.
+
+| | `be3138d2` with the five changes | `2127461e` | Target |
+|---|---|---|---|
+| Host loss: first forward; 99% of channels | 0.68; 1.52 | 0.60; 1.24 | 0.6 |
+| Cold start: the epoch; 99% of channels | 6.9; 10.5 | 5.0; **6.5** | 5 |
+| A standby before the faults, MB | 1,125 | 1,080 | |
+| The active after the cold start | 1,370 | 1,330 | |
+| The peak, in the active that opened the channels | 1,720 | **1,707** | 1,200 |
+
+`experiments/heap/sampler.patch` gave these live bytes for a channel at 50,000, before the offer was boxed.
+
+| Part | A standby | The active |
+|---|---|---|
+| The channel; its terms and funding; the peer's signatures and update | 1,280; 720; 320 | 1,340; 690; 360 |
+| The chain service's list; the directory; the list of channels | 530; 370; 200 | 470; 370; 200 |
+| The catalog | | 370 |
+| The API's copy, which stays after one call | | 670 |
+| Gossip that streams have logged, which does not grow with the channels | 250 | 510 |
+
+So a standby has 3.4 KB a channel and the active 4.5, which at 250,000 is 1,120 MB before its connections. Reaching 1,200 needs the API to stream, and idle channels to be kept in their stored form.
+A channel that has signed also keeps 1,280 bytes of parsed keys until its connection ends. The load of a cold start is [as it was](#the-cold-start): one page at a time.
 
 ## The quota
 

@@ -29,7 +29,7 @@ All new runs here shared 32 cores with other work, at a load of 80 to 370. So th
 
 The first two had not been guessed. LDK's graph for scores also reserves 167 MB, but hardly touches it.
 
-**These changes are in `experiments/heap/less-memory.patch`, for `4c7a121`, and not in the product:** they have not been through the simulation or the tests of clusters. They were measured together, with our own crates at `opt-level = 1`, against `688f9c1` as shipped.
+These changes were made for `4c7a121`, and [came into the product later](many-channels.md#sharing-the-terms). They were measured together, with our own crates at `opt-level = 1`, against `688f9c1` as shipped.
 
 | Peak, MB | Before | After |
 |---|---|---|
