@@ -1,6 +1,6 @@
 # Splices on the chain
 
-The chain's side of [splicing](splicing.md). **No bit and no command is offered**, so none of it runs yet, and a channel with one funding stores the same bytes.
+The chain's side of [splicing](splicing.md). A channel with one funding stores the same bytes.
 [What is left](#what-is-left) is at the end.
 
 ## Problem
@@ -43,27 +43,15 @@ A channel puts a splice in force only when both sides have seen it deep, and nev
 
 `--test chain splices` has both ends on the simulated chain, most of it with a takeover at each block, and checks the books at each. Its random runs passed on 24 seeds.
 `picket-recovery`'s `splices` has old and new lists, and old data. The router's fixture requires after every turn that the service has been told of each change.
-No cluster, other implementation or real bitcoind has run a splice.
 
 ## What is left
 
-Before the bit is offered:
-
-1. **The command.** Call `Handle::plan_splice`, then `Shard::splice`. Take the caller's `Consent` on the worker just before that, as `close` does in
-   `node/src/api/mod.rs`. List the method as moving money and never sent again, and add it to `api/tests/api/late.rs` and `on_chain/cut_calls.rs`.
-   A refused plan keeps its coins for a minute. A replacement needs the first order's amounts, which `Splice::ours` has.
-2. **A pinned candidate can still hold up our forced close, and lose an HTLC.** A peer that fills its descendants to the mempool's limit leaves no room for our commitment and
-   its child. One that makes it heavy makes that child dear. Bound the weight of a peer's part, or the HTLCs of a channel with a candidate. With one coin in the wallet,
-   a child of the other commitment may hold that.
-3. **A candidate that can never confirm** is broadcast for ever, keeps its coins, and blocks a close by agreement. That happens when the peer, or a claim of
-   ours, has spent one of its coins. Only the alert for refused transactions shows it, and none does if we have signed and the peer has not.
-   No child raises a slow splice of an open channel.
-4. **A splice that an old store lacks** is only logged as an error. The node should alert, follow the new funding as `recovery/src/splices.rs` does, and sweep its close.
-   `picket recover` does that today, but needs the node stopped.
-5. **A commitment on a replaced funding,** after a reorganisation deeper than the splice's depth. A revoked one is punished. The latest is taken for unknown:
+1. **[A pinned candidate](bugs/pinned-splice.md)** can lose a bounded sum.
+2. **A candidate that can never confirm** is broadcast until it is replaced, keeps its coins, and blocks a close by agreement. That happens when the peer, or a claim of
+   ours, has spent one of its coins. It raises an alert after 72 blocks. No child raises a slow splice of an open channel.
+3. **[A splice that an old store lacks](bugs/store-lacks-a-splice.md)** is swept, but no HTLC is claimed there.
+4. **A commitment on a replaced funding,** after a reorganisation deeper than the splice's depth. A revoked one is punished. The latest is taken for unknown:
    our balance is swept, and its HTLCs are not. We cannot close by force there, since the signatures are gone.
-6. **Names.** `Close::funding` is the funding that was spent, and `channels.json` names the first. `ChannelList::copy_from`, the API's lookups by outpoint and
-   `Strays` were not reviewed for that. `WalletBalance` shows a splice's coins as leased and no change as unconfirmed, and `picket transactions` lists it only once it has confirmed.
-7. **Tests that are missing:** one transaction that splices two channels; a peer's payment to our wallet within a splice; the keeper's
-   rewriting of `channels.json` after one; splices in the bidder's random runs; and somebody else trying to lose money with it.
-8. **Docs:** on-chain.md, accounting.md and the recovery runbook say nothing of splices.
+5. **What is shown.** `WalletBalance` has a splice's coins as leased and no change as unconfirmed, and `picket transactions` lists it only once it has confirmed. A refused plan keeps its coins for a minute.
+6. **Tests that are missing:** one transaction that splices two channels; a peer's payment to our wallet within a splice; the keeper's
+   rewriting of `channels.json` after one; and splices in the bidder's random runs.

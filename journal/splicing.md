@@ -1,6 +1,6 @@
 # Splicing
 
-The protocol is built, in the channel and the router, and so is [the chain's side](splices-on-chain.md). **The node offers no feature bit and no command**, so none of it runs yet. [What is left](#what-is-left) is at the end.
+The protocol, the command and who may splice. [The chain's side](splices-on-chain.md) has a file of its own, and [the internals](../docs/internals/splicing.md) describe what is built. [What is left](#what-is-left) is at the end.
 
 ## Problem
 
@@ -21,16 +21,6 @@ It follows BOLT 2 at commit 1914628. Where that leaves room, LDK 0.2.9 and the s
 So `Splices` is durable, also the part that BOLT 2 forgets with a connection. `Channel::connected` logs `Interrupted` for that. A move is logged without its parent transaction.
 Only a half-read batch of signatures is kept in the session. It is in the notes, like the updates before it: as events, 20 unchecked signatures of 62 KB could be in an image.
 
-| File, in `crates/channel/src` | Job |
-|---|---|
-| `splice/construction.rs` | The interactive transaction. Our moves follow from the plan, so its state is the peer's moves |
-| `splice/contribution.rs`, `candidate.rs`, `event.rs`, `message.rs` | Our part and its fee; a built transaction; the logged steps; the wire |
-| `channel/splicing/quiescence.rs` | `stfu`, and the limit on a pause |
-| `channel/splicing/negotiation.rs` | Orders, what each side may ask, and `tx_abort` |
-| `channel/splicing/signing.rs`, `locking.rs`, `reconnection.rs` | The signatures; `splice_locked`; `channel_reestablish` |
-| `channel/splicing/apply.rs` | The only code that changes `Splices` |
-| `channel/backing.rs`, `batch.rs` | Balances and reserves on each funding; a signature for each |
-
 The stored base holds the funding in force, and `ChannelField::Splices` all else. A channel that never splices stores the same bytes as before.
 
 ## Decisions
@@ -38,7 +28,7 @@ The stored base holds the funding in force, and `ChannelField::Splices` all else
 | Decision | Why |
 |---|---|
 | Once either side wants quiescence, the outcomes that are known get one more signature. Later ones wait | Without the wait, a busy channel never has a moment with no update pending. Without the signature, a peer that sends `stfu` on each connection keeps every outcome back |
-| We ask once our own updates are committed, and answer only when all are | LDK hangs up on an answer that finds one of its own under way |
+| We answer only when all updates are committed. After 2 s we ask once our own are | LDK hangs up on an answer that finds one of its own under way |
 | A pause ends the connection after 60 s, or 600 s with no HTLC | BOLT 2, and Core Lightning's own limit |
 | A built transaction is aborted only when it has stalled on three connections. One that we have signed never is | LDK force-closes on `tx_abort` once it has our commitment |
 | The wallet signs before our `commitment_signed` leaves | The peer may answer that with `tx_signatures`. An abort after those costs the channel |
@@ -52,12 +42,25 @@ The stored base holds the funding in force, and `ChannelField::Splices` all else
 | A closed channel's funding never changes. `as_spliced` gives a copy on a candidate | A reorganisation needs nothing undone, and the code that enforces a close sees one funding |
 | A funding that we do not know, in `my_current_funding_locked` or in a batch, stops the channel | A splice leaves the commitments' numbers alone, so nothing else shows that an old store has lost one |
 
-Departures from BOLT 2:
+## The command, and what may be spliced
 
-- Our funding key stays the same, so the seed and the peer's key are all that a recovery needs.
-- A request that the peer cannot afford, or one out of order on a quiescent channel, gets `tx_abort` where a warning is asked for.
-- A negotiation takes 1,024 messages, not 4,096 of each kind. The peer's outputs must be standard, and its lock time within six blocks.
-- A zero-conf channel's splice is locked at its full depth, and no channel is spliced before it has confirmed.
+| Question | Not chosen | Chosen |
+|---|---|---|
+| A repeated `--in` or `--out` | A replacement, which would hide that the first took effect | It is refused while ours is pending, and afterwards by the old name. A raise has no amount, and repeats the first's |
+| A raise that meets the lock | To look before the wallet plans. The lock can come between, or wait unread in the worker's line | The order names the funding and the candidate that it was planned on |
+| When the call answers | At the order's commit, with no transaction; or at the lock, an hour later | At our signature, or after 30 s with the order standing |
+| Connections from before the raise of the level | To renew them, as for `option_simple_close`. Nearly every peer has one of the bits, and [payers fail their own payments](bugs/renewal-fails-payments.md) then | They stay. The command says how to renew one. So the tests of the raise are unchanged |
+| A channel acceptor | To ask it as about a new channel. LND's request has no word for a splice, and the held message would have to outlast takeovers | A peer adds no funds while one is attached |
+| The contest delay of a channel that grows | No bound, so that a peer opens small and gets two days for any sum. The full delay for the new size, which refuses every splice in over 2,880,000 sat | Half of that delay. The operator's own splices are not bound |
+| The most in flight | To offer every new channel an endless one, which changes what all peers see | It stays as agreed |
+| A stale view of the chain | To refuse, as for an opening. Tried: ldk-node's splice failed when it met a successor's first 100 ms | Only the operator's order waits for it |
+| Old short ids | To expire them after 72 blocks | They stay. Each took a transaction, and the API's reports name peers by them |
+| A peer that never signs | To close by force, which the node does for no other silence | Forwards are refused, and an alert is raised |
+| A doubt | To keep it until the peer has signed, and so named its fundings. Every idle channel would then carry nothing | It ends as before. A lost candidate cannot be got back, so a close is the only end, and no HTLC is locked in on the way. An order is withdrawn, since a lost state may have said that it failed |
+| Large coins | 125 coins of 65,000 bytes: 8 MB in a record, for each of ten versions | 200,000 bytes in all. The wallet passes over a coin that it cannot show |
+
+Reading for this found four places that knew one funding. The peer's reserve was taken to cover what it could burn, though a splice out lowers it. `ExportAllChannelBackups` would have failed for good, as
+the list names the first funding. And the ceiling and `picket wallet` counted a splice's amount twice or not at all between its block and its lock.
 
 ## What went wrong on the way
 
@@ -70,39 +73,31 @@ Departures from BOLT 2:
 - **A refused order was tried again.** Core Lightning answers a fee rate over its maximum with a warning and hangs up, and two of those set the channel aside.
 - **Seeds 1526 and 2088 hung up on an honest peer,** and the fault was the simulation's. Under lying clocks it gave a connection to a superseded instance that asked after its successor had.
   A relay goes back to no earlier epoch, and now neither do the simulated links.
+- **The first run with Core Lightning under payments closed a channel.** The earlier trial had held two HTLCs and sent nothing. [Its three faults](bugs/core-lightning-in-quiescence.md) have a file.
+- **Three failures were the trial's.** ldk-node closed over an HTLC that met nine blocks at once. `xpay` paid in two parts, and so two fees. And our `update_fee` changed the balance that is shown.
 
-## Tests
+## Runs
 
-| Command | What it runs |
-|---|---|
-| `cargo test --release -p picket-channel --test ldk splices` | With LDK: in and out, begun by either side, on a channel funded by either, with a new connection and a reload at every message, and with a successor at every message. LDK 0.2.9 has no replacements, so those, bad contributions and random runs are between two of our own channels. libbitcoinconsensus checks the splices and commitments |
-| `cargo test --release -p picket-router --test forwarding splicing` | Forwards through both kinds of takeover at every message, old short ids, the new announcement, and a peer that stalls |
-| `cargo run --release -p picket-sim -- splices` | Both sides splice and replace under payments and failing hosts |
+[The internals](../docs/internals/splicing.md#how-it-is-checked) list the tests. LDK 0.2.9 has no replacements, so those and the random runs are between two of our own channels.
 
-The trial `splicing` of `lab/interop` was run once, on a cluster whose `features.rs` had the two bits added. Core Lightning 26.12.1 spliced out and in, on a channel that it had funded and on one of ours.
-Each splice had an HTLC each way, and payments, a crash of the active and a restart of the peer before it confirmed. Each was locked and announced, and the books added up.
-With a stand-in for the command, it also took a splice out of ours, which was locked. It refused our replacement for being 1 sat short, as it counts one more unit of weight. We now pay for two more.
+The trial `splicing` ran with Core Lightning 26.12.1 and ldk-node 0.7.1, on a build at opt-level 1 and a shared machine of 32 cores with a load of 50 to 140. Each run passed: no channel closed, the node failed no forward, and every balance was right.
+
+| Seed | Takeovers | Splices, and replacements | Payments | Failed by Core Lightning itself | Longest payment |
+|---|---|---|---|---|---|
+| 1 | 24 | 32, 12 | 2,224 | 34 | 18.6 s |
+| 2 | 24 | 32, 12 | 2,243 | 28 | 17.5 s |
+| 7 | 12 | 16, 6 | 1,423 | 17 | 5.0 s |
+
+The first two had their long waits in the same three minutes, beside builds. Those were not traced. In the trial `upgrade` from 0.8.0, with LND too, the raise of the level ended no connection and failed none of 596 payments.
 
 Speed was not measured. While a splice is pending, each signature is made and checked once for each funding, and no standby helps to check a batch.
 
 ## What is left
 
-[The chain's side](splices-on-chain.md#what-is-left) has its own list, with the command, and with a way to lose an HTLC that must be closed first. Beside that:
+[The chain's side](splices-on-chain.md#what-is-left) has its own list. Beside that:
 
-1. **Offer the bits,** last of all: quiescence and `splicing_production` in `features.rs`, at level 4 or, once that is released, a later one. Then drop the tests' own offers
-   (`with_splicing`, the simulation's `offer_splicing`), turn `splicing_is_not_offered_…` round, and test `Shard::will_splice`, which is never true today.
-   A new bit renews every connection.
-2. **The API, `picket channels` and the page** show no candidate, and the reserves of `Terms` in place of `Channel::reserve`. So does `lnd/pathfinding.rs`, and `admission/burn.rs`.
-   `Notice::SpliceFailed` is only logged, and the command needs it.
-3. **A peer's splice is not screened.** `channels.min_capacity_sat` and `max_capacity_sat` hold, but the acceptor is not asked, and nothing refuses one on a channel that is on probation,
-   or whose funding has left the chain. Neither side's splice is checked against the ceiling or the wallet's reserve here.
-4. **Terms that came from the first capacity stay:** `max_in_flight`, the slots and the contest delay. A channel that has grown tenfold keeps its short delay, and no message can change that. Decide whether to bound its growth.
-5. **A peer that never signs after we have** keeps the channel paused for good. Forwards are refused after 70 s on each connection and deadlines close it, but nothing alerts, and an idle one stays open.
-   The same goes for a peer that aborts after our signature and then signs for fewer fundings.
-6. **Doubt.** An old store that has lost a splice stops the channel when the peer names it, in `channel_reestablish` or a batch. Before that, agreement on the numbers lifts the doubt, and we may sign
-   for too few fundings, which makes the peer close. The models of doubt know no splices.
-7. **Old short ids never expire,** and `Link::peer_update` keeps the old one until the peer sends another. A payer that uses the new one before the peer's `splice_locked` has come is refused.
-8. **A stream's output** holds the whole of each `tx_add_input`, up to 64 KB a coin. Large splices were not tried against its limits.
-9. **Not run:** ldk-node, Eclair, a replacement with another implementation to its end, our splice in with Core Lightning, a zero-conf or imported channel, taproot coins, the lab's peers, the independent check, and `finds/run PROGRAMS splicing`.
-   Nobody else has tried to lose money with it.
-10. **Docs:** channels.md, the README, the changelog and the known issues still say that there is no splicing. The tables above belong in a page of the internals then.
+1. **The lab's peers do not splice.** So the independent check has no splice, `on_chain/cut_calls.rs` lacks the call, and CI runs the node's side of the command only up to a refusal.
+2. **Not run:** Eclair, a zero-conf or imported channel, our replacement of a peer's splice with another implementation, and coins with large transactions through a stream.
+3. **The simulation's splices meet no old store.** The model and the router's test have that.
+4. **A splice that the store has lost between our commitment and our signature** is aborted, although the peer could send all of it again.
+5. **The alerts' times start afresh** at a takeover, except for the lateness of a splice of ours.
