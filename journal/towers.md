@@ -18,3 +18,32 @@ None of the rejected ones was built. The node and the tower share the penalty's 
 checks of blocks. `picket recover` and the tower share the paying of a claim and the search for a fork.
 
 A tower bids by the block, and never against a rival. So two towers, or a tower and a host, start no bidding war.
+
+## Figures
+
+`picket-lab run workloads/zones.toml --beside tower`, on a crowded machine of 32 cores, with the node's crates at
+`opt-level` 1. A lag runs from the start of the active's previous look to the end of the tower's sync, so it is the
+longest that a secret can have waited. Each run has two takeovers and about 505 writes, and the usual lag was 0.21 s.
+
+| Run | The two worst lags | The active's CPU for an attempt | The workload |
+|---|---|---|---|
+| 1 | 0.38 and 0.37 s | 4.66 ms | Passed |
+| 2 | 0.51 and 0.48 s | 5.00 ms | Missed its limits on the outage: 2.2 s at p50 and 3.1 s at p99 |
+| 3 | 0.50 and 0.43 s | 4.87 ms | Passed |
+| 4, with `perf` on the active for 8 s | Both between 1 and 1.5 s. The cause was not found | 4.38 ms | Passed |
+| Two with no tower | | 4.49 and 4.79 ms | Passed |
+
+The cost is below that noise. In the profile, the feeding thread had 0.10% of the active's samples, the look at the shards
+under 0.3%, and the runtime that carries its calls, among others, 0.58%. The disk held up to 5.5 MB for 4,000 channels.
+
+In `lab/interop`, two LND and two ldk-node cheated, one of each with 84% of its channel in HTLCs. The tower took
+14,290,000 sat and paid 25,267 of it in fees. With no estimate, its bids took 40 blocks of a delay of 144 to pass a floor
+of 40 sat/vB. It also punished both programs' states from before a move from LND.
+
+## What was wrong at first
+
+- Only the active told towers. One that stopped left its last secrets untold for the whole outage, and an empty tower
+  stayed empty. Standbys now do it while the node is offline. That traffic passes no gate: it has only what has
+  committed, and a tower gives up no secret for an older one.
+- A tower that restarted on a full disk exited, although it had loaded all that it needed.
+- A second folder for a tower's address replaced the first with no word.

@@ -114,7 +114,7 @@ fn follow_with_tower(cluster: &Cluster, end: Instant) -> Result<String> {
     let (usual, worst) =
         (lags.get(lags.len() / 2).context("it was told nothing")?, lags.iter().take(5));
     Ok(format!(
-        "in {} writes, the tower was usually {usual:.0?} behind at most, and at worst {:.0?}; its \
+        "in {} writes, the tower was usually {usual:?} behind at most, and at worst {:?}; its \
          disk held up to {most_bytes} bytes",
         lags.len(),
         Vec::from_iter(worst)
