@@ -99,6 +99,7 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [floating-address](floating-address.md) | Peers that refuse a second connection; hosts that are cut off. Most connections are now resumed, not reset |
 | [session-resumption](session-resumption.md) | Carrying TCP and BOLT 8 sessions through a takeover |
 | [probing-peers](probing-peers.md) | Busy peers first and idle ones at a steady rate, so that 12,500 do not flood the tunnel |
+| [hurrying-peers](hurrying-peers.md) | ICMP errors for idle peers ahead of their probes, a probe of one byte, and what bounds the waits after a takeover |
 | [early-release](early-release.md) | Releasing a crashed lease before the kernel has closed the sockets |
 | [logged-streams](logged-streams.md) | Keeping busy connections: held ACKs, logged output, and notes |
 | [streams-with-real-peers](streams-with-real-peers.md) | Takeovers in mid-exchange with LND, Core Lightning and ldk-node, and what they found |

@@ -66,3 +66,5 @@ under 100 bytes, so the next step is to put several in one datagram.
 
 The steady rate has a price where the tunnel had room: with 3,200 peers, the last idle one that sent in vain is hurried 0.25 s after the first.
 That was not measured against probing all at once.
+
+[Hurrying idle peers](hurrying-peers.md) has since measured that, and built the probe of one segment.

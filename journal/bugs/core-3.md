@@ -42,7 +42,7 @@ The first two are no sign of a fix. They are excerpts, timed by the lab and not 
 **What bounds it.** In `interrupted.toml` the cut stops forwarding for 3.6 to 3.9 s. The last successor then needs 6.5 to 7.6 s for what is left, with every peer to reconnect.
 A further fault does not restart the clock, so no one part can be cut by enough. Nothing more was tried.
 
-One later run of `interrupted.toml`, on the lab's limits and a busy machine of 32 cores, took 11.6 s.
+One later run of `interrupted.toml`, on the lab's limits and a busy machine of 32 cores, took 11.6 s. Shortly before 0.9.0 it took 13.4 s on 16 quiet cores: it has no floating address, and so no [streams](../logged-streams.md).
 
 **Why less evidence is no fix.** A cut's length is not known as it begins. A handover in a backlog costs the 2 to 3 s in which every peer reconnects, so handing over sooner than that loses as much on short cuts as it gains on long ones.
 In `interrupted.toml` it could also gain only the work of 1.5 s, since the crash comes 7.5 s into the clock whatever the node does: about 12.4 s for 13.9, by arithmetic. A build with two tests was made, and found no quiet machine.
