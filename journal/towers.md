@@ -31,6 +31,7 @@ longest that a secret can have waited. Each run has two takeovers and about 505 
 | 2 | 0.51 and 0.48 s | 5.00 ms | Missed its limits on the outage: 2.2 s at p50 and 3.1 s at p99 |
 | 3 | 0.50 and 0.43 s | 4.87 ms | Passed |
 | 4, with `perf` on the active for 8 s | Both between 1 and 1.5 s. The cause was not found | 4.38 ms | Passed |
+| 5 | 0.39 and 0.38 s | 4.23 ms | Passed |
 | Two with no tower | | 4.49 and 4.79 ms | Passed |
 
 The cost is below that noise. In the profile, the feeding thread had 0.10% of the active's samples, the look at the shards
@@ -38,7 +39,8 @@ under 0.3%, and the runtime that carries its calls, among others, 0.58%. The dis
 
 In `lab/interop`, two LND and two ldk-node cheated, one of each with 84% of its channel in HTLCs. The tower took
 14,290,000 sat and paid 25,267 of it in fees. With no estimate, its bids took 40 blocks of a delay of 144 to pass a floor
-of 40 sat/vB. It also punished both programs' states from before a move from LND.
+of 40 sat/vB. It also punished both programs' states from before a move from LND, in one run of `towers-imported`. Other runs of
+that trial ended before the move, as ldk-node found no route through LND. Its last step, forgetting, has passed only in `towers`.
 
 ## What was wrong at first
 
