@@ -78,3 +78,29 @@ The node's own payment waited in the line for each of its turns. Now a channel t
 
 Reads were never the trouble. We had guessed that copying the channels, 128 a turn, would take seconds. Pages that grow with a turn's length made `picket channels` no quicker on separate machines,
 0.54 s against 0.34, and were dropped.
+
+## `busy.toml`
+
+One run each, on a virtual machine of 32 AMD EPYC cores. **Neither failed a payment or ended a connection.** The file still misses at p99. The figures are of the host's loss, which was the worst fault.
+
+| Seconds, p50 / p99 | Payments | Sample of channels | Payments over 10 s |
+|---|---|---|---|
+| Limits | 1.8 / 3.5 | 1.8 / 3.5 | 0 |
+| `be3138d2`, with payers that polled, and 8 to 32% of the machine's time withheld | 2.61 / 29.7 | 2.76 / 4.67 | 3,499 |
+| Now | 1.51 / **6.15** | 1.65 / 3.14 | **33** |
+
+The crash and the freeze added 2.0 and 1.4 s at p99. **What stands in the way is slots.** The slowest 1% at the loss spent 10 s in the node, where 1,132 forwards waited 4.6 s each for an outgoing slot.
+A channel that is nearly full at this rate clears a pile only by its spare slots, and more of them would raise a [bound](../docs/internals/attacks.md#what-stays-open).
+Nine of the ten slowest waited 25 s at one payer, whose channel is offered more than its slots carry. Why those took that much longer than their twins was not traced.
+
+## What else was run
+
+The new build, on such machines.
+
+| File | Result |
+|---|---|
+| `freeze-16000`, `store-stalls` | 99% of channels in 5.3 and 3.9 s |
+| `probe-storm` | 545 ms at p99, and none refused |
+| `long-holds` | 559 ms, and none refused |
+| `hot-peers`, beside `long-holds` | **383 ms,** over its limit of 300. Its median had doubled too. The time withheld from the machine was not noted |
+| The same on another machine, beside `be3138d2` | 116 ms, against 119 |

@@ -98,7 +98,7 @@ At p50 / p99. Bold marks a missed limit. No connection ended, and no payment wai
 After a kill the epoch commits in 0.05 to 0.06 s, where first streams took 0.20 to 0.24. An [earlier run of `crashes`](probing-peers.md#at-full-size), at `6c034e91`, was worse: up to 1.02 at p99 for a kill, and 0.20 / 0.84 for a handover.
 
 Builds shortly before this one ran [`anycast`](anycast.md#measurements), [`stuck-address`](stuck-address.md#measurements), [`grey`](one-judge.md#results), [`many-wallets`](probing-peers.md#at-full-size),
-and [`hot-peers`, `long-holds` and `probe-storm`](lines-for-room.md). `busy` has not run on a quiet machine since 0.8.0.
+and [`hot-peers`, `long-holds` and `probe-storm`](lines-for-room.md). [`busy`](overload-cost.md#busytoml) ran later.
 
 ## In turn with 0.8.0
 
