@@ -57,6 +57,8 @@ On other, quieter machines. The new build also has the cheaper signatures and er
 | With a crash: completed; 99% of channels | Not run | 4,050; **33 s.** One part of four started too many payments late, and the others took 18 to 32 s |
 | 4,000 offered, with a crash | Not run. The fourth trial had 2,290; 13 s | 3,730; **4.8 s** |
 
+One run of `c6b25504` began over 90 s after the start, when forwards wait less for room. On a third set of machines it completed 3,080 of 10,000 a second, and two parts started too many payments late.
+
 The highest rate has risen too, so 4,000 is no longer twice it. A crash at twice the new rate was not run.
 
 **What stands in the way at 10,000.** The hosts had no common address, so the crash ended every connection. The first payment then took 5 s, and the median channel 9 to 16 s.

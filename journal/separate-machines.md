@@ -267,8 +267,9 @@ since on the shipped ones its busiest small channels [run out of slots](overload
 | | 4 | **7,000** | 6,916 | **77 / 224** | 0 | 10 | Not noted; 5.5 | 1%, 1% |
 | | 4 | 8,000 | 7,900 | 115 / **424** | 0 | 14 | 4.0; 6.2 | 1%, 24% |
 | Invalid: one part started 2.2% late | 4 | 12,000 | 10,650 | 325 / **2,605** | 6,284 | 17 | 4.2; 6.8 | 1%, 0% |
+| `c6b25504`, on a third set, 4 ms apart. Invalid: one part started 2.4% late | 4 | 7,000 | 6,480 | 258 / **1,333** | 0 | 15 | Not noted; 6.5 | 1%, 9% |
 
-**7,000 a second hold, and 12,000 do not.** The two sets of machines differ too much to compare the builds. A second run at 8,000 had a p99 of 265 ms before its crash.
+**7,000 a second held once, and 12,000 do not.** In the last row two of the peers' machines were losing 30 and 49% of their time beforehand, and the other two parts had a p99 of 266 and 411 ms. The sets of machines differ too much to compare the builds. A second run at 8,000 had a p99 of 265 ms before its crash.
 
 - **After that crash** the first payment took 0.6 s, and 99% of channels **2.1 s**, against the 3 s wanted. Every connection ended, since the hosts had no common address. The successor fell behind, and refused 496 payments.
   A host's loss was not run. No safety check found anything in any of these runs.
