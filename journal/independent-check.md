@@ -435,7 +435,7 @@ It also measures starving now. The lab's own sign, payments that start late, is 
 the lab has all the time that it wants. So the check reads each thread's wait for a processor, and each processor's stolen time. Hosts that crowd each other out in a backlog count too, so such a
 verdict is never a pass. The threshold has not been tried on an idle machine.
 
-All runs shared 32 cores with compilers, at a load of 60 to 170.
+The first four runs shared 32 cores with compilers, at a load of 60 to 170. The last two had four cores, beside the test suite.
 
 | Build | Seed | Form | Channels | Starved | Payments judged | Worst wait of 99% of channels | Connections ended by lone faults | Verdict |
 |---|---|---|---|---|---|---|---|---|
@@ -443,8 +443,10 @@ All runs shared 32 cores with compilers, at a load of 60 to 170.
 | `be3138d2` | 90202 | Anycast, lone | 4,000 | 96 of 220 s | 94,597 | 1.1 s | 0 of 24,912 | A false alarm of the lab's |
 | `be3138d2` | 90303 | Floating, from 0.8.0 | 4,000 | 104 of 200 s | 89,615 | **11.8 s,** starved | 0 of 2,772 | Safety kept |
 | `c3ad4b95` | 90404 | Routed, from 0.8.0 | 1,600 | 7 of 220 s | 38,290 | 1.4 s | 0 of 5,520 | All kept |
+| `2df84fc2` | 90505 | Anycast | 1,400 | 98 of 240 s | 37,030 | 4.2 s | 0 of 3,836 | All kept |
+| `2df84fc2` | 90606 | Floating, lone, from 0.8.0 | 1,400 | 54 of 270 s | 40,286 | 0.7 s | 0 of 11,460 | All kept |
 
-The node failed no payment of healthy peers, and no lone fault held one for over 3.6 s. The 11.8 s followed a power loss of two hosts and three other faults within 5 s, while threads waited for
+The node failed no payment of healthy peers, and no lone fault held one for over 6.6 s. The 11.8 s followed a power loss of two hosts and three other faults within 5 s, while threads waited for
 80 to 90% of the time. The false alarm was 3,715 `superseded_messages`: the lab named an anycast connection by the host that it left through, and so took a later epoch's packets for the first's.
 
 ### Tries to lose money
