@@ -102,4 +102,6 @@ We expected more from mining on request and from waiting for a committed positio
 
 So 20 minutes takes more tests at a time, or a second machine for the full-size tests, which would end the run at 16 to 17 minutes.
 
+With splices, towers and the spending policy, a run took 29:18: 1:47 for tools, 4:05 for builds, 11:30 for 3,155 tests, and 10:21 for the full-size ones.
+
 **Not done.** Tests of clusters get a block every 0.5 s unless they stop it, and `chain::Service` still runs on real time.

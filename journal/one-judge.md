@@ -78,6 +78,9 @@ In the simulation, with 30 seeds each, the address or the lease leaves after 0.4
 
 A trial with the real 0.8.0 on one and on two hosts, behind a routed address, froze each host while it had the lease and the address. A payment passed after 1.26 to 1.51 s each time. No test keeps that. A host of 0.8.0 takes no part in a hearing, and so is blamed only by the slower rules.
 
+On `2df84fc2`, `grey.toml` [passed three runs of three](where-the-time-goes.md#the-hard-cases-now) on a quiet machine. The rules for [a segment](bugs/lossy-active-on-a-segment.md) and for
+[dark fixed entries](bugs/quiet-neighbour-keeps-an-entry.md) have since added about 100 lines more.
+
 ## What is left
 
 - [One segment](bugs/lossy-active-on-a-segment.md) has rules of its own. Behind a proxy and at the hosts' own addresses, giving up an entry ends its connections, which was not weighed against living with the loss.

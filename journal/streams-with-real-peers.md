@@ -56,6 +56,10 @@ Core Lightning sent 26.7 MB of unknown messages in 20 s. The store was given 1.6
 
 Twice we took the second for a starved machine. Only the times of each payee's log showed that one peer alone stood still.
 
+## After the tunnel's bundles
+
+On `2df84fc2`, `--trials streams --takeovers 100 --seed 31` passed beside other trials: no reconnection, none of 7,748 payments failed, and the longest took 3.8 s.
+
 ## Not tried
 
 Eclair, onion messages, simple close amid these faults, lost packets, and input that crashes a host. The trials do not see whether

@@ -39,8 +39,9 @@ under 0.3%, and the runtime that carries its calls, among others, 0.58%. The dis
 
 In `lab/interop`, two LND and two ldk-node cheated, one of each with 84% of its channel in HTLCs. The tower took
 14,290,000 sat and paid 25,267 of it in fees. With no estimate, its bids took 40 blocks of a delay of 144 to pass a floor
-of 40 sat/vB. It also punished both programs' states from before a move from LND, in one run of `towers-imported`. Other runs of
-that trial ended before the move, as ldk-node found no route through LND. Its last step, forgetting, has passed only in `towers`.
+of 40 sat/vB. It also punished both programs' states from before a move from LND, in `towers-imported`.
+That trial and `moving` mostly ended before the move, as ldk-node found no route through LND. We blamed the crowded machine, and then a change to that peer, but both failed on an idle one, and with the older peer.
+Since LND is restarted first, so that ldk-node asks for its graph again, that step has passed four times in four. On `2df84fc2` the trial passed twice, and a third run was cut off in its last step.
 
 ## What was wrong at first
 

@@ -70,6 +70,8 @@ class Incumbent:
         return f"{count} channels: {', '.join(counts)}"
 
     def forward(self) -> str:
+        # ldk-node may miss gossip that comes in a burst, and asks for it all on a new connection.
+        self.restart()
         wait_for_routes(self.peers)
         load = Load(self.peers, lanes=2, pause_s=0.1)
         time.sleep(FORWARDING_S)
