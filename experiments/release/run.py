@@ -1,60 +1,60 @@
 #!/usr/bin/env python3
-"""Runs workload files as they are, and prints a line for each, with one figure for each fault.
+"""Runs workload files as they are, and prints a line for each, with the figures of its worst fault.
 
-usage: run.py LAB FILE...
-
-The node is the `picket` beside LAB. Keys that an earlier release's report lacks are left out.
+usage: run.py LAB PICKET FILE...
 """
 
 import json
+import math
 import subprocess
 import sys
 import tempfile
 from pathlib import Path
 from typing import Any
 
-SAFETY = """revoked_broadcasts conflicting_signatures invalid_signatures superseded_messages
-uncommitted_messages accepted_lost balance_mismatches honest_channels_closed""".split()
-FIGURES = {
-    "p50": "through_p50_ms",
-    "p99": "through_p99_ms",
+SAFETY = """revoked_broadcasts conflicting_signatures invalid_signatures conflicting_segments
+superseded_messages uncommitted_messages accepted_lost balance_mismatches
+honest_channels_closed""".split()
+OF_THE_RUN = {
+    "through50": "through_p50_ms",
+    "through99": "through_p99_ms",
     "cpu": "node_cpu_ms_per_attempt",
     "rss": "node_rss_mb",
-    "refused": "failed_by_node",
-    "takeovers": "takeovers",
-    "ended": "connections_ended_share",
-    "protected": "protected_after_s",
-    "elsewhere": "outage_elsewhere_p50_s",
+    "failed": "failed_by_node",
+    "over10": "payments_over_10_s",
 }
 OF_A_FAULT = {
     "first": ["first_forward_s"],
-    "resume": ["resume_s", "less_allowance", "p99"],
-    "wait50": ["added_wait_s", "p50"],
-    "wait99": ["added_wait_s", "p99"],
+    "payments50": ["payments_added_wait_s", "p50"],
+    "payments99": ["payments_added_wait_s", "p99"],
+    "channels50": ["added_wait_s", "p50"],
+    "channels99": ["added_wait_s", "p99"],
+    "ended": ["connections_ended"],
 }
 
 
-def at(value: Any, path: list[str]) -> str:
+def at(value: Any, path: list[str]) -> float:
+    """A report has no number for an endless wait."""
     for key in path:
-        value = value.get(key) if isinstance(value, dict) else None
-    return f"{value:.4g}" if isinstance(value, (int, float)) else "-"
+        value = value[key]
+    return math.inf if value is None else float(value)
 
 
 def line(report: dict[str, Any]) -> str:
-    measured, faults = report.get("measured") or {}, report.get("faults") or []
-    words = [report["verdict"], f"unsafe={sum(measured.get(key) or 0 for key in SAFETY):g}"]
-    words += [f"{name}={at(measured, [key])}" for name, key in FIGURES.items()]
+    measured, faults = report["measured"], report["faults"]
+    figures = {"unsafe": sum(measured[key] or 0 for key in SAFETY)}
+    figures |= {name: measured[key] for name, key in OF_THE_RUN.items()}
     for name, path in OF_A_FAULT.items():
-        words.append(f"{name}={','.join(at(fault, path) for fault in faults) or '-'}")
-    words += [reason[:40] for reason in report["reasons"]]
-    return " ".join(word for word in words if not word.endswith("=-"))
+        figures[name] = max((at(fault, path) for fault in faults), default=None)
+    words = [f"{name}={value:.5g}" for name, value in figures.items() if value is not None]
+    return " ".join([report["verdict"], *words, *(reason[:40] for reason in report["reasons"])])
 
 
-def main(lab: str, *files: str) -> None:
+def main(lab: str, picket: str, *files: str) -> None:
     for file in files:
         with tempfile.TemporaryDirectory() as folder:
             written = Path(folder, "report.json")
-            command = [lab, "run", file, "--report", str(written)]
+            command = [lab, "run", file, "--picket", picket, "--report", str(written)]
             subprocess.run(command, capture_output=True, check=False)
             print(Path(file).stem, line(json.loads(written.read_text())), flush=True)
 
