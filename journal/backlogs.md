@@ -172,7 +172,7 @@ The harder case on separate machines was a second loss, 2 to 4 s into a backlog.
 - **A forward cost up to two checks.** We checked the peer's waiting signature first, the peer signed again, and
   its revocation forced that check too. Now a forward passes a signature that has no offers, and the revocation
   waits behind it. We first let it wait for its turn. A review noted that a secret then stayed unlogged for
-  seconds, which the [check](../docs/check.md#a-secret-that-came-too-late) does not excuse, so it waits 0.4 s at most.
+  seconds, which the [check](../docs/internals/check.md#a-secret-that-came-too-late) does not excuse, so it waits 0.4 s at most.
 - **Outcomes came due too soon.** After 4 s they competed with the last forwards. They now wait 6 s, and forwards 1.5 s.
 
 | Build | Not yet offered on at the second loss | Its successor | After the second loss | 16,400 waiting, with one loss |

@@ -55,7 +55,7 @@ an earlier build, channels came back after 68 s at p50 and 76 s at p99.
 
 ## Stalls, cold starts and backlogs
 
-The promise is 10 s. [The independent check](../docs/check.md) tests it under random faults. Seconds, in one run each:
+The promise is 10 s. [The independent check](../docs/internals/check.md) tests it under random faults. Seconds, in one run each:
 
 | Case | Takeovers | First forward | 99% of channels |
 |---|---|---|---|

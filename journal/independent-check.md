@@ -81,7 +81,7 @@ two disks, and power has to be cut from outside. So the schedule names hosts, an
 
 ## The runs
 
-All had 4,000 channels and at least 400 payments a second. [The manual](../docs/check.md#results) has the last.
+All had 4,000 channels and at least 400 payments a second. [The manual](../docs/internals/check.md#results) has the last.
 
 | Commit | Where | Seed | Time | Faults | Result |
 |---|---|---|---|---|---|

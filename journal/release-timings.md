@@ -334,7 +334,7 @@ These are of earlier builds of 0.5.0, on virtual machines about 3 ms apart whose
 
 With 5 ms syncs, on one machine of 8 cores, a payment took **12.7 and 13.3 ms** at p50, against a target of 11 and a floor of 12.4.
 
-**Under random overlapping faults, the promised 10 s is sometimes missed.** [The independent check](../docs/check.md#results) has those figures.
+**Under random overlapping faults, the promised 10 s is sometimes missed.** [The independent check](../docs/internals/check.md#results) has those figures.
 
 ### Beside other software
 

@@ -35,7 +35,7 @@ A quarter of the simulation's seeds use 200 ms, and a quarter 300.
 ## Why the default of 0.4.0 was 300 ms
 
 The bar is an hour on busy 4-core hosts with no false takeover, and the runs above are a quarter of that, at a quarter of the peak rate. So 300 ms was
-made the default before the [independent check](../docs/check.md), to be taken back if that saw a false takeover. It saw none, in an hour of
+made the default before the [independent check](../docs/internals/check.md), to be taken back if that saw a false takeover. It saw none, in an hour of
 faults over three clusters of 4-core hosts and in 40 calm minutes on a fourth. An unbroken hour has not been run.
 
 Only 200 ms could meet the target of 350 ms, but it leaves too little slack. A 109 ms pause

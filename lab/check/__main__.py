@@ -1,4 +1,4 @@
-"""Checks Picket's promises from outside. docs/check.md says how."""
+"""Checks Picket's promises from outside. docs/internals/check.md says how."""
 
 import argparse
 import json

@@ -8,7 +8,7 @@ from hashlib import sha256
 from finding import Result
 from record import Json, Record
 
-# As docs/reference/lab.md describes `[age]`.
+# As docs/internals/lab.md describes `[age]`.
 ATTEMPTS_PER_S, SETTLED_SHARE = 400, 0.55
 PERIOD_S = 10
 # How far back each period is, as a share of the history. Later ones are in smaller runs.
