@@ -17,7 +17,7 @@ use crate::callers::Callers;
 use crate::pooled::Pooled;
 use crate::proto::picket::{Activity, Cluster, Host, Stopped, Takeover};
 use crate::shared::Outage;
-use crate::verdict::Verdict;
+use crate::verdict::HealthVerdict;
 
 /// Where the other hosts ask this one for its [`Host`].
 pub const HOST_PATH: &str = "/api/host";
@@ -79,14 +79,14 @@ impl Instance {
         status.role == Role::Active && self.attached.get().is_some()
     }
 
-    pub fn verdict(&self) -> Verdict {
+    pub fn verdict(&self) -> HealthVerdict {
         let is_attached = self.attached.get().is_some();
-        Verdict { status: self.member.status(), health: self.member.health(), is_attached }
+        HealthVerdict { status: self.member.status(), health: self.member.health(), is_attached }
     }
 
     /// The node's counts and alerts, or the last that it gave if it is slow, and a remark if those
     /// are old or missing.
-    pub async fn activity(&self, verdict: &Verdict) -> (Option<Activity>, Option<String>) {
+    pub async fn activity(&self, verdict: &HealthVerdict) -> (Option<Activity>, Option<String>) {
         let Some(active) = self.attached.get().filter(|_| verdict.speaks_for_node()) else {
             return (None, None);
         };
@@ -106,7 +106,7 @@ impl Instance {
         let (reason, (activity, remark)) = (verdict.reason(), self.activity(&verdict).await);
         let stopped = Stopped::of(&verdict);
         let protects = Some(verdict.is_ready() && verdict.disk_shortfall().is_none());
-        let Verdict { status, health, .. } = verdict;
+        let HealthVerdict { status, health, .. } = verdict;
         let remarks = health.history.remarks().chain(health.disk.clone()).chain(health.unfenced);
         let failing = |fault| format!("a chain source keeps failing: {fault}");
         let remarks =

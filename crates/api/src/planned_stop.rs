@@ -9,7 +9,7 @@ use tonic::Status;
 use crate::instance::Instance;
 use crate::proto::picket::start_request::With;
 use crate::proto::picket::{StartRequest, Started, Stopped};
-use crate::verdict::Verdict;
+use crate::verdict::HealthVerdict;
 
 pub const OVERTAKEN: &str = "the cluster still runs, because a takeover came first; run this again";
 const OTHER_STEP: &str = "the store is at another step of the stop; if that lasts, only `picket start \
@@ -40,7 +40,7 @@ pub async fn start(instance: &Arc<Instance>, request: StartRequest) -> Result<St
 }
 
 impl Stopped {
-    pub(crate) fn of(Verdict { status, health, .. }: &Verdict) -> Option<Self> {
+    pub(crate) fn of(HealthVerdict { status, health, .. }: &HealthVerdict) -> Option<Self> {
         let head = status.head.as_ref().filter(|_| status.offline == Some(Offline::Stopped))?;
         Some(Self {
             id: head.stop()?.id.to_string(),

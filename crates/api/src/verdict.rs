@@ -7,14 +7,14 @@ use picket_store::Report;
 use crate::Health;
 use crate::proto::picket::Stopped;
 
-pub struct Verdict {
+pub struct HealthVerdict {
     pub status: Status,
     pub health: Health,
     /// Whether its takeover is complete.
     pub is_attached: bool,
 }
 
-impl Verdict {
+impl HealthVerdict {
     /// Why it refuses work or fails at it.
     pub fn reason(&self) -> Option<String> {
         if let Some(stopped) = Stopped::of(self) {

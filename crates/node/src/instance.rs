@@ -25,8 +25,8 @@ pub struct Instance {
     pub feed: Arc<Feed>,
     pub health: Arc<Health>,
     pub outages: Unlogged,
-    pub shared: Arc<shared::Keeper>,
-    pub moving: Arc<crate::moving::Keeper>,
+    pub shared: Arc<shared::SettingsKeeper>,
+    pub moving: Arc<crate::moving::MoveKeeper>,
     /// Set when this process has won its epoch.
     pub active: OnceLock<Active>,
     /// For requests between hosts and from operators. No payment waits on it.

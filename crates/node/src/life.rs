@@ -59,14 +59,15 @@ fn live(args: Args) -> Result<()> {
     crate::folder::prepare(&folder)?;
     crate::folder::check_owner(&config)?;
     picket_suspects::Notes::adopt(folder.join("crashes"));
-    let channel_list = picket_recovery::Keeper::start(&folder, &config.cluster.id)?;
+    let channel_list = picket_recovery::ListKeeper::start(&folder, &config.cluster.id)?;
     let runtime = runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     let mesh = picket_mesh::Client::new(&config.tls()?);
     let hosts = Hosts::new(&config, &mesh, runtime.handle().clone())?;
     let entry = crate::entry::Entry::start(&config, args.holder, runtime.handle())?;
     let standing = Standing::prepare(&config)?;
-    let (health, shared) = (Arc::<Health>::default(), Arc::new(shared::Keeper::new(&config)?));
-    let moving = Arc::new(crate::moving::Keeper::new(&config)?);
+    let (health, shared) =
+        (Arc::<Health>::default(), Arc::new(shared::SettingsKeeper::new(&config)?));
+    let moving = Arc::new(crate::moving::MoveKeeper::new(&config)?);
     runtime.spawn_blocking(picket_channel::curve::prepare);
     let mut member = Member::start(picket_log::Options {
         store: store_options(&config)?,

@@ -32,7 +32,7 @@ pub const OTHER_KEYS: WrongKeys = WrongKeys(
      another host",
 );
 
-pub struct Keeper {
+pub struct MoveKeeper {
     /// The digest of the imported keys that this process has loaded.
     pub keys: Option<[u8; 32]>,
     is_expected: bool,
@@ -46,7 +46,7 @@ pub struct Keeper {
     pub first_tip: OnceLock<Height>,
 }
 
-impl Keeper {
+impl MoveKeeper {
     pub fn new(config: &Config) -> Result<Self> {
         let keys = config.keys()?.imported_digest();
         let is_expected = config.cluster.moving_in;

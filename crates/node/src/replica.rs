@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use picket_api::Unwatched;
 use picket_log::{BoxError, Observed, Sequence};
 use picket_onchain::deadlines::start_by;
-use picket_recovery::Keeper;
+use picket_recovery::ListKeeper;
 use picket_router::{Item, Record};
 use rayon::prelude::*;
 
@@ -35,10 +35,10 @@ pub struct Replica {
     pub routes: picket_transport::floating::Routes,
     pub untold: picket_router::Untold,
     history: Arc<Historian>,
-    shared: Arc<shared::Keeper>,
-    moving: Arc<crate::moving::Keeper>,
+    shared: Arc<shared::SettingsKeeper>,
+    moving: Arc<crate::moving::MoveKeeper>,
     targets: Targets,
-    channel_list: Keeper,
+    channel_list: ListKeeper,
     unwatched: Arc<Mutex<Unwatched>>,
 }
 
@@ -46,9 +46,9 @@ impl Replica {
     pub fn new(
         (shards, addresses): (usize, picket_chain::Addresses),
         history: Arc<Historian>,
-        shared: Arc<shared::Keeper>,
-        moving: Arc<crate::moving::Keeper>,
-        channel_list: Keeper,
+        shared: Arc<shared::SettingsKeeper>,
+        moving: Arc<crate::moving::MoveKeeper>,
+        channel_list: ListKeeper,
         targets: Targets,
         unwatched: Arc<Mutex<Unwatched>>,
     ) -> Self {

@@ -40,7 +40,7 @@ impl std::fmt::Display for OtherNetwork {
 
 impl std::error::Error for OtherNetwork {}
 
-pub struct Keeper {
+pub struct SettingsKeeper {
     /// What this host's files said at its start. It stands in until the log has choices.
     pub from_files: Arc<Choices>,
     pub ceiling: Arc<Ceiling>,
@@ -59,7 +59,7 @@ pub struct Keeper {
     warnings: Mutex<Vec<String>>,
 }
 
-impl Keeper {
+impl SettingsKeeper {
     pub fn new(config: &Config) -> Result<Self> {
         let from_files = Arc::new(Choices::from_files(config));
         Ok(Self {
@@ -307,7 +307,7 @@ mod tests {
 
     #[test]
     fn while_the_log_is_loaded_again_its_last_tokens_count_and_not_those_of_the_files() {
-        let (keeper, mut logged) = (Keeper::new(&host().1).unwrap(), Shared::default());
+        let (keeper, mut logged) = (SettingsKeeper::new(&host().1).unwrap(), Shared::default());
         logged.choices = Some(Arc::default());
         keeper.apply(&logged.encode()).unwrap();
         (0..2).for_each(|_| keeper.reset());
@@ -320,7 +320,10 @@ mod tests {
     #[should_panic(expected = "known bug units 7")]
     fn a_host_on_another_network_is_refused_by_the_log_of_an_active_of_0_5_0() {
         let (_folder, config) = host();
-        let keeper = Keeper { network_in_file: Network::Signet, ..Keeper::new(&config).unwrap() };
+        let keeper = SettingsKeeper {
+            network_in_file: Network::Signet,
+            ..SettingsKeeper::new(&config).unwrap()
+        };
         let mut logged = Shared::default();
         logged.choices = Some(keeper.from_files.clone());
         assert!(keeper.apply(&logged.encode()).is_err(), "known bug units 7");
@@ -330,14 +333,15 @@ mod tests {
     fn a_revoked_token_stays_revoked_from_a_restart_until_the_log_is_loaded() {
         let (_folder, config) = host();
         let files = Choices::from_files(&config);
-        let accepted = |keeper: &Keeper| 2 - keeper.credentials(true).refused_among(&files).len();
-        let keeper = Keeper::new(&config).unwrap();
+        let accepted =
+            |keeper: &SettingsKeeper| 2 - keeper.credentials(true).refused_among(&files).len();
+        let keeper = SettingsKeeper::new(&config).unwrap();
         assert_eq!(accepted(&keeper), 0, "it has yet to ask the others");
         keeper.hear_credentials(None);
         assert_eq!(accepted(&keeper), 2);
 
         config.note_revoked_tokens(&Choices::default().refused_among(&files)[..1]).unwrap();
-        let (restarted, mut older) = (Keeper::new(&config).unwrap(), Shared::default());
+        let (restarted, mut older) = (SettingsKeeper::new(&config).unwrap(), Shared::default());
         restarted.hear_credentials(None);
         older.choices = Some(files.clone().into());
         restarted.apply(&older.encode()).unwrap();

@@ -23,7 +23,7 @@ const WAIT_PER_MB: Duration = Duration::from_millis(25);
 /// Is shown the log's items, and adds what is new to the file. It removes a channel only on proof that
 /// its close is final, so a store that has lost its data cannot empty the list.
 #[derive(Clone)]
-pub struct Keeper {
+pub struct ListKeeper {
     /// Every checkpoint shows every channel again. Each is here with its newest splice.
     sent: Arc<Mutex<HashMap<ChannelKey, Option<Box<OutPoint>>>>>,
     fault: Fault,
@@ -39,16 +39,16 @@ enum News {
     Closed(Vec<ChannelKey>),
 }
 
-impl Keeper {
+impl ListKeeper {
     /// Starts the thread that writes in `folder`. It ends with the last clone.
-    pub fn start(folder: &Path, cluster: &str) -> Result<Keeper> {
+    pub fn start(folder: &Path, cluster: &str) -> Result<ListKeeper> {
         let (path, cluster) = (folder.join(FILE_NAME), cluster.to_owned());
         let ((news, inbox), fault) = (channel(), Fault::default());
         let told = fault.clone();
         thread::Builder::new()
             .name("channel-list".into())
             .spawn(move || keep(path, &cluster, inbox, &told))?;
-        Ok(Keeper { sent: Arc::default(), fault, news })
+        Ok(ListKeeper { sent: Arc::default(), fault, news })
     }
 
     /// Looks at one committed item. `tip` gives the chain's height as of that item.
@@ -180,7 +180,7 @@ mod tests {
     fn a_list_that_cannot_be_written_is_reported_until_it_can() {
         let parent = tempfile::tempdir().unwrap();
         let folder = parent.path().join("node");
-        let keeper = Keeper::start(&folder, "cluster").unwrap();
+        let keeper = ListKeeper::start(&folder, "cluster").unwrap();
         let peer = picket_channel::Keys::from_seed(&[1; 32]).node_id();
         keeper.send(News::Addresses(peer, vec!["localhost:1".parse().unwrap()]));
         let await_fault = |is_wanted| {
@@ -195,7 +195,7 @@ mod tests {
     #[test]
     fn a_list_that_is_deleted_is_written_again() {
         let folder = tempfile::tempdir().unwrap();
-        let keeper = Keeper::start(folder.path(), "cluster").unwrap();
+        let keeper = ListKeeper::start(folder.path(), "cluster").unwrap();
         let peer = picket_channel::Keys::from_seed(&[1; 32]).node_id();
         keeper.send(News::Addresses(peer, vec!["localhost:1".parse().unwrap()]));
         for _ in 0..2 {

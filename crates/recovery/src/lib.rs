@@ -1,6 +1,6 @@
 //! Gets the money out of a node whose state is lost.
 //!
-//! Each host's [`Keeper`] writes to a file what never changes about a channel. With that list and the
+//! Each host's [`ListKeeper`] writes to a file what never changes about a channel. With that list and the
 //! seed, `picket recover` asks every peer to close, and sweeps our balances.
 //!
 //! An old copy of the state holds revoked commitments of ours, so no node may start from it. A
@@ -26,6 +26,6 @@ mod sweeper;
 mod tests;
 
 pub use command::{Args, run};
-pub use keeper::Keeper;
+pub use keeper::ListKeeper;
 pub use list::{ChannelList, Damaged, FILE_NAME, Listed};
 pub use strays::{Held, Strays};

@@ -501,7 +501,7 @@ fn a_host_gives_checksums_to_a_list_of_0_5_0_and_none_to_a_damaged_entry() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join(crate::FILE_NAME);
         std::fs::copy(&file, &path).unwrap();
-        let _keeper = crate::Keeper::start(folder.path(), "cluster").unwrap();
+        let _keeper = crate::ListKeeper::start(folder.path(), "cluster").unwrap();
         let pause = |_: &u32| std::thread::sleep(std::time::Duration::from_millis(10));
         let read = |_| std::fs::read_to_string(&path).ok();
         let mut versions = (0..6_000).inspect(pause).filter_map(read);

@@ -8,7 +8,7 @@ use crate::judge::lately;
 use crate::seen::CONVINCING_TESTS;
 use crate::stalls::SOME_PEERS;
 use crate::timers::{CONVINCING, HEARING, LOOK_EVERY, PARKED_IN_VAIN, SIGNS_LAG, WELL_FOR};
-use crate::{HOSTS, Judge, Seen, Test, Turn, Verdict};
+use crate::{HOSTS, HostVerdict, Judge, Seen, Test, Turn};
 
 /// A better host reaches more than so many times the share of the peers.
 pub(crate) const PEERS_ADVANTAGE: f32 = 2.0;
@@ -97,7 +97,7 @@ impl Judge {
         &self,
         now: Time,
         seen: &[Seen; HOSTS],
-        verdicts: &mut [Verdict; HOSTS],
+        verdicts: &mut [HostVerdict; HOSTS],
     ) {
         use Count::*;
         let (Some(turn), own, [next, last]) = (self.turn, &seen[self.own], self.others()) else {

@@ -10,7 +10,7 @@ use crate::judge::lately;
 use crate::seen::CONVINCING_TESTS;
 use crate::stalls::{MOST_PEERS, SOME_PEERS, share};
 use crate::timers::*;
-use crate::{Connection, Flow, HOSTS, Hearing, Judge, Seen, Stalls, Verdict};
+use crate::{Connection, Flow, HOSTS, Hearing, HostVerdict, Judge, Seen, Stalls};
 
 /// A link is clean up to so many lost greetings, and lossy from so many on.
 const CLEAN: u8 = 1;
@@ -152,7 +152,7 @@ impl Judge {
         &mut self,
         now: Time,
         seen: &[Seen; HOSTS],
-        verdicts: &mut [Verdict; HOSTS],
+        verdicts: &mut [HostVerdict; HOSTS],
     ) {
         let Some(relays) = self.relays.clone() else { return self.judge_on_segment(now, seen) };
         self.judge_stalls(now, seen, &relays);

@@ -18,7 +18,7 @@ const CONTRARY_TESTS: u32 = 6;
 
 /// What is found of one host.
 #[derive(Clone, Debug, Default)]
-pub struct Verdict {
+pub struct HostVerdict {
     /// Why peers' packets should not enter there.
     pub defect: Option<Defect>,
     /// Whether its relay is of no use, whatever the peers see.
@@ -34,7 +34,7 @@ pub struct Verdict {
 
 /// A measurement of all hosts, which is made only on suspicion.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Trial {
+pub enum HostTrial {
     /// See [`Hearing`].
     Hearing,
     /// See [`LinkTrial`].
@@ -150,7 +150,7 @@ impl Judge {
     }
 
     /// A trial that the active should begin now. A suspicion that lasts gets ever fewer hearings.
-    pub fn poll_trial(&mut self, now: Time) -> Option<Trial> {
+    pub fn poll_trial(&mut self, now: Time) -> Option<HostTrial> {
         let may_yield = self.turn?.is_free(now) || self.complaints.are_new(self.turn?);
         let slow = self.seen(now, self.own).run(|test| test.commit_ms >= SLOW_MS);
         let is_slow = slow.is_some_and(|run| run.first > run.last)
@@ -162,7 +162,7 @@ impl Judge {
         ];
         let due = (0..3).find(|&it| pauses[it].is_some() && now >= self.next_trials[it])?;
         self.next_trials[due] = now + pauses[due]?;
-        Some([Trial::Hearing, Trial::Links, Trial::Cpu][due])
+        Some([HostTrial::Hearing, HostTrial::Links, HostTrial::Cpu][due])
     }
 
     pub(crate) fn hear_again(&mut self, now: Time) {
@@ -174,7 +174,7 @@ impl Judge {
     }
 
     /// Weighs all that is known. Call it at [each look](crate::timers::LOOK_EVERY).
-    pub fn judge(&mut self, now: Time) -> [Verdict; HOSTS] {
+    pub fn judge(&mut self, now: Time) -> [HostVerdict; HOSTS] {
         let (seen, mut verdicts) = (from_fn(|host| self.seen(now, host)), Default::default());
         self.judge_as_entries(now, &seen, &mut verdicts);
         self.judge_as_actives(now, &seen, &mut verdicts);

@@ -1,7 +1,7 @@
 //! The one judge of which hosts are sound, and where the lease and the address belong. Nothing here
 //! does I/O or reads a clock.
 //!
-//! Each instance has a [`Judge`]. It takes in all that is measured, and gives one [`Verdict`] for each
+//! Each instance has a [`Judge`]. It takes in all that is measured, and gives one [`HostVerdict`] for each
 //! host. [`place`] turns those into a [`Placement`].
 //!
 //! | Rule | File |
@@ -28,7 +28,7 @@ pub mod timers;
 
 pub use as_active::{Complaints, Count};
 pub use as_entry::{Defect, Relays};
-pub use judge::{Judge, Trial, Verdict};
+pub use judge::{HostTrial, HostVerdict, Judge};
 pub use link_trial::LinkTrial;
 pub use loss::{Flow, Hearing};
 pub use place::{Placement, Turn, Yield, place};

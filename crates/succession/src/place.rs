@@ -8,7 +8,7 @@ use std::time::Duration;
 use picket_log::{Cause, Takeover, Time};
 
 use crate::timers::{APART, CHEAP_HOLD, FIRST_HOLD, backed_off};
-use crate::{Count, Defect, HOSTS, Verdict};
+use crate::{Count, Defect, HOSTS, HostVerdict};
 
 /// One instance's time with the lease.
 #[derive(Clone, Copy, Debug)]
@@ -77,9 +77,14 @@ pub struct Placement {
 }
 
 /// Places the lease and the address, as seen from host `own`.
-pub fn place(now: Time, own: usize, turn: Option<Turn>, verdicts: &[Verdict; HOSTS]) -> Placement {
+pub fn place(
+    now: Time,
+    own: usize,
+    turn: Option<Turn>,
+    verdicts: &[HostVerdict; HOSTS],
+) -> Placement {
     let is_sound =
-        |it: &Verdict| !it.lacks_relay && it.defect.is_none_or(|it| it == Defect::CallersOnly);
+        |it: &HostVerdict| !it.lacks_relay && it.defect.is_none_or(|it| it == Defect::CallersOnly);
     let has_choice = verdicts.iter().any(is_sound);
     let may_go = |&(count, is_new): &(Count, bool)| {
         turn.is_some_and(|turn| match count {

@@ -11,7 +11,7 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 
 use crate::proto::picket::{Activity, Entry, Stopped, Tower};
-use crate::verdict::Verdict;
+use crate::verdict::HealthVerdict;
 
 pub struct Metrics(Registry);
 
@@ -46,7 +46,7 @@ impl Metrics {
 }
 
 pub fn render(
-    verdict: &Verdict,
+    verdict: &HealthVerdict,
     store: Option<&Report>,
     others_voting: u64,
     arbiters: &[Option<Report>],
@@ -76,7 +76,7 @@ pub fn render_sealed() -> String {
     Metrics::new(true).encode()
 }
 
-fn add_member(m: &mut Metrics, verdict: &Verdict) {
+fn add_member(m: &mut Metrics, verdict: &HealthVerdict) {
     let status = &verdict.status;
     m.gauge("active", "Whether this instance holds the lease", status.role == Role::Active);
     m.gauge("standby", "Whether it is a standby in touch with the store", verdict.is_standing_by());
@@ -101,7 +101,7 @@ fn add_member(m: &mut Metrics, verdict: &Verdict) {
     m.counter("parkings", "Times that the lease could not be renewed in time", counters.parkings);
 }
 
-fn add_health(m: &mut Metrics, verdict: &Verdict) {
+fn add_health(m: &mut Metrics, verdict: &HealthVerdict) {
     let health = &verdict.health;
     m.gauge(
         "unhealthy",

@@ -25,7 +25,7 @@ use picket_mesh::listener::{Door, Port};
 pub use self::sealed::{SealedHealth, sealed_reason};
 use crate::dispatch::Dispatcher;
 use crate::instance::{Instance, role_name};
-use crate::verdict::Verdict;
+use crate::verdict::HealthVerdict;
 
 type Shared = State<Arc<Instance>>;
 
@@ -68,7 +68,7 @@ pub fn private_page(instance: Arc<Instance>, dispatcher: Arc<Dispatcher>) -> Rou
 }
 
 pub fn routes(instance: Arc<Instance>) -> Router {
-    let check = |passes: fn(&Verdict) -> bool| {
+    let check = |passes: fn(&HealthVerdict) -> bool| {
         get(async move |State(instance): Shared| {
             let verdict = instance.verdict();
             health(&verdict, passes(&verdict), None)
@@ -81,8 +81,8 @@ pub fn routes(instance: Arc<Instance>) -> Router {
         )
         .route("/metrics", get(scrape))
         .route("/health/live", check(|_| true))
-        .route("/health/ready", check(Verdict::is_ready))
-        .route("/health/active", check(Verdict::may_send))
+        .route("/health/ready", check(HealthVerdict::is_ready))
+        .route("/health/active", check(HealthVerdict::may_send))
         .route("/health/standby", get(standby))
         .with_state(instance)
 }
@@ -96,7 +96,7 @@ async fn standby(State(instance): Shared) -> Response {
     health(&verdict, passes, shortfall)
 }
 
-fn health(verdict: &Verdict, passes: bool, remark: Option<String>) -> Response {
+fn health(verdict: &HealthVerdict, passes: bool, remark: Option<String>) -> Response {
     let code = if passes { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
     let reason = verdict.reason().or_else(|| verdict.health.history.remarks().next()).or(remark);
     (code, Json(serde_json::json!({ "role": role_name(verdict.status.role), "reason": reason })))

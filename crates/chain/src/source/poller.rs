@@ -15,7 +15,7 @@ use tracing::{debug, info};
 use super::lane::Lane;
 use super::rates::Rates;
 use super::rpc::{CALL_TIMEOUT, Refused};
-use super::trial::Trials;
+use super::trial::SourceTrials;
 use super::{ChainInfo, Job, Landmark, Reading, Recency, Recent, Rpc, Shared, is_synced};
 
 const POLL_PERIOD: Duration = Duration::from_millis(100);
@@ -36,7 +36,7 @@ impl Poller {
     pub fn run(self, rings: Receiver<()>) {
         let bell = self.shared.bell.clone();
         let subscription = self.gate.subscribe(Arc::new(move || _ = bell.try_send(())));
-        let (mut reader, mut trials) = (Reader::new(&self), Trials::default());
+        let (mut reader, mut trials) = (Reader::new(&self), SourceTrials::default());
         let mut tip = self.lane("chain-tip", move |poller| reader.read(poller));
         let mut mempool = self.lane("chain-mempool", Poller::look);
         let mut broadcasts = self.lane("chain-sender", move |poller| poller.send(&subscription));

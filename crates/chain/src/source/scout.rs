@@ -12,7 +12,7 @@ use picket_config::ChainEndpoint;
 use picket_suspects::blame;
 
 use super::poller::TRIAL_PERIOD;
-use super::trial::Trials;
+use super::trial::SourceTrials;
 use super::{ChainInfo, Job, Landmark, NEAR, Recency, Rpc, is_synced, reached};
 
 /// Probes do not wait for a slow source, and would otherwise take all the connections that it allows.
@@ -82,7 +82,7 @@ impl Scout {
     pub fn try_calls(&self, goes_on: impl Fn() -> bool + Sync) {
         let keep_trying = |rpc: &Rpc| {
             let _blamed = blame(rpc.suspect());
-            let mut trials = Trials::default();
+            let mut trials = SourceTrials::default();
             while goes_on() {
                 let info = self.tip_of(rpc);
                 rpc.note(Job::Tip, &info);

@@ -16,13 +16,13 @@ const BLOCK: &str = "getblock";
 
 /// The trials of one source. A round is due each second.
 #[derive(Default)]
-pub(super) struct Trials {
+pub(super) struct SourceTrials {
     round: u64,
     /// A block is large, so none is fetched twice.
     fetched: Option<BlockHash>,
 }
 
-impl Trials {
+impl SourceTrials {
     /// Makes one round, of a source whose tip is `info`. It begins no call unless it `goes_on`.
     pub fn run(&mut self, rpc: &Rpc, info: &ChainInfo, goes_on: impl Fn() -> bool) {
         let is_full = self.round.is_multiple_of(ROUNDS);
@@ -91,7 +91,7 @@ impl Rpc {
             Ok(info) => info,
             Err(error) => return vec![format!("{error:#}")],
         };
-        Trials::default().run(self, &info, || true);
+        SourceTrials::default().run(self, &info, || true);
         calls(self, &info, None).filter_map(|(it, _)| self.faults.latest(Job::Trial(it))).collect()
     }
 }

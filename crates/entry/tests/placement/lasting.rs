@@ -8,7 +8,7 @@ use std::time::Duration;
 use picket_entry::{HOSTS, Layout, Proof, Request, Sender};
 use picket_log::Time;
 use picket_succession::timers::HEARING;
-use picket_succession::{Connection, Hearing, Test, Trial};
+use picket_succession::{Connection, Hearing, HostTrial, Test};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -288,7 +288,7 @@ impl Cluster {
         if let Some(ended) = self.hearing.take_if(|(end, _)| now >= *end) {
             judge.hearing = ended;
         }
-        if judge.poll_trial(now) == Some(Trial::Hearing) {
+        if judge.poll_trial(now) == Some(HostTrial::Hearing) {
             let found = from_fn(|host| {
                 let is_cut = self.has(Fault::WayOut(host)) || self.has(Fault::WayIn(host));
                 let peers = 0..if self.network.has_targets { PEERS } else { 0 };

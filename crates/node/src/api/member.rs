@@ -8,14 +8,14 @@ use picket_log::{Handle, Status, Takeover};
 use crate::fencing::Fencing;
 use crate::health::Health;
 use crate::history::Historian;
-use crate::shared::Keeper;
+use crate::shared::SettingsKeeper;
 
 pub struct Member {
     pub log: Handle,
     pub health: Arc<Health>,
-    pub shared: Arc<Keeper>,
+    pub shared: Arc<SettingsKeeper>,
     pub history: Arc<Historian>,
-    pub channel_list: picket_recovery::Keeper,
+    pub channel_list: picket_recovery::ListKeeper,
     pub fencing: Fencing,
     pub entry: crate::entry::Entry,
 }

@@ -4,7 +4,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use picket_channel::ChannelKey;
-use picket_recovery::Keeper;
+use picket_recovery::ListKeeper;
 
 use crate::background;
 use crate::instance::Instance;
@@ -15,7 +15,7 @@ const FIRST_PRUNING_AFTER: Duration = Duration::from_secs(60);
 const PRUNE_EVERY: Duration = Duration::from_secs(60 * 60);
 
 /// Drops the channels whose closes are final. A host that was down has seen no record of them.
-pub fn prune(instance: &Instance, keeper: &Keeper) {
+pub fn prune(instance: &Instance, keeper: &ListKeeper) {
     sleep(FIRST_PRUNING_AFTER);
     loop {
         let (history, mut keys) = (instance.history.state.lock().clone(), Vec::new());
@@ -30,7 +30,7 @@ pub fn prune(instance: &Instance, keeper: &Keeper) {
 }
 
 /// Adds the active's channels. A standby's replica does that for its own list.
-pub fn keep(instance: &Instance, keeper: &Keeper) {
+pub fn keep(instance: &Instance, keeper: &ListKeeper) {
     let active = instance.active.wait();
     loop {
         sleep(LOOK_EVERY);

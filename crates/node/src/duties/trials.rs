@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use picket_config::Service;
 use picket_log::Time;
 use picket_succession::timers::HEARING;
-use picket_succession::{HOSTS, Hearing, LinkTrial, Trial};
+use picket_succession::{HOSTS, Hearing, HostTrial, LinkTrial};
 use picket_transport::reach::Knocks;
 use tokio::join;
 
@@ -54,10 +54,10 @@ pub async fn hear(instance: Arc<Instance>) -> Option<Hearing> {
     tokio::task::spawn_blocking(knock).await.ok()?
 }
 
-pub(super) async fn run(instance: Arc<Instance>, trial: Trial) -> Option<()> {
+pub(super) async fn run(instance: Arc<Instance>, trial: HostTrial) -> Option<()> {
     let (hosts, judge) = (&instance.hosts, &instance.health.judge);
     match trial {
-        Trial::Hearing => {
+        HostTrial::Hearing => {
             let ask = async |other| {
                 serde_json::from_slice(&hosts.get(other, "/hearing", 2 * HEARING).await?).ok()?
             };
@@ -65,7 +65,7 @@ pub(super) async fn run(instance: Arc<Instance>, trial: Trial) -> Option<()> {
             tracing::info!(?found, "knocked at the peers from each host");
             judge.lock().hearing = (Time::now(), found);
         }
-        Trial::Links => {
+        HostTrial::Links => {
             let time = async || {
                 let ask = |other| hosts.ask_patiently(other, "/link-trial");
                 let (own, next, last) = join!(time_ballast(&instance), ask(0), ask(1));
@@ -76,7 +76,7 @@ pub(super) async fn run(instance: Arc<Instance>, trial: Trial) -> Option<()> {
             tracing::info!(?first, ?second, "timed the links between the hosts");
             judge.lock().link_trial = (Time::now(), Some(second));
         }
-        Trial::Cpu => {
+        HostTrial::Cpu => {
             let ours = judge.lock().complaints.cpu_share;
             let ask = |other| hosts.ask(other, "/cpu-trial");
             let found = by_host(&instance, join!(async { ours }, ask(0), ask(1)));

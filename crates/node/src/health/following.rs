@@ -77,7 +77,7 @@ pub struct Following {
 }
 
 #[derive(Debug)]
-pub struct Verdict {
+pub struct ChainVerdict {
     /// What the shards should believe in place of the chain thread's word.
     pub overruled: Option<bool>,
     pub fresh_until: Option<Instant>,
@@ -109,7 +109,12 @@ impl Following {
     }
 
     /// `elsewhere` is the best height of the standbys' sources.
-    pub fn judge(&mut self, now: Instant, pulse: &Pulse, elsewhere: Option<Height>) -> Verdict {
+    pub fn judge(
+        &mut self,
+        now: Instant,
+        pulse: &Pulse,
+        elsewhere: Option<Height>,
+    ) -> ChainVerdict {
         let tip = pulse.tip.unwrap_or(Height(0));
         let is_ahead = |height: &Height| *height > tip.plus(NEAR_BLOCKS);
         let unmet = self.target.filter(|(height, _)| is_ahead(height));
@@ -153,7 +158,7 @@ impl Following {
         let trouble = cause.map(|cause| {
             format!("it is not following the chain, so new forwards {effect}: {cause}")
         });
-        Verdict { overruled, fresh_until, trouble, should_yield }
+        ChainVerdict { overruled, fresh_until, trouble, should_yield }
     }
 }
 

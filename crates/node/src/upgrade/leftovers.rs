@@ -42,10 +42,12 @@ impl Leftovers {
     /// Fails if an instance with these settings would refuse this log.
     pub fn admit(&self, config: &Config) -> Result<()> {
         if let Some(image) = &self.shared {
-            crate::shared::Keeper::new(config)?.apply(image).map_err(anyhow::Error::from_boxed)?;
+            crate::shared::SettingsKeeper::new(config)?
+                .apply(image)
+                .map_err(anyhow::Error::from_boxed)?;
         }
         if let Some(step) = self.progress.clone() {
-            crate::moving::Keeper::new(config)?.apply(step)?;
+            crate::moving::MoveKeeper::new(config)?.apply(step)?;
         }
         Ok(())
     }

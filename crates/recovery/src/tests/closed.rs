@@ -4,7 +4,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use super::*;
-use crate::{FILE_NAME, Keeper};
+use crate::{FILE_NAME, ListKeeper};
 
 #[test]
 fn a_channel_leaves_the_list_once_its_close_is_final() {
@@ -15,7 +15,7 @@ fn a_channel_leaves_the_list_once_its_close_is_final() {
     longer.channels.insert(closed, listed(closed, OutPoint::null()));
     longer.save(&path, "cluster").unwrap();
 
-    let keeper = Keeper::start(folder.path(), "cluster").unwrap();
+    let keeper = ListKeeper::start(folder.path(), "cluster").unwrap();
     keeper.drop_closed(vec![closed, ChannelKey(7)]);
     let mut tries = (0..2_000).inspect(|_| sleep(Duration::from_millis(10)));
     assert!(tries.any(|_| {

@@ -77,8 +77,8 @@ use self::receiving::Receiving;
 use self::relaying::Relaying;
 pub use self::screening::{Applicant, SCREENING_WITHIN};
 pub use self::splicing::SpliceOutcome;
+use self::trial::MoveTrial;
 pub use self::trial::Testimony;
-use self::trial::Trial;
 pub use self::turn::Logging;
 use self::turn::Turn;
 use self::unread::Unread;
@@ -138,7 +138,7 @@ pub struct Shard {
     /// Forwards that have been collected upstream, and are not decided here.
     collected: HashSet<Source>,
     /// Set until a move from LND is live.
-    trial: Option<Trial>,
+    trial: Option<MoveTrial>,
     stats: Stats,
     turn: Turn,
 }

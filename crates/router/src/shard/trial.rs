@@ -15,7 +15,7 @@ use crate::moving::Arrival;
 const MAX_ERROR_CHARS: usize = 200;
 
 #[derive(Default)]
-pub(super) struct Trial(BTreeMap<NodeId, BTreeMap<ChannelId, (Channel, Testimony)>>);
+pub(super) struct MoveTrial(BTreeMap<NodeId, BTreeMap<ChannelId, (Channel, Testimony)>>);
 
 /// What a peer has said of an imported channel.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -33,7 +33,7 @@ pub enum Testimony {
 impl Shard {
     /// From now on the shard sends nothing, and connects only to its share of these channels' peers.
     pub fn listen_only(&mut self, arrivals: &[Arrival]) {
-        let mut trial = Trial::default();
+        let mut trial = MoveTrial::default();
         let before = self.trial.take().unwrap_or_default().0.into_keys();
         let peers = BTreeSet::from_iter(before.chain(self.connected_peers().map(|it| it.0)));
         // A peer speaks of its channels only as a connection begins.
@@ -78,7 +78,7 @@ impl Shard {
 
     /// Whatever a turn has come up with, none of it leaves.
     pub(super) fn keep_silent(&mut self) {
-        let Some(Trial(peers)) = &self.trial else { return };
+        let Some(MoveTrial(peers)) = &self.trial else { return };
         self.turn.output.messages.clear();
         self.turn.output.dials.retain(|(peer, at)| at.is_none() || peers.contains_key(peer));
         let connected = self.connected_peers().map(|(peer, ..)| peer);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use picket_log::{Cause, Epoch, HolderId, Takeover, Time};
 use picket_succession::timers::HEARING;
-use picket_succession::{Complaints, Judge, LinkTrial, Relays, Test, Trial, Turn, place};
+use picket_succession::{Complaints, HostTrial, Judge, LinkTrial, Relays, Test, Turn, place};
 
 use crate::loss::Luck;
 
@@ -169,7 +169,7 @@ pub fn yields_by_seed(seed: u64, seconds: u64, fate: impl Fn(At) -> Fate) -> Vec
         if let Some(ended) = hearing.take_if(|(end, _)| now >= *end) {
             judge.hearing = ended;
         }
-        if hearing.is_none() && judge.poll_trial(now) == Some(Trial::Hearing) {
+        if hearing.is_none() && judge.poll_trial(now) == Some(HostTrial::Hearing) {
             hearing = Some((now + 2 * HEARING, luck.hear(&fates, active)));
         }
         if let Some(decision) = place(now, active, Some(turn), &judge.judge(now)).lease {

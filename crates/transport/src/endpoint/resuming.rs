@@ -8,7 +8,9 @@ use lightning::types::features::InitFeatures;
 
 use super::Endpoint;
 use crate::connection::{Connection, Ended, Phase};
-use crate::floating::{Demand, Floating, Heirloom, Legacy, Ruling, Stage, Trial, Verdict};
+use crate::floating::{
+    Demand, Floating, Heirloom, Legacy, Ruling, SessionTrial, SessionVerdict, Stage,
+};
 use crate::{ConnId, Event};
 
 /// Present only if sessions are resumed.
@@ -69,7 +71,7 @@ impl Endpoint {
         floating: &Floating,
         (heirloom, updates): (Heirloom, impl FnOnce() -> Vec<Vec<u8>>),
         verdicts: &Sender<Ruling>,
-    ) -> Result<Trial, String> {
+    ) -> Result<SessionTrial, String> {
         let restored = floating.restore(&heirloom, updates, &self.shared.offer.read(), &self.gate);
         let restored = restored.map_err(|error| error.to_string())?;
         let (subject, address) =
@@ -96,8 +98,11 @@ impl Endpoint {
             self.end(conn, why);
             return Err(text);
         }
-        let trial =
-            Trial::new((subject, cleared.as_deref()), conn, (verdicts.clone(), self.waker()));
+        let trial = SessionTrial::new(
+            (subject, cleared.as_deref()),
+            conn,
+            (verdicts.clone(), self.waker()),
+        );
         self.resuming.iter_mut().for_each(|it| _ = it.demands.insert(conn, trial.demand.clone()));
         Ok(trial)
     }
@@ -112,8 +117,8 @@ impl Endpoint {
             self.take_demand(conn);
             let is_resumed = self.heed(conn, verdict);
             match verdict {
-                Verdict::MaySend => floating.count_heard(),
-                Verdict::Slow => {}
+                SessionVerdict::MaySend => floating.count_heard(),
+                SessionVerdict::Slow => {}
                 _ if is_resumed => floating.count_resumed(),
                 _ => floating.count_reset(),
             }
@@ -125,26 +130,27 @@ impl Endpoint {
     }
 
     /// Returns whether the connection goes on.
-    fn heed(&mut self, conn: ConnId, verdict: Verdict) -> bool {
+    fn heed(&mut self, conn: ConnId, verdict: SessionVerdict) -> bool {
         let Some(connection) = self.connections.get_mut(conn) else { return false };
         let peer = connection.peer.expect("a resumed session has a peer");
         match verdict {
-            Verdict::MaySend => {
+            SessionVerdict::MaySend => {
                 connection.pass_trial();
                 self.plan_flush(conn);
             }
             // The segment that showed it may have been missed.
-            Verdict::Slow | Verdict::Lost if connection.has_spoken_both_ways() => {
+            SessionVerdict::Slow | SessionVerdict::Lost if connection.has_spoken_both_ways() => {
                 connection.is_suspect = false;
             }
-            Verdict::Whole => connection.find_whole(),
-            Verdict::Slow if connection.streaming().is_some() && !self.plan.can_dial(&peer) => {}
+            SessionVerdict::Whole => connection.find_whole(),
+            SessionVerdict::Slow
+                if connection.streaming().is_some() && !self.plan.can_dial(&peer) => {}
             // Each of several takeovers in a row would otherwise start the wait afresh.
-            Verdict::Slow if !self.plan.can_dial(&peer) => {
+            SessionVerdict::Slow if !self.plan.can_dial(&peer) => {
                 connection.is_suspect = true;
                 connection.stir();
             }
-            Verdict::Slow | Verdict::Lost | Verdict::Broken => {
+            SessionVerdict::Slow | SessionVerdict::Lost | SessionVerdict::Broken => {
                 tracing::debug!(%peer, ?verdict, "giving up on a resumed session");
                 self.end(conn, Ended::Unresumed);
                 return false;

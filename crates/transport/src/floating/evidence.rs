@@ -4,7 +4,7 @@
 //! reuse a nonce if the log were old. They wait until the peer, in answer to this instance,
 //! acknowledges exactly the logged end and reports nothing beyond it.
 
-use super::trials::Verdict;
+use super::trials::SessionVerdict;
 use crate::tunnel::is_after;
 
 /// So much goes beyond the peer's last ACK. Our kernel has it all too, but waits a second to begin.
@@ -54,22 +54,22 @@ impl Evidence {
     }
 
     /// Returns the verdict, if this settles it.
-    pub fn handle_report(&mut self, report: Report) -> Option<Verdict> {
+    pub fn handle_report(&mut self, report: Report) -> Option<SessionVerdict> {
         let Report { acknowledged, selected, is_fresh, is_final, is_full } = report;
         if is_after(acknowledged, self.end) || selected.is_some_and(|end| is_after(end, self.end)) {
-            return Some(Verdict::Broken);
+            return Some(SessionVerdict::Broken);
         }
         let lacking = self.end.wrapping_sub(acknowledged) as usize;
         let Some(had) = self.output.len().checked_sub(lacking) else {
             // Output that was not logged may still be on its way. If it was lost, all that we send
             // lies beyond a hole, so the peer never echoes it.
-            return (is_fresh || is_final).then_some(Verdict::Broken);
+            return (is_fresh || is_final).then_some(SessionVerdict::Broken);
         };
         self.acknowledged = self.acknowledged.max(had);
         if std::mem::replace(&mut self.is_full, is_full) && !is_full {
             self.begin_round();
         }
-        (lacking == 0 && is_fresh).then_some(Verdict::Whole)
+        (lacking == 0 && is_fresh).then_some(SessionVerdict::Whole)
     }
 
     /// What has gone so far may be lost.
@@ -103,7 +103,7 @@ impl Evidence {
 mod tests {
     use super::*;
 
-    fn verdict(acknowledged: u32, selected: Option<u32>, is_fresh: bool) -> Option<Verdict> {
+    fn verdict(acknowledged: u32, selected: Option<u32>, is_fresh: bool) -> Option<SessionVerdict> {
         Evidence::new(vec![0; 10], 4).handle_report(Report {
             acknowledged,
             selected,
@@ -115,8 +115,8 @@ mod tests {
 
     #[test]
     fn only_a_fresh_ack_of_exactly_the_end_lets_new_bytes_go() {
-        assert_eq!(verdict(4, None, true), Some(Verdict::Whole));
-        assert_eq!(verdict(4, Some(4), true), Some(Verdict::Whole));
+        assert_eq!(verdict(4, None, true), Some(SessionVerdict::Whole));
+        assert_eq!(verdict(4, Some(4), true), Some(SessionVerdict::Whole));
         assert_eq!([verdict(4, None, false), verdict(u32::MAX - 5, None, true)], [None; 2]);
     }
 
@@ -124,9 +124,9 @@ mod tests {
     fn a_peer_that_has_more_than_the_log_or_lacks_what_it_cannot_give_is_given_up() {
         let broken =
             [verdict(5, None, false), verdict(4, Some(9), true), verdict(2, Some(5), true)];
-        assert_eq!(broken, [Some(Verdict::Broken); 3]);
+        assert_eq!(broken, [Some(SessionVerdict::Broken); 3]);
         let early = [false, true].map(|is_fresh| verdict(u32::MAX - 6, None, is_fresh));
-        assert_eq!(early, [None, Some(Verdict::Broken)]);
+        assert_eq!(early, [None, Some(SessionVerdict::Broken)]);
     }
 
     #[test]
@@ -141,7 +141,7 @@ mod tests {
             };
             Evidence::new(vec![0; 10], 20).handle_report(report)
         };
-        assert_eq!([9, 10, 20].map(late), [Some(Verdict::Broken), None, None]);
+        assert_eq!([9, 10, 20].map(late), [Some(SessionVerdict::Broken), None, None]);
     }
 
     #[test]

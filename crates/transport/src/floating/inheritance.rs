@@ -13,7 +13,7 @@ use super::repair::Clock;
 use super::routes::{Entry, Rest, Route, RouteId, Saved};
 use super::streams::Stream;
 use super::transcript::Transcript;
-use super::trials::{Subject, Trial};
+use super::trials::{SessionTrial, Subject};
 use super::{Floating, LoggedRoute, repair};
 use crate::control::Offer;
 use crate::noise::{KeyUses, Session};
@@ -159,7 +159,7 @@ impl Floating {
 
     /// Of so many `inherited` sessions, these have a socket. The address is claimed once all have
     /// been dealt with: the kernel would reset a peer that spoke sooner.
-    pub(crate) fn put_on_trial(&self, inherited: usize, trials: Vec<Trial>) {
+    pub(crate) fn put_on_trial(&self, inherited: usize, trials: Vec<SessionTrial>) {
         let shared = &self.0.shared;
         shared.reset.fetch_add((inherited - trials.len()) as u64, SeqCst);
         shared.phases.note(super::Phase::Restored, trials.len());

@@ -52,7 +52,7 @@ enum Packet {
     Ack(RouteId),
 }
 
-pub struct Keeper {
+pub struct AddressKeeper {
     device: Device,
     gate: Gate,
     _subscription: Subscription,
@@ -67,7 +67,7 @@ pub struct Keeper {
     renew_at: Instant,
 }
 
-impl Keeper {
+impl AddressKeeper {
     pub(super) fn new(
         device: Device,
         gate: Gate,

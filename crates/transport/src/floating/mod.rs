@@ -56,7 +56,7 @@ pub(crate) use self::device::strip;
 pub(crate) use self::evidence::SHORTEST_UPDATE_BYTES;
 use self::hurrying::Hurrying;
 pub(crate) use self::inheritance::{Heirloom, Legacy, Restored};
-use self::keeper::{Keeper, Notice};
+use self::keeper::{AddressKeeper, Notice};
 pub(crate) use self::leaving::Stage;
 pub(crate) use self::logged::LoggedRoute;
 use self::packets::Packets;
@@ -70,7 +70,7 @@ use self::routes::{Record, Route, RouteId};
 pub use self::streams::Note;
 pub(crate) use self::streams::{Advance, Piece, Place, Stream};
 pub(crate) use self::transcript::Transcript;
-pub(crate) use self::trials::{Demand, Ruling, Trial, Verdict};
+pub(crate) use self::trials::{Demand, Ruling, SessionTrial, SessionVerdict};
 pub use self::tunnelled::Carrier;
 use self::tunnelled::Tunnelled;
 use self::unanswered::Unanswered;
@@ -151,7 +151,7 @@ struct Shared {
     heirlooms: Mutex<Vec<Heirloom>>,
     /// How many of those no worker has dealt with yet.
     unrestored: AtomicUsize,
-    trials: Mutex<Vec<Trial>>,
+    trials: Mutex<Vec<SessionTrial>>,
     resumed: AtomicU64,
     reset: AtomicU64,
     phases: Phases,
@@ -274,7 +274,7 @@ impl FloatingAddress {
             let thread = std::thread::Builder::new().name("arp".into());
             thread.spawn(move || arp::keep_told(&weak, &gate))?;
         }
-        let keeper = Keeper::new(self.device, gate, shared.clone(), notices.clone());
+        let keeper = AddressKeeper::new(self.device, gate, shared.clone(), notices.clone());
         std::thread::Builder::new().name("floating".into()).spawn(move || keeper.run(&inbox))?;
         Ok(Floating(Arc::new(Owner { shared, notices })))
     }

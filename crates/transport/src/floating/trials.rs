@@ -69,7 +69,7 @@ pub(crate) struct Subject {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Verdict {
+pub(crate) enum SessionVerdict {
     /// Our stream is whole, so output may leave.
     MaySend,
     /// Dialling the peer would probably be quicker than waiting for it.
@@ -83,7 +83,7 @@ pub(crate) enum Verdict {
 }
 
 /// What a worker is told.
-pub(crate) type Ruling = (ConnId, Verdict);
+pub(crate) type Ruling = (ConnId, SessionVerdict);
 
 /// A worker's way to say that a payment waits for a trial.
 #[derive(Clone, Default)]
@@ -95,7 +95,7 @@ impl Demand {
     }
 }
 
-pub(crate) struct Trial {
+pub(crate) struct SessionTrial {
     pub demand: Demand,
     subject: Subject,
     conn: ConnId,
@@ -137,7 +137,7 @@ impl Subject {
     }
 }
 
-impl Trial {
+impl SessionTrial {
     /// A stream comes with the logged output that its peer may lack.
     pub fn new(
         (subject, unacknowledged): (Subject, Option<&[u8]>),
@@ -163,7 +163,7 @@ impl Trial {
     }
 
     /// Returns the last verdict, if this settles it.
-    fn hear(&mut self, segment: Segment, now: Instant) -> Option<Verdict> {
+    fn hear(&mut self, segment: Segment, now: Instant) -> Option<SessionVerdict> {
         let Offsets { sent, received } = self.subject.offsets;
         let beyond = segment.acknowledged.wrapping_sub(sent) as i32;
         if beyond.unsigned_abs() > PLAUSIBLE_BYTES {
@@ -183,13 +183,13 @@ impl Trial {
             match beyond {
                 0 => {
                     self.may_send = true;
-                    self.tell(Verdict::MaySend);
+                    self.tell(SessionVerdict::MaySend);
                 }
                 ..0 if !self.has_no_stragglers(now) => {}
-                _ => return Some(Verdict::Broken),
+                _ => return Some(SessionVerdict::Broken),
             }
         }
-        (self.may_send && self.is_input_whole).then_some(Verdict::Whole)
+        (self.may_send && self.is_input_whole).then_some(SessionVerdict::Whole)
     }
 
     /// Whether a segment that comes `now` was sent after the predecessor's last had reached the peer.
@@ -198,7 +198,7 @@ impl Trial {
             .is_some_and(|(first, _)| now >= first + self.subject.tcp.round_trip() + STRAGGLERS)
     }
 
-    fn hear_stream(&mut self, segment: Segment, now: Instant) -> Option<Verdict> {
+    fn hear_stream(&mut self, segment: Segment, now: Instant) -> Option<SessionVerdict> {
         let Subject { tcp, timestamps, .. } = self.subject;
         let is_answer = match tcp.has_timestamps() {
             true => segment.echo.is_some_and(|echo| timestamps.includes(echo)),
@@ -212,14 +212,14 @@ impl Trial {
             self.reading_at = Some(now);
         }
         let verdict = evidence.handle_report(report);
-        if verdict == Some(Verdict::Whole) {
-            self.tell(Verdict::MaySend);
+        if verdict == Some(SessionVerdict::Whole) {
+            self.tell(SessionVerdict::MaySend);
         }
         verdict
     }
 
     /// Returns the last verdict, if time has run out.
-    fn review(&mut self, now: Instant, follows_stall: bool) -> Option<Verdict> {
+    fn review(&mut self, now: Instant, follows_stall: bool) -> Option<SessionVerdict> {
         let waited = now - self.reading_at.max(Some(self.probed?.0))?;
         let least = if self.evidence.is_some() { STREAM_SLOW_AFTER } else { SLOW_AFTER };
         let patience = least + SLOW_AFTER_ROUND_TRIPS * self.subject.tcp.round_trip();
@@ -232,12 +232,12 @@ impl Trial {
         let is_in_vain = follows_stall && self.may_send;
         let has_lasted = |since| waited.min(now.saturating_duration_since(since)) > LOST_AFTER;
         let is_over = self.gap_since.is_some_and(has_lasted) || waited > UNHEARD_AFTER;
-        (waited > patience && (is_in_vain || is_over)).then_some(Verdict::Lost)
+        (waited > patience && (is_in_vain || is_over)).then_some(SessionVerdict::Lost)
     }
 
     fn find_slow(&mut self) {
         if !std::mem::replace(&mut self.is_slow, true) {
-            self.tell(Verdict::Slow);
+            self.tell(SessionVerdict::Slow);
         }
     }
 
@@ -267,7 +267,7 @@ impl Trial {
         self.probed.is_none_or(|(_, last)| now >= last + again)
     }
 
-    fn tell(&self, verdict: Verdict) {
+    fn tell(&self, verdict: SessionVerdict) {
         _ = self.worker.0.send((self.conn, verdict));
         drop(self.worker.1.wake());
     }
@@ -276,7 +276,7 @@ impl Trial {
 /// The trials of one takeover, at one of our addresses.
 pub(super) struct Court {
     inner: Option<Ipv4Addr>,
-    trials: HashMap<Route, Trial>,
+    trials: HashMap<Route, SessionTrial>,
     /// Gets a copy of each segment for the address, and so is open only while trials last.
     sniffer: Socket,
     shared: Arc<Shared>,
@@ -306,7 +306,7 @@ impl Court {
         while !self.trials.is_empty() {
             let (now, passage) = (Instant::now(), self.shared.passage(self.inner));
             if passage == Passage::Lost || self.gate.state() == GateState::Offline {
-                return self.trials.values().for_each(|trial| trial.tell(Verdict::Lost));
+                return self.trials.values().for_each(|trial| trial.tell(SessionVerdict::Lost));
             }
             if !passage.is_open() {
                 // No peer's time runs while it cannot be heard.
@@ -353,7 +353,7 @@ impl Court {
     /// quote an earlier byte, and only before that ACK, so they [wait](crate::tunnel) ahead of all else.
     fn report_last_inputs(&self) {
         let last_inputs = Vec::from_iter(self.shared.routes.lock().last_inputs());
-        let may_have_backed_off = |trial: &Trial| match self.shared.passage(self.inner) {
+        let may_have_backed_off = |trial: &SessionTrial| match self.shared.passage(self.inner) {
             Passage::Open { dark_for, .. } => {
                 doublings(dark_for, trial.subject.tcp.round_trip()) > 0
             }
@@ -430,12 +430,12 @@ impl Court {
                 continue;
             };
             // Our socket's own reset would have the wrong sequence number.
-            if let Some(pass) = self.gate.enter().filter(|_| last == Verdict::Broken) {
+            if let Some(pass) = self.gate.enter().filter(|_| last == SessionVerdict::Broken) {
                 _ = self.shared.packets.reset(pass, route, segment.acknowledged);
             }
             trial.tell(last);
             let has_sent_more = trial.evidence.is_some()
-                && last == Verdict::Whole
+                && last == SessionVerdict::Whole
                 && !trial.is_input_whole
                 && is_after(segment.sequence, trial.subject.offsets.received);
             if let Some(trial) = self.trials.remove(&route).filter(|_| has_sent_more) {
@@ -447,7 +447,7 @@ impl Court {
 
 /// Sends what is due of a stream's logged output, and says whether anything was.
 fn resend(
-    trial: &mut Trial,
+    trial: &mut SessionTrial,
     poll: fn(&mut Evidence) -> (u32, &[u8]),
     shared: &Shared,
     gate: &Gate,
