@@ -8,7 +8,7 @@ Figures here are those that a decision was made on, often from a busy machine. C
 data or money, or acts on stale state. Rank 2 stops the node, fails accepted payments or answers wrongly. Rank 3 breaks a smaller promise. "The script" is the
 tester's own reproduction, which is not in this repository. "The brief" is the project's original statement of requirements.
 [Weaker promises](bugs/weaker-promises.md) says where the manual falls short of it, and [leads](bugs/leads.md) has what was not followed up.
-The [known issues](../docs/known-issues.md) link to the files of those that are open.
+[Its index](bugs/README.md) lists those that are open.
 
 ## The baseline
 

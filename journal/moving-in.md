@@ -210,6 +210,6 @@ Tried once, by changing the trial:
 - A trial of over four minutes closed no channel. Then each program closed one by force, `commit` was killed 28 times, and Picket swept all three.
 - An export that was cut short, altered, or had a login banner before it was refused, as was half a census.
 
-Core Lightning hangs up at each request of a recovery, and each close starts the requests again. So it closes one channel at a time: 20 to 40 s each with five, and about a minute with 17. A moved node with 68 channels, 17 to each of two such peers, was recovered whole in 13 minutes. [That is slow, and has not been mended.](../docs/known-issues.md#a-command-fails-or-a-report-is-wrong)
+Core Lightning hangs up at each request of a recovery, and each close starts the requests again. So it closes one channel at a time: 20 to 40 s each with five, and about a minute with 17. A moved node with 68 channels, 17 to each of two such peers, was recovered whole in 13 minutes. [That is slow, and has not been mended.](bugs/README.md#a-command-fails-or-a-report-is-wrong)
 
 The five minutes are still missed on etcd with 4,000 channels, as [lnd-exporter.md](lnd-exporter.md) measured.
