@@ -336,7 +336,10 @@ struct ChainProcess(Child);
 impl ChainProcess {
     fn start() -> Result<Self> {
         let mut command = Command::new(executable("picket-lab")?);
+        // The next port serves the same chain, for hosts that are given several sources.
+        let second = SocketAddr::new(CHAIN_ADDRESS.ip(), CHAIN_ADDRESS.port() + 1);
         command.args(["chain", "--listen", &CHAIN_ADDRESS.to_string()]);
+        command.args(["--listen", &second.to_string()]);
         command.args(["--block-ms", &(crate::BLOCK_INTERVAL * 1e3).to_string()]);
         Ok(Self(command.spawn().context("the chain did not start")?))
     }
