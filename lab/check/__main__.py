@@ -9,6 +9,7 @@ import sys
 from pathlib import Path
 
 import forms
+import liar
 import opinion
 import plan
 import promises
@@ -16,6 +17,7 @@ import record
 import schedule
 import upgrade
 from client import Client
+from slander import Slander
 from strike import Striker
 
 
@@ -29,15 +31,17 @@ def run(options: argparse.Namespace) -> int:
     is_attached = "--attach" in options.lab_options
     workload = folder / "workload.toml"
     has_arbiters = options.arbiters or options.changes
-    form = plan.Form(options.entry, has_arbiters, options.aged, is_attached, options.lone_faults)
+    is_lone = options.lone_faults or options.grey
+    form = plan.Form(options.entry, has_arbiters, options.aged, is_attached, is_lone, options.grey)
     workload.write_text(plan.workload(options.seed, options.seconds, form))
     picket, lab = (str(options.programs.resolve() / name) for name in ("picket", "picket-lab"))
     client = [sys.executable, str(Path(__file__).resolve().parent), "client", str(folder), picket]
-    client += ["--changes"] * options.changes
+    client += ["--changes"] * options.changes + ["--liar"] * options.liar
     command = [lab, "run", str(workload), "--report", str(folder / "lab.json"), "--progress"]
     command += ["--transcript", str(folder), "--client", shlex.join(client)]
     if not is_attached:
-        first = upgrade.prepare(folder, options.upgrade_from or Path(picket), Path(picket))
+        old, sources = options.upgrade_from or Path(picket), liar.SOURCES * options.liar
+        first = upgrade.prepare(folder, old, Path(picket), sources)
         command += ["--keep", str(folder / "hosts"), "--picket", str(first)]
     print(f"Seed {options.seed}, {options.seconds} s. See {folder}/lab.log.", flush=True)
     with (folder / "lab.log").open("w") as log:
@@ -71,7 +75,8 @@ def judge(options: argparse.Namespace) -> int:
 
 
 def client(options: argparse.Namespace) -> int:
-    Client(options.folder, options.picket, options.changes).run()
+    caller = Client(options.folder, options.picket, options.changes)
+    caller.run(Slander(caller).chores() if options.liar else [])
     return 0
 
 
@@ -104,7 +109,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(prog="check", description=__doc__)
     commands = parser.add_subparsers(required=True)
     running = commands.add_parser("run", help="record a run into a new folder, and judge it")
-    everything = commands.add_parser("all", help="run every form of the check, side by side")
+    everything = commands.add_parser("all", help="run every form of the check")
     judging = commands.add_parser("judge", help="judge a record whose run has ended")
     calling = commands.add_parser("client", help="call the API and the health ports, for `run`")
     drawing = commands.add_parser("schedule", help="print a seed's faults for separate machines")
@@ -127,13 +132,15 @@ def main() -> int:
     )
     running.add_argument("--aged", action="store_true", help="start with a long history")
     running.add_argument("--lone-faults", action="store_true", help="one machine at a time")
+    running.add_argument("--grey", action="store_true", help="the same, and packets are lost")
+    running.add_argument("--liar", action="store_true", help="one chain source of three lies")
     for command in (running, everything, drawing):
         command.add_argument("--seed", type=int, required=True)
         command.add_argument("--seconds", type=int, required=True)
     for command in (running, everything):
         command.add_argument("--programs", type=Path, required=True, help="has picket, picket-lab")
         command.add_argument("--upgrade-from", type=Path, help="the picket that hosts start with")
-    names = [*forms.FORMS, forms.IMPORTED]
+    names = [*forms.FORMS, *forms.TRIALS]
     everything.add_argument("--forms", nargs="+", choices=names, default=names)
     everything.add_argument(
         "--interop", type=shlex.split, default=[], help="the programs' options, for lab/interop"
@@ -145,6 +152,7 @@ def main() -> int:
     )
     calling.add_argument("picket")
     calling.add_argument("--changes", action="store_true")
+    calling.add_argument("--liar", action="store_true")
     striking.add_argument("--config", type=Path, required=True)
     striking.add_argument("--schedule", type=Path, required=True)
     striking.add_argument("--upgrade-to", type=Path, required=True, help="the picket under test")

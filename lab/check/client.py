@@ -49,6 +49,8 @@ EXPIRY_S = 800
 ALL_TIME = ("--since", "2000-01-01", "--until", "2100-01-01")
 
 Rows = list[dict[str, str]]
+# The mean pause between its runs, and the work.
+Chore = tuple[float, Callable[[], object]]
 
 
 class Client:
@@ -75,6 +77,7 @@ class Client:
         self.spare = [channel for channel in self.spare if channel not in self.traders]
         hubs = {c["peer"]: c for c in start["channels"] if c["class"] == "exchange"}.values()
         self.to_drain = [short_id(c["short_id"]) for c in hubs if counts[c["peer"]] > 1][:DRAINED]
+        self.fundings = {short_id(c["short_id"]): c["funding"] for c in start["channels"]}
         self.numbers = {short_id(c["short_id"]): i for i, c in enumerate(start["channels"])}
         age = tomllib.loads((folder / "workload.toml").read_text()).get("age")
         self.past = past.periods(age["attempts"], self.load_start) if age else []
@@ -126,7 +129,7 @@ class Client:
             connection.close()
 
     def watch(self, host: int) -> None:
-        self.fetch("epoch", host, "/metrics", lambda _, text: role_in(text))
+        self.fetch("epoch", host, "/metrics", lambda _, text: gauges(text, "epoch", "active"))
         self.fetch("health", host, "/health/active", lambda status, _: status == 200)
 
     def meter(self) -> None:
@@ -356,11 +359,12 @@ class Client:
         if time.time() < self.load_end - 10:
             act()
 
-    def run(self) -> None:
+    def run(self, more: list[Chore]) -> None:
         fee_pause_s = max(1.5, (self.load_end - time.time()) / 900)
         close_pause_s = min(CLOSE_EVERY_S, (self.load_end - time.time()) / 3)
         peers = [row["peer"] for row in self.rows("channels") if row["channel"] in self.partners]
-        chores: list[tuple[float, Callable[[], object]]] = [
+        chores: list[Chore] = [
+            *more,
             *((0.05, partial(self.watch, host)) for host in HOSTS),
             *((fee_pause_s, partial(self.lower_fee, c, itertools.count(1))) for c in self.priced),
             (3 * fee_pause_s, partial(self.lower_setting, itertools.count(1))),
@@ -407,6 +411,6 @@ def count_in_doubt(channels: Rows) -> int:
     return sum(row["state"] == "in-doubt" for row in channels)
 
 
-def role_in(metrics: str) -> dict[str, int]:
+def gauges(metrics: str, *names: str) -> dict[str, int]:
     values = dict(line.rsplit(" ", 1) for line in metrics.splitlines() if " " in line)
-    return {name: int(float(values.get(f"picket_{name}", 0))) for name in ("epoch", "active")}
+    return {name: int(float(values.get(f"picket_{name}", 0))) for name in names}

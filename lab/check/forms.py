@@ -1,10 +1,11 @@
-"""Runs the check on several kinds of cluster side by side, and prints one line for each verdict."""
+"""Runs the check on several kinds of cluster, each on cores of its own, and lists the verdicts."""
 
 import os
 import re
 import signal
 import subprocess
 import sys
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -15,10 +16,15 @@ FORMS = {
     "routed": ["--entry", "routed", "--arbiters", "--aged"],
     "proxy": ["--entry", "proxy"],
     "lone": ["--entry", "anycast", "--lone-faults"],
+    "grey": ["--entry", "routed", "--grey", "--liar"],
 }
-# The lab's peers have no LND to move from, so this form is a trial of lab/interop.
-IMPORTED = "imported"
-MOVE = ["--trials", "moving", "--channels", "36", "--takeovers", "12"]
+# The lab's peers neither splice nor have an LND to move from, so these are trials of lab/interop.
+TRIALS = {
+    "imported": ["--trials", "moving", "--channels", "36", "--takeovers", "12"],
+    "spliced": ["--trials", "splicing", "--takeovers", "12"],
+}
+# A form takes about five cores, and twice that behind a backlog.
+FORM_CORES, TRIAL_CORES = 14, 4
 
 ROW = re.compile(r"\| (.+?) \| (safety|timing) \| ([\d,]+) \| (\S+) \| (.*) \|")
 STEP = re.compile(r"(passed|FAILED|NOT RUN): (.*)")
@@ -47,11 +53,53 @@ def lines(output: str, status: int) -> Iterator[Line]:
     yield "FAILED" if status else "passed", "whole", "The run"
 
 
-def start(words: list[object], output: Path) -> "subprocess.Popen[bytes]":
-    """Linux shares the cores out by session, and each host's service has one of its own."""
-    with output.open("w") as out:
-        command = [sys.executable, *map(str, words)]
-        return subprocess.Popen(command, stdout=out, stderr=out, start_new_session=True)
+def lanes(names: list[str], cores: list[int]) -> list[tuple[list[int], list[str]]]:
+    """Shares the cores out. The forms of one lane run in turn, and lanes share no core."""
+    trials = [name for name in names if name in TRIALS]
+    if len(cores) < FORM_CORES + TRIAL_CORES:
+        return [(cores, names)]
+    apart = TRIAL_CORES * bool(trials)
+    rest, others = cores[apart:], [name for name in names if name not in TRIALS]
+    count = min(len(others), len(rest) // FORM_CORES)
+    size = len(rest) // max(count, 1)
+    shares = [(rest[i * size :][:size], others[i::count]) for i in range(count)]
+    return [(cores[:apart], trials)] * bool(trials) + shares
+
+
+def run_in_lanes(commands: dict[str, list[object]], folder: Path) -> dict[str, int]:
+    """Returns each form's exit status."""
+    running: dict[int, tuple[str, subprocess.Popen[bytes], list[int], list[str]]] = {}
+    statuses, began = {}, time.monotonic()
+
+    def start(cores: list[int], names: list[str]) -> None:
+        """Linux shares a core out by session, and each host's service has one of its own."""
+        pinned = ["taskset", "--cpu-list", ",".join(map(str, cores)), sys.executable]
+        with (folder / f"{names[0]}.txt").open("w") as out:
+            run = subprocess.Popen(
+                [*pinned, *map(str, commands[names[0]])],
+                stdout=out,
+                stderr=out,
+                start_new_session=True,
+            )
+        running[run.pid] = names[0], run, cores, names[1:]
+
+    try:
+        for cores, names in lanes([*commands], sorted(os.sched_getaffinity(0))):
+            if names:
+                start(cores, names)
+        while running:
+            ended = os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOWAIT)
+            assert ended
+            name, run, cores, later = running.pop(ended.si_pid)
+            statuses[name] = run.wait()
+            print(f"{name} ended at {time.monotonic() - began:.0f} s, on {len(cores)} cores.")
+            sys.stdout.flush()
+            if later:
+                start(cores, later)
+    finally:
+        for pid in running:
+            os.killpg(pid, signal.SIGKILL)
+    return statuses
 
 
 def run_all(
@@ -67,26 +115,20 @@ def run_all(
     folder.mkdir(parents=True)
 
     def command(name: str) -> list[object]:
-        if name == IMPORTED:
+        if name in TRIALS:
             program = ["--picket", programs / "picket", "--seed", seed]
-            return [HERE.with_name("interop"), folder / name, *program, *MOVE, *interop]
+            return [HERE.with_name("interop"), folder / name, *program, *TRIALS[name], *interop]
         common = ["--programs", programs, "--seconds", seconds]
         common += ["--seed", seed + list(FORMS).index(name)]
         first = ["--upgrade-from", old] * (name == "upgrade")
         return [HERE, "run", folder / name, *common, *FORMS[name], *first]
 
     print(f"Seed {seed}, {seconds} s. Each form's report will be in {folder}.", flush=True)
-    lacking = {"upgrade": not old, IMPORTED: not interop}
+    lacking = {"upgrade": not old} | dict.fromkeys(TRIALS, not interop)
     results = {name: [("UNTESTED", "whole", "The run lacks its programs")] for name in names}
-    runs = {n: start(command(n), folder / f"{n}.txt") for n in names if not lacking.get(n)}
-    try:
-        for name, run in runs.items():
-            status = run.wait()
-            results[name] = list(lines((folder / f"{name}.txt").read_text(), status))
-    finally:
-        for run in runs.values():
-            if run.poll() is None:
-                os.killpg(run.pid, signal.SIGKILL)
+    commands = {name: command(name) for name in names if not lacking.get(name)}
+    for name, status in run_in_lanes(commands, folder).items():
+        results[name] = list(lines((folder / f"{name}.txt").read_text(), status))
     for name, result in results.items():
         for verdict, kind, what in result:
             print(f"{name:9}{verdict:9}{kind:7}{what}")

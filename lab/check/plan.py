@@ -4,6 +4,7 @@ import json
 import random
 from collections.abc import Iterator
 from dataclasses import dataclass
+from itertools import cycle
 from pathlib import Path
 from string import Template
 
@@ -56,6 +57,20 @@ TARGETS = {
 LOSSY_TARGETS = {"lose_packets": ["active_host", "active_host", "entry_host", "standby_host"]}
 # The lab cannot damage a file, so only separate machines have that fault.
 DECK = [*(action for action in TARGETS if action != "damage"), "partition", "power_loss", "freeze"]
+# A host that goes on working, badly: whose packets, to whom, which way, and how many are lost.
+GREY = [
+    ("entry_host", "peers", "both", 0.2),
+    ("active_host", "cluster", "both", 0.2),
+    ("entry_host", "peers", "outbound", 1),
+    ("active_host", "all", "both", 0.05),
+    ("active_host", "cluster", "inbound", 1),
+    ("standby_host", "all", "both", 0.5),
+]
+# Longer than a payment may be held, so that the fault's end cannot keep the promise.
+GREY_S = 12
+# The faults between them.
+STOPPING = ["power_loss", "freeze", "kill", "reboot"]
+LOSSY_PATHS: Table = {"loss_share": 0.01, "ignores_icmp_share": 0.2}
 
 
 @dataclass(frozen=True)
@@ -67,6 +82,7 @@ class Form:
     aged: bool = False
     is_attached: bool = False
     lone_faults: bool = False
+    grey: bool = False
 
 
 def actions(deck: list[str], rng: random.Random) -> Iterator[str]:
@@ -112,15 +128,25 @@ def faults(seconds: int, rng: random.Random, deck: list[str], gap_s: float) -> I
             return
 
 
-def one_at_a_time(seconds: int, rng: random.Random, deck: list[str]) -> Iterator[Table]:
+def with_grey_hosts(drawn: Iterator[Table], rng: random.Random) -> Iterator[Table]:
+    """Puts a grey host before each fault."""
+    greys = cycle(rng.sample(GREY, len(GREY)))
+    for fault, (target, side, direction, share) in zip(drawn, greys, strict=False):
+        grey: Table = {"target": target, "from": side, "direction": direction, "for_s": GREY_S}
+        grey |= {"action": "lose_packets", "share": share} if share < 1 else {"action": "partition"}
+        yield grey
+        yield fault
+
+
+def one_at_a_time(seconds: int, rng: random.Random, deck: list[str], grey: bool) -> Iterator[Table]:
     """Faults of one machine, each over well before the next."""
-    at = float(UPGRADE_S)
-    for fault in faults(100 * seconds, rng, deck, FORGETTING_GAP_S):
+    at, endless = float(UPGRADE_S), faults(100 * seconds, rng, deck, FORGETTING_GAP_S)
+    drawn = (fault for fault in endless if fault["target"] != "store_majority")
+    for fault in with_grey_hosts(drawn, rng) if grey else drawn:
         if at > seconds - 10:
             return
-        if fault["target"] != "store_majority":
-            yield fault | {"at_s": round(at, 2)}
-            at += float(fault.get("for_s", 0)) + APART_S + rng.uniform(2, 3)
+        yield fault | {"at_s": round(at, 2)}
+        at += float(fault.get("for_s", 0)) + APART_S + rng.uniform(2, 3)
 
 
 def with_a_lost_quorum(drawn: list[Table]) -> list[Table]:
@@ -155,7 +181,8 @@ def workload(seed: int, seconds: int, form: Form) -> str:
     tables = [("cheats", cheat) for cheat in cheats(seconds, rng)]
     drawn, deck = list[Table](), [*DECK, *LOSSY_TARGETS]
     if form.lone_faults:
-        drawn += one_at_a_time(seconds, rng, [*deck, "lose_packets", "partition"])
+        deck = STOPPING if form.grey else [*deck, "lose_packets", "partition"]
+        drawn += one_at_a_time(seconds, rng, deck, form.grey)
     elif not form.is_attached:
         for fault in faults(seconds, rng, deck, MEAN_GAP_S):
             drawn += doubled(fault, rng) if form.arbiters else [fault]
@@ -166,6 +193,7 @@ def workload(seed: int, seconds: int, form: Form) -> str:
         "name": "lone-faults" if form.lone_faults else "check",
         # Attached hosts have the limits of their own files.
         "default_limits": json.dumps(not form.is_attached),
+        "paths": "\n".join(pairs(LOSSY_PATHS) * form.grey),
         # They may begin at format level 1.
         "blinded": 0 if form.is_attached else BLINDED_SHARE,
     }

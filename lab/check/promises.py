@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 import api
 import availability
+import belief
 import blinded
 import closes
 import doubt
@@ -78,6 +79,11 @@ SPECIAL: dict[str, tuple[Callable[[Record], object], Callable[[Record], Result]]
         past.stays_the_same,
     ),
     "A change of members completes": (lambda record: record.calls["changing"], api.members_change),
+    "A lying source moves no height": (belief.has_liar, belief.height_is_true),
+    "A lying source's deposit is not credited": (belief.has_liar, belief.credits_nothing),
+    "A lying source takes no coin away": (belief.has_liar, belief.forgets_no_coin),
+    "A lying source ends no channel": (belief.has_liar, belief.gives_up_no_channel),
+    "A lying source is named": (belief.has_liar, belief.liar_is_named),
     "No fault of one machine ends a connection": (survival.lone_faults, survival.connections_last),
     "No fault of one machine holds a payment": (survival.lone_faults, survival.holds_no_payment),
 }
@@ -92,6 +98,7 @@ TIMED = {
     api.upgrade_completes,
     api.members_change,
     api.any_host_answers,
+    belief.liar_is_named,
     survival.connections_last,
     survival.holds_no_payment,
 }

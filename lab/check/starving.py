@@ -31,10 +31,10 @@ def threads(folder: Path) -> dict[str, float]:
 
 
 def stolen() -> dict[str, float]:
-    """How long a hypervisor has withheld each processor."""
+    """How long a hypervisor has withheld each processor that this run may use."""
     rows = (line.split() for line in Path("/proc/stat").read_text().splitlines()[1:])
-    tick = os.sysconf("SC_CLK_TCK")
-    return {row[0]: int(row[FIELD_OF_STEAL]) / tick for row in rows if row[0].startswith("cpu")}
+    tick, ours = os.sysconf("SC_CLK_TCK"), {f"cpu{core}" for core in os.sched_getaffinity(0)}
+    return {row[0]: int(row[FIELD_OF_STEAL]) / tick for row in rows if row[0] in ours}
 
 
 @dataclass

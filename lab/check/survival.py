@@ -53,9 +53,14 @@ def holds_no_payment(record: Record) -> Result:
     result, longest, due = Result(), 0.0, between_healthy_peers(record)
     struck = [fault.start for fault in faults(record)]
     for start, end in lone_faults(record):
-        for at, name, *_ in (payment for payment in due if start - 1 <= payment[0] < end):
+        for at, name, *_ in (payment for payment in due if payment[0] < end):
             incoming, outgoing = record.wire.incoming.get(name), record.wire.outgoing.get(name)
-            if incoming is None or incoming.settled is None:
+            if at < start - 1:
+                # Its receiver may have held it until the fault.
+                if not (incoming and outgoing and start - 1 <= outgoing[0].ended < end):
+                    continue
+                legs = [(outgoing[0].ended, inf if incoming.settled is None else incoming.ended)]
+            elif incoming is None or incoming.settled is None:
                 legs = [(at, inf)]
             elif outgoing:
                 legs = [(at, outgoing[0].offered), (outgoing[0].ended, incoming.ended)]

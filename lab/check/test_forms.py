@@ -165,6 +165,23 @@ class Forms(unittest.TestCase):
             self.assertTrue(workload["default_limits"])
             self.assertEqual(workload["hosts"].get("entry"), entry)
 
+    def test_lanes_share_no_core_and_leave_no_form_out(self) -> None:
+        names = [*forms.FORMS, *forms.TRIALS]
+        for count, side_by_side in ((2, 1), (17, 1), (18, 2), (32, 3), (200, 7)):
+            lanes = forms.lanes(names, list(range(count)))
+            cores = [core for own, _ in lanes for core in own]
+            self.assertEqual((len(lanes), len(cores)), (side_by_side, len(set(cores))))
+            self.assertCountEqual([name for _, turns in lanes for name in turns], names)
+
+    def test_a_grey_plan_outlasts_the_limit_with_every_grey_host(self) -> None:
+        form = plan.Form("routed", lone_faults=True, grey=True)
+        workload = tomllib.loads(plan.workload(1, 400, form))
+        greys = [fault for fault in workload["faults"] if "from" in fault]
+        kinds = {(f["target"], f["from"], f["direction"], f.get("share", 1)) for f in greys}
+        self.assertEqual(kinds, set(plan.GREY))
+        self.assertTrue(all(fault["for_s"] > service.LIMIT_S for fault in greys))
+        self.assertTrue(workload["peers"][0]["loss_share"])
+
     def test_the_summary_tells_each_verdict(self) -> None:
         output = "| A | safety | 1,200 | 0 |  |\n| B | timing | 9 | 2 | worst 11 s |\n"
         output += "| C | safety | 0 | untested |  |\nFAILED: takeovers: a channel closed\n"
@@ -207,6 +224,16 @@ class LoneFault(Doctored):
         incoming, [outgoing] = cut.wire.incoming[name], cut.wire.outgoing[name]
         for there, back, breaches in ((1, 1, 0), (5, 5.5, 1)):
             outgoing.offered, outgoing.ended, incoming.ended = at + there, at + 30, at + 30 + back
+            self.assertEqual(len(survival.holds_no_payment(cut).breaches), breaches)
+
+    def test_an_answer_that_the_fault_holds_although_the_payment_came_long_before(self) -> None:
+        cut = self.doctored()
+        due = service.between_healthy_peers(cut)
+        _, name, a, b = next(it for it in due if cut.wire.outgoing.get(it[1]))
+        self.end["payments"] = [[name, a, b, self.at - 20]]
+        incoming, [outgoing] = cut.wire.incoming[name], cut.wire.outgoing[name]
+        for back, breaches in ((1, 0), (10.5, 1)):
+            outgoing.ended, incoming.ended = self.at, self.at + back
             self.assertEqual(len(survival.holds_no_payment(cut).breaches), breaches)
 
 

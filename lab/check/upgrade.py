@@ -15,15 +15,16 @@ STEP_S = 30
 DISPATCH = """#!/bin/sh
 for n in 5 4 3 2 1; do case "$*" in *-$n/picket.toml*) break ;; esac; done
 case "$*" in *"wallet peak"*) n=new ;; esac
+[ "$1" != init ] || set -- "$@" SOURCES
 exec "${0%/*}/picket-$n" "$@"
 """
 
 
-def prepare(folder: Path, first: Path, successor: Path) -> Path:
-    """Installs `first` on every machine. Returns what the lab should run."""
+def prepare(folder: Path, first: Path, successor: Path, sources: str) -> Path:
+    """Installs `first` on every machine, with more chain `sources`. Returns the lab's program."""
     dispatch = folder / "programs" / "picket"
     dispatch.parent.mkdir()
-    dispatch.write_text(DISPATCH)
+    dispatch.write_text(DISPATCH.replace("SOURCES", sources))
     dispatch.chmod(0o755)
     for name, program in (("old", first), ("new", successor)):
         dispatch.with_name(f"picket-{name}").symlink_to(program.resolve())
