@@ -1,4 +1,4 @@
-"""Works out from the faults alone when service is due, by the last section of docs/promises.md."""
+"""Works out from the faults alone when service is due, by docs/internals/promises.md."""
 
 from bisect import bisect_right
 from collections.abc import Callable

@@ -1,4 +1,4 @@
-"""When service is due, case by case from docs/promises.md."""
+"""When service is due, case by case from docs/internals/promises.md."""
 
 import unittest
 
