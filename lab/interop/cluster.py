@@ -69,9 +69,11 @@ class Cluster(Hub):
         for service in SERVICES:
             self.start(host, service)
 
+    def program_of(self, host: Machine) -> Path:
+        return self.installed.get(host, self.program)
+
     def start(self, host: Machine, service: str) -> None:
-        program = self.installed.get(host, self.program)
-        host.start(service, program, service, "--config", host.folder / "picket.toml")
+        host.start(service, self.program_of(host), service, "--config", host.folder / "picket.toml")
 
     def mend(self) -> None:
         """Brings back each host that has lost power."""

@@ -9,7 +9,7 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 from accounts import Accounts
-from cluster import SERVICES, Cluster
+from cluster import Cluster
 from load import Load
 from machines import Machine, expect, run, send, until
 from network import Network
@@ -19,7 +19,6 @@ from wire import Wire
 FAULTS = ("handover", "crash", "crashes in a row", "freeze", "host pause", "host loss")
 LANES = 3
 MOST_WAIT_S = 10
-RENEWED_WITHIN_S = 25
 # Not every peer's TCP is a default Linux's.
 QUIRKS = (
     ("sysctl", "net.ipv4.tcp_timestamps=0"),
@@ -77,8 +76,8 @@ class Streams:
         until("a third epoch", lambda: self.picket.active() is not heirs[0])
         return start
 
-    def recover(self, load: Load, what: str, start: float, may_end: bool = False) -> None:
-        """Waits until every peer has paid or been paid again, and makes the cluster whole."""
+    def recover(self, load: Load, what: str, start: float, may_end: bool = False) -> list[str]:
+        """Waits until every peer is served again, mends the cluster, and says who reconnected."""
         since = time.monotonic()
         until("payments", lambda: len(load.served(since)) == len(self.peers), 240)
         self.spans.append((what, start, end := max(load.served(since).values())))
@@ -87,6 +86,7 @@ class Streams:
         ended = [peer.name for peer in self.peers if self.sockets[peer] != before[peer]]
         print(f"  {len(self.spans)} {time.strftime('%T')} {what}: {end - start:.1f} s", *ended)
         expect(may_end or not ended, f"{ended} reconnected")
+        return ended
 
     @contextmanager
     def paying(self, name: str, may_end: bool = False) -> Iterator[Load]:
@@ -113,36 +113,3 @@ class Streams:
                 self.recover(load, fault, self.strike(host, fault))
         expect(all(p.end - p.start < MOST_WAIT_S for p in load.payments), load.summary())
         return "\n  ".join([load.summary(), *describe_waits(load, self.spans)])
-
-    def upgrade(self, new: Path) -> str:
-        """By the runbook. Below level 4 a takeover ends busy connections."""
-        picket = self.picket
-        with self.paying("upgrade", may_end=True) as load:
-            while waiting := [host for host in picket.hosts if host not in picket.installed]:
-                self.install(min(waiting, key=lambda it: it is picket.active()), new)
-                for host in picket.hosts:
-                    if host is not picket.active():
-                        start = time.monotonic()
-                        picket.ask("handover", "--to", host.number)
-                        expect(picket.active() is host, f"{host.name} did not take over")
-                        self.recover(load, f"handover to {host.name}", start, may_end=True)
-        picket.program = new
-        return load.summary()
-
-    def install(self, host: Machine, new: Path) -> None:
-        run(*host.inside(new, "upgrade", "check", "--config", host.folder / "picket.toml"))
-        self.picket.installed = {**self.picket.installed, host: new}
-        for service in SERVICES:
-            host.programs[service].terminate()
-            host.programs[service].wait()
-            self.picket.start(host, service)
-            self.picket.wait_until_whole()
-
-    def raise_level(self) -> str:
-        """No peer has a feature that the level adds, so none is hung up on."""
-        with self.paying("finish") as load:
-            start = time.monotonic()
-            self.picket.ask("upgrade", "finish")
-            time.sleep(RENEWED_WITHIN_S)
-            self.recover(load, "upgrade finish", start)
-        return load.summary()

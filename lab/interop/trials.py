@@ -33,6 +33,7 @@ from splicing import Splicing
 from streams import Streams, give_quirk
 from takeovers import take_over
 from towers import Tower
+from upgrade import Upgrade
 from wire import Wire
 
 KINDS: dict[str, type[Peer]] = {"lnd": Lnd, "cln": CoreLightning, "eclair": Eclair, "ldk": LdkNode}
@@ -187,8 +188,8 @@ def streams(setup: Setup, name: str) -> Iterator[bool]:
     yield judge("payments between every pair", partial(pairs, network))
     trial = Streams(network, wire, setup.takeovers, setup.seed, setup.out)
     if name == "upgrade":
-        yield judge("a rolling upgrade", partial(trial.upgrade, new))
-        yield judge("raising the level", trial.raise_level)
+        for what, step in Upgrade(trial, first, new).all().items():
+            yield judge(what, step)
     steps = Chores(trial).all() if name == "chores" else {"takeovers": trial.busy}
     for what, flow in steps.items():
         if setup.only in what:
