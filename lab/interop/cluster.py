@@ -124,7 +124,8 @@ class Cluster(Hub):
         return self.channel(short_id) is not None
 
     def new_address(self) -> str:
-        return str(self.ask("wallet", "address")[0]["address"])
+        """A node that has only just started has not reached its chain source."""
+        return str(until("an address", lambda: self.ask("wallet", "address"))[0]["address"])
 
     def is_funded(self) -> bool:
         return bool(self.ask("wallet")[0]["confirmed_sat"])
