@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strings"
 	"time"
 
 	"github.com/btcsuite/btcd/btcutil"
@@ -34,6 +33,8 @@ const (
 	mostForwards, mostInvoices, latestPayments = 50_000, 1_000, 1_000
 	leastConfirmations                         = 6
 	closeTargetBlocks                          = 6
+	// Builds of LND's main branch have this number, and the next release's database.
+	unreleasedPatch = 99
 )
 
 // What LND's API said. Every call needs only the right to read.
@@ -54,6 +55,9 @@ func ask(connection grpc.ClientConnInterface) (a answers, err error) {
 	if a.info, err = lnd.GetInfo(ctx, &lnrpc.GetInfoRequest{}); err != nil {
 		return a, err
 	}
+	if err = requireRelease(a.info.Version); err != nil {
+		return a, err
+	}
 	var errs [8]error
 	a.open, errs[0] = lnd.ListChannels(ctx, &lnrpc.ListChannelsRequest{})
 	a.pending, errs[1] = lnd.PendingChannels(ctx, &lnrpc.PendingChannelsRequest{})
@@ -66,6 +70,22 @@ func ask(connection grpc.ClientConnInterface) (a answers, err error) {
 	})
 	a.feerate, errs[7] = walletrpc.NewWalletKitClient(connection).EstimateFee(ctx, &walletrpc.EstimateFeeRequest{ConfTarget: closeTargetBlocks})
 	return a, errors.Join(errs[:]...)
+}
+
+// Another release gets no census, which would have its operator close channels for a move that cannot follow.
+func requireRelease(version string) error {
+	var major, minor, patch int
+	_, err := fmt.Sscanf(version, "%d.%d.%d", &major, &minor, &patch)
+	advice := "Do not downgrade it, since an older LND may not open its database"
+	switch {
+	case err != nil || major > 0:
+	case minor == lndMinor && patch != unreleasedPatch:
+		return nil
+	case minor < lndMinor:
+		advice = fmt.Sprintf("Upgrade it to 0.%d, and no further", lndMinor)
+	}
+	return fmt.Errorf("LND %q cannot move to Picket, which reads only the databases of the releases 0.%d. "+
+		"Leave it running, and close no channel for the move. %s", version, lndMinor, advice)
 }
 
 func runCensus(o *options, out io.Writer) error {
@@ -212,9 +232,6 @@ func mustWait(c *lnrpc.Channel, height uint32) string {
 
 func (a answers) obstacles() (found []*pb.Obstacle) {
 	add := func(kind string, name any, reason string) { found = append(found, obstacle(kind, name, reason)) }
-	if !strings.HasPrefix(a.info.Version, lndRelease+".") {
-		add("LND", a.info.Version, "the exporter reads only the database of LND "+lndRelease)
-	}
 	for _, c := range a.open.Channels {
 		if reason := cmp.Or(mustClose(c), mustWait(c, a.info.BlockHeight)); reason != "" {
 			add("channel", c.ChannelPoint, reason)

@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	lndRelease = "0.21"
+	lndMinor = 21
 	// How many channels are read at once.
 	workers = 16
 )
@@ -71,7 +71,7 @@ func (n *node) id() []byte { return n.key.PubKey().SerializeCompressed() }
 
 func requireSchema(what string, found, known int) error {
 	if found != known {
-		return fmt.Errorf("%s is at version %d, and this program reads only %d, which LND %s leaves", what, found, known, lndRelease)
+		return fmt.Errorf("%s is at version %d, and this program reads only %d, which LND 0.%d leaves", what, found, known, lndMinor)
 	}
 	return nil
 }
