@@ -1,4 +1,4 @@
-//! Secrets: each in its own file that only its owner can read, and never printed.
+//! Secrets: each in its own file that other users cannot read, and never printed.
 
 use std::fmt;
 use std::fs::File;
@@ -15,6 +15,9 @@ use rustls::pki_types::pem::PemObject;
 use serde::Deserialize;
 
 use crate::{ChainEndpoint, Config};
+
+/// An orchestrator keeps a secret as root's, and lends it to the service's group. No usual umask gives this mode.
+const MOUNTED_MODE: u32 = 0o440;
 
 /// A value that `Debug` hides.
 #[derive(Clone)]
@@ -183,8 +186,9 @@ fn read_guarded(key: &str, path: &Path, widest_mode: u32) -> Result<String> {
     let mut file = File::open(path).with_context(unreadable)?;
     let mode = file.metadata()?.permissions().mode() & 0o777;
     ensure!(
-        mode & 0o077 & !widest_mode == 0,
-        "`{key}`: {0} has mode {mode:04o}, which lets other users at it; run `chmod {widest_mode:o} {0}`",
+        mode & 0o077 & !widest_mode == 0 || mode == MOUNTED_MODE,
+        "`{key}`: {0} has mode {mode:04o}, which lets other users at it; run \
+         `chmod {widest_mode:o} {0}`, or have it mounted with mode {MOUNTED_MODE:04o}",
         path.display()
     );
     let mut text = String::new();
