@@ -102,7 +102,8 @@ impl Config {
         self.entry.as_ref().is_some_and(|entry| entry.layout == Layout::Proxy)
     }
 
-    /// The destination of peers' packets as they arrive at `host`, if there is an `[entry]`.
+    /// The destination of peers' packets as they arrive at `host`, if there is an `[entry]`. Only a host itself knows
+    /// whether its `bind` makes that another.
     pub fn arrival_address(&self, host: HostId) -> Option<Ipv4Addr> {
         let (entry, IpAddr::V4(own)) = (self.entry.as_ref()?, self.ip(host)) else { return None };
         Some(self.shared_address().filter(|_| !entry.translated).unwrap_or(own))
@@ -115,7 +116,7 @@ pub(crate) fn check(config: &Config) -> Result<()> {
         config.cluster.floating_address.is_none(),
         "`[entry]` takes the place of the floating address; set `cluster.floating_address = \"none\"`"
     );
-    let hosts = HostId::ALL.map(|host| config.ip(host));
+    let hosts = HostId::ALL.map(|host| config.announced_ip(host));
     ensure!(
         hosts.iter().all(|ip| ip.is_ipv4() && !ip.is_loopback()),
         "`[entry]` needs IPv4 addresses in `cluster.hosts`, and none on the loopback"

@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use crate::MemberConfig;
+use crate::bind::Binding;
 use crate::machines::check_roster;
 
 const FILE: &str = "members.json";
@@ -47,7 +48,7 @@ struct Saved {
 
 /// Shared by every clone of one loaded configuration.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Learned(pub Arc<watch::Sender<Facts>>);
+pub(crate) struct Learned(pub Arc<watch::Sender<Facts>>, Option<Binding>);
 
 impl Facts {
     pub fn version(&self) -> u32 {
@@ -101,7 +102,16 @@ impl Facts {
 
 impl Learned {
     pub fn new(facts: Facts) -> Self {
-        Self(Arc::new(watch::Sender::new(facts)))
+        Self(Arc::new(watch::Sender::new(facts)), None)
+    }
+
+    pub fn with_binding(self, binding: Option<Binding>) -> Self {
+        Self(self.0, binding)
+    }
+
+    /// Where this machine listens, if `address` is its own and it has a `bind`.
+    pub fn bound_ip(&self, address: &Address) -> Option<IpAddr> {
+        self.1.as_ref()?.ip_of(address)
     }
 
     /// `settings` is the path of `picket.toml`.

@@ -3,6 +3,7 @@
 //! A [`Config`] that exists has been checked: loading names the key and the cause of any problem.
 
 mod author;
+mod bind;
 mod callers;
 mod certificates;
 pub mod certify;
@@ -109,6 +110,8 @@ pub struct Config {
     pub network: Network,
     /// Holds `store/` and `node/`.
     pub data_dir: PathBuf,
+    /// Where this host listens, if its address in `cluster.hosts` is not on it.
+    pub bind: Option<IpAddr>,
     /// What the three hosts share.
     pub cluster: Cluster,
     /// How peers' packets reach the hosts, in a routed network.
@@ -165,6 +168,7 @@ impl Config {
         let mut config: Config = document.deserialize()?;
         config.lease.length_ms = Some(config.timings().lease.as_millis() as u64);
         check::settings(&config)?;
+        let binding = bind::of_host(&config)?;
         let Config { chain, files, data_dir, path, .. } = &mut config;
         // One that is listed twice must not have two votes.
         let mut urls = std::collections::HashSet::new();
@@ -174,12 +178,18 @@ impl Config {
         document.resolve(files.paths_mut().into_iter().chain(named).chain([data_dir]))?;
         *path = document.path.to_owned();
         config.cluster.learned =
-            learned::Learned::load(&config.data_dir, document.path, &config.cluster.id);
+            learned::Learned::load(&config.data_dir, document.path, &config.cluster.id)
+                .with_binding(binding);
         Ok(config)
     }
 
-    /// Where a host is now. One with a DNS name is [`NOWHERE`] until it has been found.
+    /// Where this host reaches a host now. One with a DNS name is [`NOWHERE`] until it has been found.
     pub fn ip(&self, host: HostId) -> IpAddr {
+        self.bind.filter(|_| host == self.host).unwrap_or_else(|| self.announced_ip(host))
+    }
+
+    /// Where other machines reach it.
+    pub fn announced_ip(&self, host: HostId) -> IpAddr {
         let (facts, listed) = (self.cluster.learned.0.borrow(), &self.cluster.hosts[host.index()]);
         let address = facts.address_of(host.into(), Some(listed)).filter(|_| host != self.host);
         facts.ip_of(address.unwrap_or(listed)).unwrap_or(NOWHERE)
@@ -215,8 +225,8 @@ impl Config {
                 both.map(|ip| SocketAddr::new(ip, port).into()).collect()
             }
             (None, None) => {
-                let all = HostId::ALL.map(|host| self.address(host, Service::Peers)).into_iter();
-                all.filter(|it| it.ip() != NOWHERE).map(Into::into).collect()
+                let all = HostId::ALL.map(|host| self.announced_ip(host)).into_iter();
+                all.filter(|ip| *ip != NOWHERE).map(|ip| SocketAddr::new(ip, port).into()).collect()
             }
         }
     }

@@ -105,9 +105,9 @@ impl Machines {
         self.learned.0.borrow().address_of(id, listed).cloned().unwrap_or(NOWHERE.into())
     }
 
-    /// Where the machine with `address` was last found.
+    /// Where the machine with `address` was last found. This one finds itself where it listens.
     pub fn ip_of(&self, address: &Address) -> Option<IpAddr> {
-        self.learned.0.borrow().ip_of(address)
+        self.learned.bound_ip(address).or_else(|| self.learned.0.borrow().ip_of(address))
     }
 
     /// The machine with a DNS name has shown its certificate at `ip`, where no other can then be.

@@ -9,6 +9,7 @@ use picket_kv::{Address, Endpoint, Generation, MemberId, Members, Seat, Whereabo
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
+use crate::bind::Binding;
 use crate::file::{self, Document};
 use crate::learned::Learned;
 use crate::machines::is_arbiter;
@@ -46,6 +47,7 @@ struct ArbiterFile {
     #[serde(default)]
     generation: Generation,
     data_dir: PathBuf,
+    bind: Option<IpAddr>,
     cluster: ArbiterCluster,
     #[serde(default)]
     ports: Ports,
@@ -110,7 +112,15 @@ impl MemberConfig {
 
     fn of_arbiter(document: &Document) -> Result<Self> {
         let ArbiterFile {
-            arbiter, generation, mut data_dir, cluster, ports, store, mut files, ..
+            arbiter,
+            generation,
+            mut data_dir,
+            bind,
+            cluster,
+            ports,
+            store,
+            mut files,
+            ..
         } = document.deserialize()?;
         let id = MemberId::try_from(arbiter).ok().filter(|id| is_arbiter(*id));
         let id = id.with_context(|| format!("`arbiter` is {arbiter}, but must be 4 or 5"))?;
@@ -118,7 +128,9 @@ impl MemberConfig {
         check::member(&data_dir, &ports, &store, false)?;
         document.resolve(files.paths_mut().into_iter().chain([&mut data_dir]))?;
         let path = document.path.to_owned();
-        let learned = Learned::load(&data_dir, &path, &cluster.id);
+        let binding =
+            Binding::checked(bind, id, &[&cluster.hosts[..], &cluster.arbiters].concat())?;
+        let learned = Learned::load(&data_dir, &path, &cluster.id).with_binding(binding);
         let machines = Machines::new(&cluster.hosts, &cluster.arbiters, &cluster.zones, learned);
         Ok(Self {
             id,
@@ -206,6 +218,9 @@ impl MemberConfig {
     /// Where this member serves `service`. It blocks to look up its name, unless it is still where it last was.
     pub fn listen(&self, service: Service) -> Result<SocketAddr> {
         let (own, port) = (self.seat().machine.address, self.ports.of(service));
+        if let Some(ip) = self.machines.learned.bound_ip(&own) {
+            return Ok(SocketAddr::new(ip, port));
+        }
         let is_here = |ip: &IpAddr| own == (*ip).into() || UdpSocket::bind((*ip, 0)).is_ok();
         if let Some(ip) = self.machines.ip_of(&own).filter(is_here) {
             return Ok(SocketAddr::new(ip, port));
@@ -216,8 +231,9 @@ impl MemberConfig {
             found.with_context(|| format!("cannot look up {named}"))?.map(|it| it.ip()),
         );
         let ip = found.iter().copied().filter(is_here).min_by_key(|ip| (ip.is_loopback(), *ip));
-        let ip =
-            ip.with_context(|| format!("{named}, is {found:?}, which is not on this machine"))?;
+        let ip = ip.with_context(|| {
+            format!("{named}, is {found:?}, which is not on this machine; behind NAT, set `bind`")
+        })?;
         // Debian's installer writes that line.
         ensure!(
             ip != IpAddr::from([127, 0, 1, 1]),

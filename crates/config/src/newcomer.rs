@@ -73,6 +73,7 @@ fn of_host(
         }
     }
     own["host"] = value(i64::from(u8::from(seat.machine.id)));
+    own.remove("bind");
     own.remove("files");
     if !files.unseal_command.is_empty() {
         own["files"] = toml_edit::table();

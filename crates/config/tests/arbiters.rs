@@ -41,6 +41,17 @@ fn an_arbiter_is_given_no_secret_but_its_own_key_and_runs_no_node() {
 }
 
 #[test]
+fn an_arbiter_that_binds_needs_no_address_for_its_own_name() {
+    let (folder, _) = cluster(ARBITERS, "").unwrap();
+    let path = folder.path().join("arbiter-5/picket.toml");
+    fs::write(&path, format!("bind = \"0.0.0.0\"\n{}", fs::read_to_string(&path).unwrap()))
+        .unwrap();
+    let arbiter = MemberConfig::load(&path).unwrap();
+    assert_eq!(arbiter.listen(Service::StorePeer).unwrap().to_string(), "0.0.0.0:9740");
+    assert_eq!(arbiter.seat().machine.address.to_string(), "far.example.com");
+}
+
+#[test]
 fn an_arbiters_certificate_makes_no_host_of_one_that_is_given_its_address() {
     let (folder, mut host) = cluster(ARBITERS, "").unwrap();
     host.files = MemberConfig::load(&folder.path().join("arbiter-4/picket.toml")).unwrap().files;

@@ -1,9 +1,9 @@
 //! What `picket init` writes, and what is said about a file that is wrong.
 
 use std::fs::{self, Permissions};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{PermissionsExt, symlink};
 
-use picket_config::{Config, HostId, Network, Risk, Service, certify, init};
+use picket_config::{Config, Files, HostId, Network, Risk, Service, certify, init};
 use rustls::client::verify_server_name;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
@@ -216,6 +216,68 @@ fn a_wrong_or_exposed_secret_is_named() {
 
     fs::set_permissions(&config.files.seed, Permissions::from_mode(0o644)).unwrap();
     assert!(config.seed().unwrap_err().to_string().contains("chmod 600"));
+}
+
+/// As Kubernetes lays a Secret out: each name is a link into a folder that is itself a link.
+#[test]
+fn secrets_may_be_mounted_for_a_group_to_read_and_no_further() {
+    let (_folder, [config, ..]) = cluster();
+    let Files { seed, key, admin_token, .. } = &config.files;
+    let (mounted, hidden) = (config.path.with_file_name("..data"), tempfile::tempdir().unwrap());
+    symlink(&hidden, &mounted).unwrap();
+    for path in [seed, key, admin_token] {
+        let behind = mounted.join(path.file_name().unwrap());
+        fs::rename(path, &behind).and_then(|()| symlink(&behind, path)).unwrap();
+    }
+    for (mode, is_taken) in [
+        (0o400, true),
+        (0o440, true),
+        (0o444, false),
+        (0o404, false),
+        (0o460, false),
+        (0o640, false),
+    ] {
+        for path in [seed, key, admin_token] {
+            fs::set_permissions(path, Permissions::from_mode(mode)).unwrap();
+        }
+        let config = Config::load(&config.path).unwrap();
+        let taken = [config.seed().is_ok(), config.tls().is_ok(), config.admin_token().is_ok()];
+        assert_eq!(taken, [is_taken; 3], "mode {mode:o}");
+    }
+}
+
+#[test]
+fn a_host_listens_and_calls_itself_where_it_binds_and_announces_its_listed_address() {
+    let (_folder, [config, ..]) = cluster();
+    let bound = edited(&config, |text| format!("bind = \"172.17.0.2\"\n{text}")).unwrap();
+    assert_eq!(bound.listen(Service::Api).to_string(), "172.17.0.2:10009");
+    assert_eq!(bound.member().listen(Service::StorePeer).unwrap().to_string(), "172.17.0.2:9740");
+    let called = HostId::ALL.map(|host| bound.member_address(host, Service::StoreMesh).to_string());
+    assert_eq!(called, ["172.17.0.2:9738", "192.0.2.2:9738", "192.0.2.3:9738"]);
+    assert_eq!(bound.peer_addresses(), config.peer_addresses());
+}
+
+#[test]
+fn a_bind_that_would_switch_the_filter_off_or_take_anothers_ports_is_refused() {
+    let (_folder, [config, ..]) = cluster();
+    let (floating, entry) = ("192.0.2.10/24", "[entry]\nlayout = \"own\"");
+    for (bind, floating, entry, reason) in [
+        ("127.0.0.1", "none", "", "no other machine can call"),
+        ("::1", "none", "", "no other machine can call"),
+        ("192.0.2.2", "none", "", "another machine's"),
+        ("224.0.0.1", "none", "", "an address of this machine"),
+        ("0.0.0.0", floating, "", "floating address's ports"),
+        ("192.0.2.10", floating, "", "floating address's ports"),
+        ("0.0.0.0", "none", entry, "one IPv4 address"),
+        ("eth0", "none", "", "`bind`, line 1"),
+    ] {
+        let edit = |text: String| {
+            let text = text.replace("address = \"none\"", &format!("address = {floating:?}"));
+            format!("bind = {bind:?}\n{text}\n{entry}")
+        };
+        let refusal = edited(&config, edit).unwrap_err();
+        assert!(refusal.contains(reason), "{bind}: {refusal}");
+    }
 }
 
 #[test]

@@ -110,7 +110,15 @@ fn check(config: &MemberConfig) -> Result<()> {
     config.tls()?;
     for service in [Service::StoreMesh, Service::StoreClient, Service::StorePeer] {
         let address = config.listen(service)?;
-        TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
+        TcpListener::bind(address).map_err(|error| {
+            let advice = match error.kind() {
+                std::io::ErrorKind::AddrNotAvailable => {
+                    " (behind NAT, set `bind` to an address of this machine)"
+                }
+                _ => "",
+            };
+            anyhow::anyhow!(error).context(format!("cannot listen on {address}{advice}"))
+        })?;
     }
     Folder::of(config).check_owner()
 }

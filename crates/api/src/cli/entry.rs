@@ -96,7 +96,7 @@ async fn check(mut session: Session, printer: Printer<'_>) -> Result<()> {
     let (cluster, config) = (ask(&mut session).await?, session.config.clone());
     let entry = entry_of(&cluster)?;
     ensure!(
-        !HostId::ALL.iter().any(|&host| UdpSocket::bind((config.ip(host), 0)).is_ok()),
+        !HostId::ALL.iter().any(|&host| UdpSocket::bind((config.announced_ip(host), 0)).is_ok()),
         "a host does not reach the node as a peer does; run this on another machine, with a copy of \
          picket.toml, ca.crt and admin.token"
     );

@@ -3,6 +3,7 @@
 //! A key is made of the seed, which an arbiter lacks, and of a relay's grant. That is given over mutual
 //! TLS and soon lapses, so the seed is of no use to a machine that was replaced.
 
+use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ use picket_entry::{Defect, HOSTS};
 use picket_log::HolderId;
 use picket_mesh::{Bytes, Client, StatusCode};
 use picket_transport::tunnel::{Access, GRANTED_FOR, Key, Relay, Tunnel};
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 const RENEW_EVERY: Duration = Duration::from_secs(5);
@@ -25,6 +27,15 @@ const GRANT_WITHIN: Duration = Duration::from_secs(2);
 
 /// Why each host's relay last granted no key.
 pub type Refusals = Arc<Mutex<[Option<String>; HOSTS]>>;
+
+/// A relay's answer. 0.8.0 knows only the first kind.
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum Granted {
+    Plain([u8; 32]),
+    /// From a host with a `bind`, whose peers' packets arrive for an address that the others do not know.
+    At([u8; 32], Ipv4Addr),
+}
 
 pub fn secret(config: &Config) -> Result<[u8; 32]> {
     Ok(config.seed()?.derive("tunnel"))
@@ -39,10 +50,12 @@ fn settings(config: &Config) -> String {
 /// What a relay answers the hosts.
 pub fn routes(config: &Config, relay: Arc<Relay>) -> Router {
     let (ours, recalling) = (settings(config), relay.clone());
+    let outer = config.bind.and(config.arrival_address(config.host));
+    let answer = move |it| outer.map_or(Granted::Plain(it), |outer| Granted::At(it, outer));
     let grant = async move |Path((host, holder)): Path<(HostId, HolderId)>, theirs: String| {
         let differ = "the two hosts differ in `[entry]` or `[ports]`";
         (theirs == ours)
-            .then(|| Json(relay.grant(holder, host.index())))
+            .then(|| Json(answer(relay.grant(holder, host.index()))))
             .ok_or((StatusCode::CONFLICT, differ))
     };
     Router::new()
@@ -116,8 +129,11 @@ impl Applicant {
         let relay = config.address(host, Service::Tunnel);
         let outer = config.arrival_address(host).context("`[entry]` needs IPv4 addresses")?;
         let path = format!("/grant/{}/{holder}", u8::from(config.host));
-        let granted = ask(config, &self.mesh, host, &path, GRANT_WITHIN).await?;
-        let key = Key::new(*holder, &self.secret, &serde_json::from_slice(&granted)?);
-        Ok(Access { relay, outer, key })
+        let answer = ask(config, &self.mesh, host, &path, GRANT_WITHIN).await?;
+        let (granted, outer) = match serde_json::from_slice(&answer)? {
+            Granted::Plain(granted) => (granted, outer),
+            Granted::At(granted, outer) => (granted, outer),
+        };
+        Ok(Access { relay, outer, key: Key::new(*holder, &self.secret, &granted) })
     }
 }

@@ -1,6 +1,7 @@
 //! The recipes of `docs/operating/cloud.md`, taken from that page and run with the real programs.
 
 mod ipv6;
+mod nat;
 mod network;
 
 use std::fs;

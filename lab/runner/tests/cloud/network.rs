@@ -81,6 +81,11 @@ pub fn visit(address: &str) -> Visitor {
 impl Cloud {
     /// Builds the network, and writes the hosts' files with these further `flags`.
     pub fn new(flags: &str) -> Self {
+        Self::announcing("10.0.1.9,10.0.2.9,10.0.3.9", flags)
+    }
+
+    /// The same, with these addresses in `cluster.hosts`.
+    pub fn announcing(hosts: &str, flags: &str) -> Self {
         let namespace =
             || unshare(CloneFlags::CLONE_NEWNET).map(|()| File::open("/proc/thread-self/ns/net"));
         let cloud = Self {
@@ -95,7 +100,7 @@ impl Cloud {
              ip route add default via 198.51.100.1
              {lab:?} chain --listen {CHAIN_ADDRESS} --block-ms 1000 >chain.log 2>&1 &
              $picket init --out cluster --network regtest --chain {chain} --data-dir data \
-                 --hosts 10.0.1.9,10.0.2.9,10.0.3.9 {flags}",
+                 --hosts {hosts} {flags}",
             cloud.namespace(ROUTER)
         ))
         .unwrap();
