@@ -58,6 +58,7 @@ test:
 
 test-python:
 	python3 -m unittest discover lab/check
+	python3 -m unittest discover scripts
 
 test-go:
 	$(GO) test
@@ -216,7 +217,7 @@ lint: tools exporter-messages
 	$(TARGET)/tools/python/bin/mypy --strict --cache-dir $(TARGET)/lint/mypy lab/check
 	$(TARGET)/tools/python/bin/mypy --strict --cache-dir $(TARGET)/lint/mypy-interop lab/interop
 	$(TARGET)/tools/python/bin/mypy --strict --cache-dir $(TARGET)/lint/mypy-scripts scripts
-	shellcheck .ci/run $(filter-out %.py %.toml,$(wildcard scripts/*)) packaging/{build-deb,postinst,prerm,postrm}
+	shellcheck .ci/run $(filter-out %.py %.toml %/__pycache__,$(wildcard scripts/*)) packaging/{build-deb,postinst,prerm,postrm}
 
 tools:
 	@scripts/install-tools $(TARGET)/tools run
