@@ -3,7 +3,7 @@
 SHELL := bash
 .SHELLFLAGS := -eu -o pipefail -c
 .NOTPARALLEL:
-.PHONY: build deb demo quick test check check-all interop protocol-tests simulate bench lint tools test-tools
+.PHONY: build deb image demo quick test check check-all interop protocol-tests simulate bench lint tools test-tools
 .PHONY: build-test-node build-test-sabotaged build-test-release build-test-lab build-test-sim
 .PHONY: test-python test-go test-node test-vectors test-sabotaged-sim test-lab test-full-size
 .PHONY: build-ldk-peer exporter exporter-messages fuzz build-test-fuzz list-not-run repeat
@@ -38,6 +38,10 @@ exporter-messages: tools
 deb: tools exporter
 	cargo build --locked --release -p picket
 	packaging/build-deb $(BIN)/picket $(BIN)/picket-lnd-export $(TARGET)/debian
+
+image: deb
+	scripts/install-tools $(TARGET)/tools image
+	packaging/build-image $(TARGET)/debian/picket_$$($(BIN)/picket --version | cut -d' ' -f2)_*.deb $(TARGET)/image
 
 demo: build
 	$(BIN)/picket-lab demo --report $(TARGET)/reports/demo.json
@@ -217,7 +221,7 @@ lint: tools exporter-messages
 	$(TARGET)/tools/python/bin/mypy --strict --cache-dir $(TARGET)/lint/mypy lab/check
 	$(TARGET)/tools/python/bin/mypy --strict --cache-dir $(TARGET)/lint/mypy-interop lab/interop
 	$(TARGET)/tools/python/bin/mypy --strict --cache-dir $(TARGET)/lint/mypy-scripts scripts
-	shellcheck .ci/run $(filter-out %.py %.toml %/__pycache__,$(wildcard scripts/*)) packaging/{build-deb,postinst,prerm,postrm}
+	shellcheck .ci/run $(filter-out %.py %.toml %/__pycache__,$(wildcard scripts/*)) packaging/{build-deb,build-image,postinst,prerm,postrm}
 
 tools:
 	@scripts/install-tools $(TARGET)/tools run

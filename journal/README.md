@@ -164,6 +164,7 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [one-clock](one-clock.md) | One agreed clock, and a time that has surely passed |
 | [daily-control](daily-control.md) | Quick policy updates, batched openings, bumps, and a tool that accepts channels |
 | [operating](operating.md) † | Wrong answers of the command line, crowded ports, and the package under systemd |
+| [containers](containers.md) | Mounted secrets, `bind`, and the manifests for Kubernetes |
 | [manual-trial](manual-trial.md) | A model's trial of the manual as a newcomer |
 | [tuning](tuning.md) | Thresholds and rules too fine for the manual |
 
