@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import re
 import shlex
 import shutil
 import subprocess
@@ -34,6 +35,10 @@ def run(options: argparse.Namespace) -> int:
     is_lone = options.lone_faults or options.grey
     form = plan.Form(options.entry, has_arbiters, options.aged, is_attached, is_lone, options.grey)
     workload.write_text(plan.workload(options.seed, options.seconds, form))
+    if is_attached:
+        # The lab sets up no way in to attached hosts. Only the verdicts need to know theirs.
+        text, workload = workload.read_text(), folder / "attached.toml"
+        workload.write_text(re.sub(r"\[hosts]\n(.+\n)*", "", text))
     picket, lab = (str(options.programs.resolve() / name) for name in ("picket", "picket-lab"))
     client = [sys.executable, str(Path(__file__).resolve().parent), "client", str(folder), picket]
     client += ["--changes"] * options.changes + ["--liar"] * options.liar

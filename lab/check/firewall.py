@@ -8,6 +8,8 @@ from record import Json
 WATCHED_PORTS = "{ 9736, 9739, 10009 }"
 # Where an instance calls other hosts.
 CALLED_PORTS = "{ 9737, 9739 }"
+# Where relays carry peers' packets, by TCP and UDP.
+TUNNEL_PORT = 9742
 
 
 def matches(fault: Json, others: list[str], lab: str) -> list[str]:
@@ -16,12 +18,15 @@ def matches(fault: Json, others: list[str], lab: str) -> list[str]:
     is_host = fault["target"] == "host"
     if fault["action"] in ("power_loss", "reboot") or fault["action"] == "freeze" and is_host:
         return [cluster, f"ip FARaddr {lab}"]
-    if fault["action"] != "partition":
+    if fault["action"] not in ("partition", "lose_packets"):
         return []
     of_instance = [f"{cluster} tcp FARport {CALLED_PORTS}", f"{cluster} tcp NEARport 9737"]
+    of_instance += [f"{cluster} th {end}port {TUNNEL_PORT}" for end in ("FAR", "NEAR")]
     inside = [cluster] if is_host else of_instance
     outside = [f"ip FARaddr {lab} tcp NEARport != {WATCHED_PORTS}"]
-    return {"cluster": inside, "peers": outside, "all": inside + outside}[fault["from"]]
+    chance = f" numgen random mod 100 < {round(fault['share'] * 100)}" if "share" in fault else ""
+    sides = {"cluster": inside, "peers": outside, "all": inside + outside}
+    return [match + chance for match in sides[fault["from"]]]
 
 
 def rules(faults: list[Json], others: list[str], lab: str) -> str:

@@ -53,7 +53,6 @@ TARGETS = {
     "reboot": ANYTHING,
     "damage": ANYTHING,
 }
-# Separate machines are not struck so.
 LOSSY_TARGETS = {"lose_packets": ["active_host", "active_host", "entry_host", "standby_host"]}
 # The lab cannot damage a file, so only separate machines have that fault.
 DECK = [*(action for action in TARGETS if action != "damage"), "partition", "power_loss", "freeze"]

@@ -15,6 +15,7 @@ MARGIN_S = 20
 # Power is cut and disks are slowed from outside the machine.
 OUTSIDE = ["power_loss"] * 4 + ["slow_disk"]
 INSIDE = [action for action in plan.DECK if action not in OUTSIDE] + ["damage", "kill"]
+INSIDE += plan.LOSSY_TARGETS
 OUTSIDE_GAP_S = 19
 INSIDE_GAP_S = 10
 
@@ -143,7 +144,7 @@ def placed(asked: Json, rng: random.Random) -> Iterator[Json]:
     at_s, role, action = asked.pop("at_s"), asked.pop("target"), asked.pop("action")
     hosts = rng.sample(sorted(HOSTS), 2 if role == "store_majority" else 1)
     target = "member" if role.startswith("store") else "instance"
-    if role == "active_host" or action in ("power_loss", "slow_disk", "clock_step", "reboot"):
+    if role.endswith("host") or action in ("power_loss", "slow_disk", "clock_step", "reboot"):
         target = "host"
     if action == "handover":
         yield steer(at_s, hosts[0])

@@ -49,6 +49,12 @@ class Firewall(unittest.TestCase):
         self.assertIn("ip daddr 192.0.2.9 tcp sport != { 9736, 9739, 10009 } drop", outbound)
         self.assertNotIn("192.0.2.2", outbound)
 
+    def test_a_lossy_link_drops_only_its_share(self) -> None:
+        loss = {"action": "lose_packets", "target": "host", "from": "cluster", "share": 0.2}
+        rules = firewall.rules([loss], ["192.0.2.2"], "192.0.2.9")
+        self.assertEqual(rules.count("{ 192.0.2.2 } numgen random mod 100 < 20 drop"), 2)
+        self.assertEqual(rules.count("drop"), 2)
+
 
 def is_stopped(pid: int) -> bool:
     return "State:\tT" in Path(f"/proc/{pid}/status").read_text()
