@@ -34,8 +34,7 @@ LATE = re.compile(r"the harness started .*? late")
 Line = tuple[str, str, str]
 
 
-def lines(output: str, status: int) -> Iterator[Line]:
-    """The last line is the run's own verdict, which also covers a run that ended with no table."""
+def verdicts(output: str) -> Iterator[Line]:
     for text in output.splitlines():
         if row := ROW.fullmatch(text):
             promise, kind, cases, breaches, figure = row.groups()
@@ -50,7 +49,13 @@ def lines(output: str, status: int) -> Iterator[Line]:
             yield "BROKEN", "safety", text.removeprefix("BROKEN: ")
         elif late := LATE.match(text):
             yield "BUSY", "timing", f"This form's times are not valid: {late[0]}"
-    yield "FAILED" if status else "passed", "whole", "The run"
+
+
+def lines(output: str, status: int) -> list[Line]:
+    """The last line is the whole run's, which also covers one that ended with no table."""
+    each = list(verdicts(output))
+    has_passed = not status and all(verdict == "kept" for verdict, _, _ in each)
+    return [*each, ("passed" if has_passed else "FAILED", "whole", "The run")]
 
 
 def lanes(names: list[str], cores: list[int]) -> list[tuple[list[int], list[str]]]:
@@ -124,11 +129,11 @@ def run_all(
         return [HERE, "run", folder / name, *common, *FORMS[name], *first]
 
     print(f"Seed {seed}, {seconds} s. Each form's report will be in {folder}.", flush=True)
-    lacking = {"upgrade": not old} | dict.fromkeys(TRIALS, not interop)
+    lacking = {"upgrade": not old} | dict.fromkeys(TRIALS, not {"--lnd", "--cln"} <= {*interop})
     results = {name: [("UNTESTED", "whole", "The run lacks its programs")] for name in names}
     commands = {name: command(name) for name in names if not lacking.get(name)}
     for name, status in run_in_lanes(commands, folder).items():
-        results[name] = list(lines((folder / f"{name}.txt").read_text(), status))
+        results[name] = lines((folder / f"{name}.txt").read_text(), status)
     for name, result in results.items():
         for verdict, kind, what in result:
             print(f"{name:9}{verdict:9}{kind:7}{what}")

@@ -188,6 +188,12 @@ class Forms(unittest.TestCase):
         verdicts = [verdict for verdict, _, _ in forms.lines(output, 1)]
         self.assertEqual(verdicts, ["kept", "BROKEN", "UNTESTED", "BROKEN", "FAILED"])
 
+    def test_a_form_fails_if_the_lab_was_late_or_a_step_was_left_out(self) -> None:
+        kept = "passed: takeovers\n"
+        self.assertEqual(forms.lines(kept, 0)[-1][0], "passed")
+        for more in ("the harness started 4% of payments late", "NOT RUN: a splice"):
+            self.assertEqual(forms.lines(kept + more, 0)[-1][0], "FAILED")
+
 
 class LoneFault(Doctored):
     """One handover in a calm stretch of the sample."""
