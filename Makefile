@@ -123,7 +123,7 @@ check: build
 	python3 lab/check run $(TARGET)/check/$(shell date +%FT%H%M%S) --programs $(BIN) \
 		--seed $(SEED) --seconds $(DURATION) $(FROM:%=--upgrade-from %) $(if $(ARBITERS),--arbiters) \
 		$(if $(CHANGES),--changes) $(ENTRY:%=--entry %) $(if $(AGED),--aged) \
-		$(if $(LONE),--lone-faults)
+		$(if $(LONE),--lone-faults) $(if $(GREY),--grey) $(if $(LIAR),--liar)
 
 # libFuzzer on the parsers, from a fresh corpus, so that a seed repeats a run.
 # `$(FUZZER) FILE` replays an input that failed.
@@ -154,7 +154,8 @@ interop: test-tools exporter build-ldk-peer $(BITCOIND)
 		--bos "$$(command -v bos)" --bitcoind $(BITCOIND) $(LND:%=--lnd %) $(CLN:%=--cln %) $(ECLAIR:%=--eclair %) \
 		--exporter $(BIN)/picket-lnd-export $(ETCD:%=--etcd %) $(OPTIONS)
 
-# Every form of the check, side by side. One whose FROM or LND is not given fails as untested.
+# Every form of the check. One whose FROM, LND or CLN is not given fails as untested.
+check-all: DURATION := 270
 check-all: build test-tools exporter build-ldk-peer $(BITCOIND)
 	python3 lab/check all $(TARGET)/check/$(shell date +%FT%H%M%S) --programs $(BIN) \
 		--seed $(SEED) --seconds $(DURATION) $(FROM:%=--upgrade-from %) \

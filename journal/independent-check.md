@@ -468,3 +468,59 @@ Not tried: a peer that breaks the protocol of splicing, a full mempool, and ldk-
 | The raise in `rolling.rs` renews only peers with a new feature | Yes. It still names exactly who reconnects |
 | Two tests of a lost host in `resuming` became one | No. The loss before connections are offered to a successor went untested, and so did level 3 behind the tunnel. Both are back |
 | Half of the seeds of the simulation `zones` are anycast | Its conditions are the same, but the hosts' own addresses had half their seeds. The counts are doubled |
+
+## The last check of 0.9.0
+
+A model that wrote none of the node listed the promises afresh, from the brief and the rewritten manual.
+
+| Promise | From | Judged by `lab/check` |
+|---|---|---|
+| Nothing leaves before a quorum has committed it | Brief, promise 1 | By what a successor knows. The lab's audit of the store does the rest, and is not independent |
+| A superseded instance is silent, also after a freeze of 20 s | Brief, 2 | Yes. A freeze meets the load's updates, and not the brief's 16,000, which `full_size::freeze` has |
+| No revoked state is broadcast, and no height is signed twice | Brief, 3 | Yes |
+| A standby resumes only from the latest state, and with no quorum work is refused | Brief, 4 | Yes. That the node says why is not |
+| Forwarding resumes within 10 s, and a stall of the store causes no takeover | Brief, 5 | Yes |
+| No accepted payment is lost. Own payments and invoices happen once | Brief, 6 | Yes. The limits of 90 s and of 40,000 payments are not |
+| A cheat is punished | 7 | Yes, but on no spliced channel and with no tower |
+| No fault of one machine ends a connection, fails a payment or holds one for 10 s | The design's aim | Behind a floating, routed or anycast address. The manual says less: "a few connections can end in any layout" |
+| One lying source of three takes no money, and is named | Changelog | New |
+| A routed or anycast address leaves a host that loses packets | Changelog | New, by its effect on payments. The half second is not |
+| With arbiters, any two machines may fail with no doubt | Promises | Yes |
+| A change of machines fails no payment, and costs one handover | Promises | Yes. An interrupted one only by chance, and no replaced machine returns |
+| A rolling upgrade from 0.8.0, and back, fails no payment | Changelog | Yes, with no fault beside it |
+| Channels splice while they forward. An LND node moves in | README | By trials of `lab/interop`. The splices are new |
+| The bounds on what payers feel | Promises | No. Workloads have them |
+| The spending policy, towers, raised closes, interceptors, IPv6, macaroons, recovery from a total loss | Manual | No, but for one recovery in `imported` |
+
+### Making `make check-all` valid
+
+Five forms at once took more than 32 cores in their backlogs, and a form whose lab was late could still pass.
+
+| Option | Verdict |
+|---|---|
+| Fewer channels or payments | The promises are for this size |
+| One form at a time | Over 50 minutes |
+| Priorities | The forms have equal claims |
+| Two forms at a time on 14 cores each, and the trials on 4 | Chosen. A form used 6.2 cores on average at most, and takes 110 s beside its load |
+
+### The lying source
+
+Both honest sources are the lab's chain itself, at two ports, since a proxy would hide which host had broadcast. The liar is a proxy in the check's client, and makes its own blocks.
+A liar that no node could believe would prove nothing, so it was first set on 0.8.0, at a twentieth of the size. That release took the false height, credited the 1,000 BTC,
+showed an empty wallet, gave up all ten channels and named nobody. Each of the five verdicts caught its part. The changed witnesses have no verdict of their own, and were not tried on 0.8.0.
+
+### What else changed
+
+- `No fault of one machine holds a payment` saw only payments that fell due from a second before the fault. One that its receiver had held for longer, and answered during the fault, went unjudged.
+- The lone plans drew lost packets for as little as 0.3 s, and a short run could have none. In `grey` each lasts 12 s, so that the fault's end cannot keep the promise.
+- Separate machines had no relays, so no connection there had outlived a real power loss of another host.
+
+### Two ends of connections that the verdict cannot see
+
+Both showed in the first run of `spliced`, and both are by design. A takeover during a splice ended Core Lightning's connections 7 times in 12, as any splice with it does, and it failed 23 of its own payments. And 22 s after
+a takeover the node hung up on an idle ldk-node, to be sent its graph.
+
+### The question for separate machines
+
+When hosts lose their unsynced writes on a real file system, under load and with connections carried through relays at format level 4, does any successor lack what a peer was sent or told?
+The lab's power loss is its own file system, and streams have met no other. Three hosts of 4 cores and a lab of 8 answer that.
