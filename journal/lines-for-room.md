@@ -38,6 +38,10 @@ On a machine with a load of 100, the rule alone took `hot-peers` from 7,223 to 7
 
 What payers still wait for is their own channel's slots, which held payments fill. All 89 refusals were for one far channel with 30. More slots would raise a bound.
 
+Later runs refused 58, 96 and 97, and we suspected the changes for overload. The transcript of the last shows the same cause. All 97 were for one channel, 450 ms away and with no sibling, which 263 payments named.
+A fifth of those are held for 75 s on average, so they need about 50 slots. Its 30 were full, up to 27 of them with HTLCs older than 10 s, and each refusal came 0.3 to 9.3 s after its offer.
+That is the rule for a line that stands still, and no machine had a fault.
+
 ## `probe-storm`
 
 A machine was borrowed for this question: why is its p99 8 s while the workers idle, and what caps the work that completes in overload?
