@@ -243,6 +243,19 @@ impl MemberConfig {
         Ok(SocketAddr::new(ip, port))
     }
 
+    /// Whether its file has a `bind`.
+    pub fn has_bind(&self) -> bool {
+        self.machines.learned.bound_ip(&self.seat().machine.address).is_some()
+    }
+
+    /// Fails if this machine lacks the address at which it would listen. It takes no port of a service.
+    pub fn ensure_can_listen(&self) -> Result<()> {
+        let ip = self.listen(Service::StorePeer)?.ip();
+        UdpSocket::bind((ip, 0)).map(drop).with_context(|| {
+            format!("cannot listen on {ip} (behind NAT, set `bind` to an address of this machine)")
+        })
+    }
+
     /// The data folder of `picket store`.
     pub fn store_dir(&self) -> PathBuf {
         self.data_dir.join("store")

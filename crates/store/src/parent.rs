@@ -108,17 +108,10 @@ fn lock(config: &MemberConfig) -> Result<UnixListener> {
 fn check(config: &MemberConfig) -> Result<()> {
     config.ensure_member()?;
     config.tls()?;
+    config.ensure_can_listen()?;
     for service in [Service::StoreMesh, Service::StoreClient, Service::StorePeer] {
         let address = config.listen(service)?;
-        TcpListener::bind(address).map_err(|error| {
-            let advice = match error.kind() {
-                std::io::ErrorKind::AddrNotAvailable => {
-                    " (behind NAT, set `bind` to an address of this machine)"
-                }
-                _ => "",
-            };
-            anyhow::anyhow!(error).context(format!("cannot listen on {address}{advice}"))
-        })?;
+        TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
     }
     Folder::of(config).check_owner()
 }

@@ -59,6 +59,9 @@ pub fn run(step: Step) -> Result<()> {
 
 fn check(args: Check) -> Result<()> {
     let member = MemberConfig::load(&args.config.path)?;
+    if member.has_bind() {
+        member.ensure_can_listen()?;
+    }
     member.ensure_mounted(&member.store_dir())?;
     member.ensure_mounted(&member.node_dir())?;
     let Files { ca_certificate, certificate, key, .. } = &member.files;

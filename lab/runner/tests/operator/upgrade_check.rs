@@ -46,6 +46,8 @@ fn the_check_refuses_a_wrong_data_dir_a_dead_source_and_standbys_that_are_not_re
         let text = String::from_utf8(sound.clone()).unwrap();
         fs::write(path(host), text.replace("#store_peer = 9740", "store_peer = 9770")).unwrap();
         await_verdict("`ports.store_peer`");
+        fs::write(path(host), format!("bind = \"10.9.0.77\"\n{text}")).unwrap();
+        await_verdict("set `bind`");
         fs::write(path(host), &sound).unwrap();
 
         let folder = picket_config::Config::load(&path(host)).unwrap().node_dir();
