@@ -15,7 +15,7 @@ use crate::Member;
 use crate::active::Active;
 use crate::callers::Callers;
 use crate::pooled::Pooled;
-use crate::proto::picket::{Activity, Cluster, Host, Stopped, Takeover};
+use crate::proto::picket::{Activity, Cluster, Host, LastKnown, Stopped, Takeover};
 use crate::shared::Outage;
 use crate::verdict::HealthVerdict;
 
@@ -104,7 +104,7 @@ impl Instance {
     pub async fn host(&self) -> Host {
         let verdict = self.verdict();
         let (reason, (activity, remark)) = (verdict.reason(), self.activity(&verdict).await);
-        let stopped = Stopped::of(&verdict);
+        let (stopped, last_known) = (Stopped::of(&verdict), LastKnown::of(&verdict));
         let protects = Some(verdict.is_ready() && verdict.disk_shortfall().is_none());
         let HealthVerdict { status, health, .. } = verdict;
         let remarks = health.history.remarks().chain(health.disk.clone()).chain(health.unfenced);
@@ -126,6 +126,7 @@ impl Instance {
             reads_level: self.member.reads_level().number().into(),
             activity,
             stopped,
+            last_known,
             protects,
             disk_full_in_s: health.disk_full_in.map(|time| time.as_secs()),
             entry: health.entry,
@@ -138,9 +139,13 @@ impl Instance {
         self.cluster_by(&self.surveys.for_operators, Duration::ZERO).await
     }
 
-    /// The same for the health port.
+    /// The same for the health port, which shows no amount.
     pub async fn public_cluster(self: &Arc<Self>) -> Cluster {
-        self.cluster_by(&self.surveys.for_anyone, PUBLIC_SURVEY_AGE).await
+        let mut cluster = self.cluster_by(&self.surveys.for_anyone, PUBLIC_SURVEY_AGE).await;
+        for known in cluster.hosts.iter_mut().flat_map(|host| &mut host.last_known) {
+            (known.incoming_sat, known.outgoing_sat) = (None, None);
+        }
+        cluster
     }
 
     async fn cluster_by(self: &Arc<Self>, pool: &Pooled<Vec<Host>>, age: Duration) -> Cluster {

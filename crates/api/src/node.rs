@@ -69,11 +69,32 @@ pub struct Health {
     pub source_height: Option<Height>,
     /// Only known while the cluster is stopped.
     pub unwatched: Unwatched,
+    /// Only known while it reaches no quorum, and once it has loaded a log.
+    pub recollection: Option<Recollection>,
 }
 
-/// What a stopped cluster leaves undone on the chain.
+/// What a host with no quorum has in its memory.
+#[derive(Clone, Copy, Default)]
+pub struct Recollection {
+    /// What was pending.
+    pub unwatched: Unwatched,
+    /// When it last saw the store commit, unless it cannot date its state.
+    pub as_of: Option<std::time::Instant>,
+    /// The chain's height in that state.
+    pub height_then: Option<Height>,
+    /// The height now, if some host's chain source says.
+    pub height_now: Option<Height>,
+}
+
+/// What a cluster that is stopped or has no quorum leaves undone on the chain.
 #[derive(Clone, Copy, Default)]
 pub struct Unwatched {
+    /// The HTLCs of the open channels, both ways.
+    pub htlcs: u64,
+    /// The value of the incoming ones.
+    pub incoming: Msat,
+    /// The value of the outgoing ones.
+    pub outgoing: Msat,
     /// The first block at which an open channel must be closed for an HTLC.
     pub deadline: Option<Height>,
     /// Closed channels that are not swept yet.

@@ -142,6 +142,8 @@ fn live(args: Args) -> Result<()> {
         instance.health.unwatched.clone(),
     );
     let visits = replica.visits.clone();
+    instance.spawn("last-known", move |it| duties::last_known::keep(it, &visits));
+    let visits = replica.visits.clone();
     instance.spawn("towers-offline", move |it| duties::towers::keep_while_offline(it, &visits));
     duties::reach::start(&instance);
     let log = member.follow(&mut replica)?;

@@ -41,6 +41,7 @@ mod side_by_side;
 mod takeover;
 mod tower;
 mod unsealing;
+mod unwatched;
 mod upgrade;
 mod worker;
 mod workers;
@@ -114,6 +115,16 @@ fn main() -> ExitCode {
 fn store(args: picket_store::Args) -> anyhow::Result<()> {
     if !picket_config::MemberConfig::load(&args.config.path)?.is_arbiter() {
         picket_migrate::refuse_old_folder(&args.config.load()?)?;
+    }
+    if args.is_weighing() {
+        // An arbiter has no host's settings, and a host's node may be down.
+        let unknown = |why| {
+            format!("Cannot tell what is pending: {why:#}. Try `picket status` on each host.")
+        };
+        println!(
+            "{}\n",
+            args.config.load().and_then(picket_api::cli::weigh_waiting).unwrap_or_else(unknown)
+        );
     }
     picket_store::run(args)
 }

@@ -1,18 +1,18 @@
 //! What a standby holds: every part of the node's state, as of the last committed record.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use picket_api::Unwatched;
 use picket_log::{BoxError, Observed, Sequence};
-use picket_onchain::deadlines::start_by;
 use picket_recovery::ListKeeper;
 use picket_router::{Item, Record};
 use rayon::prelude::*;
 
 use crate::history::Historian;
 use crate::reach::{Targets, sample};
-use crate::{shared, side_by_side};
+use crate::{shared, side_by_side, unwatched};
 
 /// Fewer bytes of records than this are not worth waking other threads for.
 const SIDE_BY_SIDE_FROM_BYTES: usize = 512 << 10;
@@ -22,6 +22,8 @@ pub type Visits = Arc<Mutex<Vec<Box<dyn FnOnce(&Replica) + Send>>>>;
 
 pub struct Replica {
     pub visits: Visits,
+    /// When its load began.
+    pub since: Instant,
     pub router: picket_router::Replica,
     pub watchlist: picket_chain::Watchlist,
     /// The batch that completed the last record.
@@ -56,6 +58,7 @@ impl Replica {
             (picket_router::Replica::new(shards), Default::default());
         Self {
             visits: Visits::default(),
+            since: Instant::now(),
             router,
             watchlist,
             batch,
@@ -113,12 +116,7 @@ impl picket_log::Replica for Replica {
     }
 
     fn stopped(&mut self) {
-        let links = || self.router.links();
-        let held = self.router.own().invoices.values().filter_map(|it| it.held_until());
-        *self.unwatched.lock() = Unwatched {
-            deadline: links().filter_map(|link| start_by(&link.channel)).chain(held).min(),
-            closing_channels: links().filter(|link| link.is_unswept()).count() as u64,
-        };
+        *self.unwatched.lock() = unwatched::count(self.router.links(), self.router.own());
     }
 
     fn lacks(&self, evidence: &[u8]) -> bool {

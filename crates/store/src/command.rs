@@ -31,6 +31,11 @@ impl Args {
     pub fn is_service(&self) -> bool {
         self.command.is_none()
     }
+
+    /// Whether they ask what to weigh before a fact is confirmed.
+    pub fn is_weighing(&self) -> bool {
+        matches!(self.command, Some(Command::Confirm { fact: None }))
+    }
 }
 
 #[derive(clap::Subcommand)]
@@ -46,8 +51,13 @@ enum Command {
     /// Show each member's copy of the head of the log. It needs no quorum
     Head,
     /// End this machine's wait, by stating what the store cannot find out for itself
-    #[command(subcommand)]
-    Confirm(Fact),
+    ///
+    /// With no fact it changes nothing. It then shows who waits, and what waiting risks: the pending
+    /// HTLCs and the nearest deadline that the hosts last knew.
+    Confirm {
+        #[command(subcommand)]
+        fact: Option<Fact>,
+    },
     /// Go on from the best log among the members that answer, whatever it lacks
     ///
     /// This is for when a missing host or disk is lost for good. By running it you also state that
@@ -103,10 +113,19 @@ async fn dispatch(config: &MemberConfig, command: Option<Command>) -> Result<()>
         }
         Some(Command::Status { json }) => status(config, json).await,
         Some(Command::Head) => heads(config).await,
-        Some(Command::Confirm(Fact::DiskNotRestored)) => {
+        Some(Command::Confirm { fact: None }) => {
+            _ = status(config, false).await;
+            bail!(
+                "nothing was confirmed, since you named no fact. Waiting risks the pending HTLCs, \
+                 and a false word can lose whole channels; see `picket store confirm --help`"
+            )
+        }
+        Some(Command::Confirm { fact: Some(Fact::DiskNotRestored) }) => {
             order(config, Order::DiskNotRestored).await
         }
-        Some(Command::Confirm(Fact::WitnessIsOff)) => order(config, Order::WitnessIsOff).await,
+        Some(Command::Confirm { fact: Some(Fact::WitnessIsOff) }) => {
+            order(config, Order::WitnessIsOff).await
+        }
         Some(Command::Override { accept_data_loss }) => {
             ensure!(
                 accept_data_loss,

@@ -69,7 +69,7 @@ pub async fn status(mut session: Session, printer: Printer<'_>) -> Result<()> {
     ];
     let is_table = printer.is_table();
     printer.print(columns, cluster.hosts.iter().chain(&cluster.arbiters).map(row))?;
-    let active = active_of(&cluster)?;
+    let active = active_of(&cluster).map_err(|why| with_last_known(why, &cluster))?;
     active.activity.iter().for_each(|activity| super::limits::print_refusals(&activity.refusals));
     let towers = active.activity.iter().flat_map(|activity| &activity.towers);
     towers.for_each(|tower| eprintln!("{}", super::towers::describe(tower)));
@@ -83,6 +83,24 @@ pub async fn status(mut session: Session, printer: Printer<'_>) -> Result<()> {
         super::outlook::lines(&cluster).for_each(|line| eprintln!("{}", printable(&line)));
     }
     Ok(())
+}
+
+/// Adds what waiting risks to the reason `why` no instance is active.
+fn with_last_known(why: anyhow::Error, cluster: &Cluster) -> anyhow::Error {
+    let describe = |host: &Host| Some(host.last_known?.describe(&printable(&host.name)));
+    let lines = [why.to_string()].into_iter().chain(cluster.hosts.iter().filter_map(describe));
+    anyhow!(Vec::from_iter(lines).join("\n"))
+}
+
+/// Says what the hosts last knew to be pending, to someone who may confirm a fact to the store.
+pub async fn weigh(mut session: Session) -> Result<String> {
+    let cluster = ask(&mut session).await?;
+    Ok(match active_of(&cluster) {
+        Ok(active) => {
+            format!("{} is active, so the node waits for no fact.", printable(&active.name))
+        }
+        Err(why) => with_last_known(why, &cluster).to_string(),
+    })
 }
 
 fn describe_closes(Closes { cheats, forced_by_us, forced_by_peers, agreed: _ }: Closes) {

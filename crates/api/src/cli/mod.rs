@@ -167,6 +167,13 @@ pub fn run(command: Command) -> Result<()> {
     }
 }
 
+/// What waiting for a quorum risks, as far as the hosts last knew.
+pub fn weigh_waiting(config: picket_config::Config) -> Result<String> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime
+        .block_on(async { cluster::weigh(Session::open(config, None, Access::Read).await?).await })
+}
+
 /// Runs a command, printing to `out`.
 pub fn run_to(command: Command, out: &mut dyn Write) -> Result<()> {
     let runtime =

@@ -10,7 +10,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 
-use crate::proto::picket::{Activity, Entry, Stopped, Tower};
+use crate::proto::picket::{Activity, Entry, LastKnown, Stopped, Tower};
 use crate::verdict::HealthVerdict;
 
 pub struct Metrics(Registry);
@@ -36,6 +36,11 @@ impl Metrics {
         self.0.register(name, help, ConstGauge::new(value.into() as f64));
     }
 
+    /// An unknown `value` is left out.
+    fn measure(&mut self, name: &str, help: &str, value: Option<f64>) {
+        value.into_iter().for_each(|value| self.0.register(name, help, ConstGauge::new(value)));
+    }
+
     fn counter(&mut self, name: &str, help: &str, value: u64) {
         self.0.register(name, help, ConstCounter::new(value));
     }
@@ -55,6 +60,7 @@ pub fn render(
 ) -> String {
     let mut metrics = Metrics::new(false);
     add_member(&mut metrics, verdict);
+    add_last_known(&mut metrics, LastKnown::of(verdict));
     add_health(&mut metrics, verdict);
     add_entry(&mut metrics, &verdict.health.entry.clone().unwrap_or_default());
     add_store(&mut metrics, store);
@@ -99,6 +105,17 @@ fn add_member(m: &mut Metrics, verdict: &HealthVerdict) {
     m.seconds("commit_seconds", "Time that those took", counters.commit_time_us);
     m.counter("written_bytes", "Bytes written to the store", counters.written_bytes);
     m.counter("parkings", "Times that the lease could not be renewed in time", counters.parkings);
+}
+
+fn add_last_known(m: &mut Metrics, known: Option<LastKnown>) {
+    m.gauge("quorum_lost", "Whether it refuses work for want of a quorum", known.is_some());
+    let Some(LastKnown { age_s, htlcs, deadline, blocks_left, .. }) = known else { return };
+    let help = "Since it last saw the store commit, or infinite if it cannot date what it knows";
+    m.measure("last_known_age_seconds", help, Some(age_s.map_or(f64::INFINITY, |it| it as f64)));
+    m.measure("last_known_htlcs", "HTLCs in flight then, both ways", htlcs.map(|it| it as f64));
+    let never = htlcs.filter(|_| deadline.is_none()).map(|_| f64::INFINITY);
+    let help = "Blocks from now until the nearest of their deadlines";
+    m.measure("last_known_blocks_left", help, blocks_left.map(f64::from).or(never));
 }
 
 fn add_health(m: &mut Metrics, verdict: &HealthVerdict) {

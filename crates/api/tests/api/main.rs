@@ -12,6 +12,7 @@ mod fixture;
 mod following;
 mod graph;
 mod handover;
+mod last_known;
 mod late;
 mod limits;
 mod lnd;

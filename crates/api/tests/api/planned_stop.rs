@@ -52,7 +52,7 @@ fn a_stopped_cluster_names_its_deadline_and_the_command_to_run() {
     let mut world = cluster.world.lock();
     world.stop = Some(Stop { id: StopId([1; 16]), is_confirmed: true, ticket: None });
     (world.offline, world.health.source_height) = (Some(Offline::Stopped), Some(Height(500)));
-    world.health.unwatched = Unwatched { deadline: Some(Height(530)), closing_channels: 0 };
+    world.health.unwatched = Unwatched { deadline: Some(Height(530)), ..Default::default() };
     drop(world);
     let (code, ready) = cluster.get(1, "/health/ready");
     assert_eq!(code, 503);

@@ -67,6 +67,7 @@ impl picket_api::Member for Member {
             lost_log_lines: crate::logging::lost_lines(),
             source_height: *self.health.source_height.lock(),
             unwatched: *self.health.unwatched.lock(),
+            recollection: *self.health.recollection.lock(),
         }
     }
 }

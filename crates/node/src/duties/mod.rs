@@ -16,6 +16,7 @@ pub mod folding;
 pub mod funds;
 pub mod graph;
 pub mod history;
+pub mod last_known;
 pub mod moving;
 pub mod outages;
 pub mod reach;

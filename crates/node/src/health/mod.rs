@@ -44,6 +44,7 @@ pub struct Health {
     pub fresh_until: Mutex<Option<Instant>>,
     pub others_heights: Mutex<[Option<Height>; 2]>,
     pub unwatched: Arc<Mutex<picket_api::Unwatched>>,
+    pub recollection: Mutex<Option<picket_api::Recollection>>,
     /// When the history will have left its disk short of space.
     pub disk_full_in: Mutex<Option<Duration>>,
     /// Why each arbiter that lacks some of its deposits does. Only the active knows.
