@@ -1,6 +1,7 @@
 //! Becoming the active: a standby's state goes to the workers, and the services start.
 
 use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
 use anyhow::{Context, Result};
 use picket_channel::text;
@@ -90,6 +91,7 @@ impl Standing {
 
     /// Starts forwarding from `replica`, which holds every record committed before `log`'s epoch.
     pub fn take_over(self, instance: &Arc<Instance>, mut replica: Replica, log: Log) -> Result<()> {
+        let began = Instant::now();
         let Self { mut settings, owners, endpoints, floating, mut chain } = self;
         Arc::make_mut(&mut settings).level = log.level().clone();
         Arc::make_mut(&mut settings).profile.addresses = instance.config.peer_addresses();
@@ -186,6 +188,7 @@ impl Standing {
             });
         });
         instance.spawn("vigil", move |instance| duties::vigil::keep(instance, &screen));
+        instance.spawn("takeover-cost", move |it| duties::takeover_cost::measure(it, began));
         instance.spawn("funds", duties::funds::keep);
         duties::shared::found(instance, instance.active.wait());
         let cashier = Arc::new(Cashier::new(instance, settings.keys.clone(), network));

@@ -83,6 +83,7 @@ impl Share {
     pub fn start(self, settings: Arc<Settings>, chain: View) -> Shard {
         let (dial_order, busy) = (dial_order(&self.part), Vec::from_iter(self.part.busy.clone()));
         let mut shard = Shard::new(self.id, self.part, settings, self.directory, chain, self.rng);
+        shard.note_inherited(&busy);
         shard.resume_books(&busy, &self.ended_ahead);
         shard.resume_payments(&busy, &self.forwarded);
         shard.resume_retried();

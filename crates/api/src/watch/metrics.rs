@@ -10,7 +10,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 
-use crate::proto::picket::{Activity, Entry, LastKnown, Stopped, Tower};
+use crate::proto::picket::{Activity, Entry, LastKnown, Stopped, TakeoverCost, Tower};
 use crate::verdict::HealthVerdict;
 
 pub struct Metrics(Registry);
@@ -67,12 +67,12 @@ pub fn render(
     let hosts_voting = others_voting + u64::from(store.is_some_and(Report::is_healthy));
     metrics.gauge("store_hosts_voting", "Hosts whose members answer it, and vote", hosts_voting);
     add_arbiters(&mut metrics, arbiters);
-    if let Some(outage_ms) = takeover.and_then(|takeover| takeover.outage_ms) {
-        let help = "Time from the last renewal of the previous epoch to the start of this one";
-        metrics.0.register("last_outage_seconds", help, ConstGauge::new(outage_ms as f64 / 1e3));
-    }
+    let outage_ms = takeover.and_then(|takeover| takeover.outage_ms);
+    let help = "Time from the last renewal of the previous epoch to the start of this one";
+    metrics.measure("last_outage_seconds", help, outage_ms.map(|ms| ms as f64 / 1e3));
     if let Some(activity) = activity {
         add_activity(&mut metrics, activity);
+        activity.takeover_cost.iter().for_each(|it| add_takeover(&mut metrics, it, outage_ms));
         add_towers(&mut metrics, &activity.towers);
     }
     metrics.encode()
@@ -233,6 +233,21 @@ fn add_towers(m: &mut Metrics, towers: &[Tower]) {
     m.gauge("towers_behind", "Those that could leave a cheat unpunished", behind);
     m.0.register("tower_lag_seconds", "Time since it last had all of the peers' secrets", lag);
     m.0.register("tower_lag_blocks", "Blocks that it has yet to read", blocks);
+}
+
+fn add_takeover(m: &mut Metrics, cost: &TakeoverCost, outage_ms: Option<u64>) {
+    m.gauge("takeover_payments", "Payments that were in flight at the takeover", cost.payments);
+    m.gauge("takeover_payments_failed", "Those of them that this node failed", cost.failed);
+    for (percent, ms) in TakeoverCost::PERCENTS.into_iter().zip(&cost.ended_after_ms) {
+        let help = "Time from the start of the outage until this share of them had ended";
+        let wait = outage_ms.map(|outage_ms| (outage_ms + ms) as f64 / 1e3);
+        m.measure(&format!("takeover_wait_p{percent}_seconds"), help, wait);
+    }
+}
+
+impl TakeoverCost {
+    /// The shares of the payments that `ended_after_ms` speaks of.
+    pub const PERCENTS: [u64; 3] = [50, 90, 99];
 }
 
 fn add_activity(m: &mut Metrics, activity: &Activity) {

@@ -48,6 +48,8 @@ pub async fn measure(instance: &Instance, active: &Active) -> Activity {
     activity.spending_used_percent = choices.spending.as_ref().map(|it| percent(it.limit_sat));
     activity.spending_requests = choices.requests.all().len() as u64;
 
+    activity.takeover_cost.get_or_insert_default().ended_after_ms =
+        instance.health.inherited_ended_after_ms.lock().clone();
     activity.refusals = refusals(active).await;
     activity.held_up = held_up(active).await;
     activity.towers = crate::duties::towers::standing(instance, activity.block_height);
@@ -205,6 +207,9 @@ fn add(mut total: Activity, shard: &Shard) -> Activity {
     total.settled += stats.settled;
     total.failed_downstream += stats.failed_downstream;
     total.failed_here += stats.failed_here;
+    let cost = total.takeover_cost.get_or_insert_default();
+    cost.payments += stats.inherited;
+    cost.failed += stats.inherited_failed;
     (total.block_height, total.chain_healthy) =
         (shard.chain().height.0.into(), shard.chain().is_fresh);
     total

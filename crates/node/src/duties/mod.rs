@@ -28,6 +28,7 @@ mod sources;
 mod stalls;
 pub mod strays;
 mod succession;
+pub mod takeover_cost;
 pub mod towers;
 mod trials;
 pub mod vigil;

@@ -51,6 +51,8 @@ pub struct Health {
     pub undeposited: Mutex<Vec<String>>,
     /// What the channels hold that this host's list has and the store lacks. Only the active knows.
     pub strays: Mutex<picket_recovery::Held>,
+    /// See `TakeoverCost::ended_after_ms`.
+    pub inherited_ended_after_ms: Mutex<Vec<u64>>,
     pub towers: towers::Towers,
     pub threads: Threads,
     pub disks: Arc<Disks>,

@@ -156,7 +156,8 @@ impl Shard {
                 self.enforce(key);
             }
             Outcome::Failed(Failure::Local(_) | Failure::WithUpdate(..)) => {
-                self.stats.failed_here += 1
+                self.stats.failed_here += 1;
+                self.stats.inherited_failed += u64::from(self.is_inherited(source));
             }
             Outcome::Failed(_) => self.stats.failed_downstream += 1,
         }

@@ -15,6 +15,7 @@ mod funding;
 mod gossip;
 mod holding;
 mod incoming;
+mod inherited;
 mod keysend;
 mod lost_attempts;
 mod messages;
@@ -121,6 +122,7 @@ pub struct Shard {
     callers: Callers,
     /// Attempts of our own that a predecessor logged, and that no channel has been given yet.
     inherited_attempts: Vec<u64>,
+    inherited: inherited::Inherited,
     /// Payments that a lost state may have [tried again](lost_attempts).
     retried: BTreeSet<PaymentHash>,
     /// See [`Shard::unknown_outcomes`].
@@ -156,6 +158,10 @@ pub struct Stats {
     pub failed_downstream: u64,
     /// Incoming HTLCs that this node failed.
     pub failed_here: u64,
+    /// Incoming HTLCs that were in flight at the takeover.
+    pub inherited: u64,
+    /// Those of them that this node failed.
+    pub inherited_failed: u64,
 }
 
 impl Shard {
@@ -198,6 +204,7 @@ impl Shard {
             delayed: Default::default(),
             callers: Callers::new(),
             inherited_attempts: Vec::new(),
+            inherited: Default::default(),
             retried: BTreeSet::new(),
             unknown: BTreeSet::new(),
             kept: BTreeSet::new(),

@@ -264,6 +264,28 @@ fn a_takeovers_wait_holds_for_a_peer_whose_resumed_connection_was_already_dead()
 }
 
 #[test]
+fn a_takeovers_cost_counts_only_the_payments_that_it_found_in_flight() {
+    for (away_s, failed) in [(26, 0), (91, 1)] {
+        let mut node = Fixture::new();
+        node.hang_up(RECEIVER);
+        node.pay(Payment::new(2));
+        node.settle();
+        node.take_over();
+        node.connect(PAYER);
+        node.settle();
+        node.pay(Payment::new(4));
+        node.settle();
+        assert_eq!(node.shards[PAYER].inherited_left(), 1);
+        node.wait(away_s);
+        node.connect(RECEIVER);
+        node.settle();
+        let (stats, left) = (node.shards[PAYER].stats(), node.shards[PAYER].inherited_left());
+        assert_eq!((stats.inherited, stats.inherited_failed, left), (1, failed, 0));
+        assert_eq!(stats.failed_here, 2 * failed);
+    }
+}
+
+#[test]
 fn a_peer_that_hung_up_while_the_node_was_parked_is_awaited_as_after_a_takeover() {
     for (online_s, expected) in [(1, (1, vec![])), (20, (0, vec![Reason::PeerOffline]))] {
         let mut node = Fixture::new();
