@@ -166,6 +166,7 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [operating](operating.md) † | Wrong answers of the command line, crowded ports, and the package under systemd |
 | [containers](containers.md) | Mounted secrets, `bind`, and the manifests for Kubernetes |
 | [manual-trial](manual-trial.md) | A model's trial of the manual as a newcomer |
+| [last-known](last-known.md) | What a host with no quorum may say is pending, a takeover's cost to payments, and testing the rules |
 | [tuning](tuning.md) | Thresholds and rules too fine for the manual |
 
 ### Testing

@@ -8,6 +8,7 @@ mod fencing;
 mod folding;
 mod health;
 mod members;
+mod monitoring;
 mod shared;
 mod tools;
 mod upgrade_check;
@@ -222,25 +223,5 @@ fn every_host_shows_a_call_that_its_chain_source_forbids_and_the_node_goes_on() 
         assert_eq!(status.matches("keeps failing: getmempoolinfo").count(), 3, "{status}");
         scenario.pay(0, 1, 1000);
         scenario.assert_safe();
-    });
-}
-
-#[test]
-fn metrics_count_forwards_and_cover_every_alert_rule() {
-    isolated(|| {
-        let scenario = Scenario::with_peers(2);
-        let metrics = scenario.eventually("a forward to be counted", || {
-            scenario.pay(0, 1, 1000);
-            let metrics = get(scenario.testbed.active(), "/metrics");
-            let has_all = ["picket_active_channels 2", "picket_store_voting 1"]
-                .iter()
-                .all(|line| metrics.contains(line));
-            (has_all && !metrics.contains("picket_forwards_settled_total 0")).then_some(metrics)
-        });
-        let rules = include_str!("../../../../monitoring/alerts.yml");
-        let words = rules.split(|c: char| !c.is_ascii_lowercase() && c != '_');
-        for name in words.filter(|word| word.starts_with("picket_")) {
-            assert!(metrics.contains(&format!("\n{name} ")), "{name} is not exported");
-        }
     });
 }
