@@ -105,11 +105,11 @@ pub async fn weigh(mut session: Session) -> Result<String> {
 
 fn describe_closes(Closes { cheats, forced_by_us, forced_by_peers, agreed: _ }: Closes) {
     let lines = [
-        (cheats, "channels were closed by a cheat"),
-        (forced_by_us + forced_by_peers, "channels were closed by force in the last hour or so"),
+        (cheats, "closed by a cheat"),
+        (forced_by_us + forced_by_peers, "closed by force in the last hour or so"),
     ];
     for (count, text) in lines.into_iter().filter(|(count, _)| *count > 0) {
-        eprintln!("Warning: {count} {text}: see `picket channels --pending`.");
+        eprintln!("Warning: channels {text}: {count}. See `picket channels --pending`.");
     }
 }
 
