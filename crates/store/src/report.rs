@@ -185,6 +185,9 @@ fn describe(report: &Report, status: &Status) -> String {
     parts.collect::<Vec<_>>().join(", ")
 }
 
+const RESTARTED: &str =
+    "One that has restarted may wait for those still missing, or for your word on its disk";
+
 fn advice(report: &Report, waiting: Waiting) -> String {
     let has_arbiters = report.members.count() > 3;
     let remedy = |absent: &str, are_several, fact, condition| {
@@ -197,9 +200,9 @@ fn advice(report: &Report, waiting: Waiting) -> String {
     };
     match waiting {
         Waiting::Alone if has_arbiters => {
-            "fewer than two other members answer. Bring more back".into()
+            format!("fewer than two other members answer. Bring all back. {RESTARTED}")
         }
-        Waiting::Alone => "neither other member answers. Bring one back".into(),
+        Waiting::Alone => format!("neither other member answers. Bring both back. {RESTARTED}"),
         Waiting::Unvouched { missing } => {
             let (missing, are_several) = names(missing, report.unheard());
             let condition =

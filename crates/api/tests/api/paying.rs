@@ -604,3 +604,9 @@ fn a_payment_with_a_long_message_takes_a_route_that_leaves_room_for_it() {
     let refusal = cluster.wait(router.send_payment_v2(request(1_300))).unwrap_err();
     assert!(refusal.message().contains("do not fit in an onion"), "{refusal}");
 }
+
+#[test]
+fn an_offer_is_not_called_corrupt() {
+    let refusal = Cluster::start(&[]).picket("pay LNO1PGX9GETNWSS8VETRW3HHYUC").unwrap_err();
+    assert!(refusal.to_string().contains("BOLT 12, and Picket pays no offers"), "{refusal}");
+}

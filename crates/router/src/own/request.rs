@@ -22,6 +22,12 @@ pub fn malformed(why: impl std::fmt::Display) -> Refused {
 pub fn read(text: &str, network: Network) -> Result<SignedRawBolt11Invoice, Refused> {
     let text = text.trim().to_ascii_lowercase();
     let text = text.strip_prefix("lightning:").unwrap_or(&text);
+    if ["lno1", "lni1", "lnr1"].iter().any(|prefix| text.starts_with(prefix)) {
+        return Err(Refused::Invalid(
+            "that is BOLT 12, and Picket pays no offers; ask the payee for a BOLT 11 invoice"
+                .into(),
+        ));
+    }
     let invoice: SignedRawBolt11Invoice = text.parse().map_err(malformed)?;
     check_fields(&invoice.data.tagged_fields)?;
     if invoice.currency() != currency(network) {
