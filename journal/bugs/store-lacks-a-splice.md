@@ -13,6 +13,6 @@ The peer's later close was never swept. `picket balance` failed for good, by the
 it follows further splices, raises its alert, and sweeps the close.
 
 **Left.** No HTLC is claimed there, and no cheat punished. A splice out to a script hash with a new key of the peer's looks just like a close, so it raises no alert, though its close is swept.
-The channel stays listed as closing, and each new active reads the blocks since the splice again, in the background.
+The channel is [listed as closed](closed-list-names-an-undone-splice.md) once that sweep is deep, but each new active reads the blocks since the splice again, in the background.
 
 **Test.** `a_splice_that_an_old_state_lacks_fails_no_htlc_and_is_never_forgotten`, whose books were seen to fail.

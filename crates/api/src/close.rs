@@ -1,8 +1,9 @@
 //! Closing a channel for the operator, whichever interface asks.
 
-use bitcoin::FeeRate;
+use bitcoin::{FeeRate, OutPoint, Txid};
+use picket_chain::Hurried;
 use picket_channel::{ChannelKey, CloseOrder, Feerate};
-use tonic::Status;
+use tonic::{Code, Status};
 
 use crate::active::Active;
 use crate::input::{find, parse_address};
@@ -17,6 +18,24 @@ pub async fn locate(active: &Active, name: &str) -> Result<(ChannelKey, Stage), 
     match find(&glance, name) {
         Ok(channel) => Ok(essentials(channel)),
         Err(_) => find(&*active.view().await?, name).map(essentials),
+    }
+}
+
+/// What `name` means to a raise: a transaction, a channel, or else an output.
+pub async fn hurried(active: &Active, name: &str) -> Result<Hurried, Status> {
+    if let Ok(txid) = name.parse::<Txid>() {
+        return Ok(txid.into());
+    }
+    let glance = active.read(|node| Ok(View::new(node.glance()))).await?;
+    match (find(&glance, name), name.parse::<OutPoint>()) {
+        (Ok(channel), _) => {
+            Ok(Hurried { channel: Some(channel.key), ..channel.funding.outpoint.into() })
+        }
+        (_, Ok(output)) => Ok(output.into()),
+        (Err(why), _) if why.code() == Code::NotFound => Err(why),
+        _ => Err(Status::invalid_argument(format!(
+            "{name:?} is neither a transaction id, an output (TXID:0) nor a short channel id (103x1x0)"
+        ))),
     }
 }
 

@@ -11,6 +11,7 @@ mod budget;
 mod callers;
 pub mod cli;
 mod close;
+mod closes;
 mod consent;
 mod crashes;
 mod dispatch;

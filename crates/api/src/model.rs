@@ -67,6 +67,8 @@ pub struct Channel {
     /// It was ours to fund, and the wallet has given that up. It holds no money, so it is not listed
     /// unless its funding turns up in a block.
     pub is_given_up: bool,
+    /// We closed it by force.
+    pub is_forced: bool,
     /// It was force-closed from a state that may be old, so the node does not broadcast that.
     pub is_close_withheld: bool,
     /// The network has been told of it.

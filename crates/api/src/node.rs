@@ -243,8 +243,13 @@ pub trait Node: Send + Sync {
     fn reserve_with(&self, more: usize) -> Result<Amount, Failure>;
     /// Signs a message with the node's key, under a prefix that no transaction or gossip can have.
     fn sign_message(&self, message: &[u8]) -> Result<String, Failure>;
-    /// Raises an unconfirmed opening or withdrawal to `rate`, and returns the child that does so.
-    fn bump(&self, txid: Txid, rate: FeeRate, consent: Consent) -> Result<Txid, Failure>;
+    /// Makes a payment, a close or a sweep pay `rate`, and returns the transaction that does so.
+    fn bump(
+        &self,
+        what: picket_chain::Hurried,
+        rate: FeeRate,
+        consent: Consent,
+    ) -> Result<Txid, Failure>;
     /// How far a move from LND has come.
     fn import_status(&self) -> Result<crate::proto::picket::ImportStatus, Failure>;
     /// Takes one step of it.

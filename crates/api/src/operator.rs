@@ -284,10 +284,10 @@ impl Operator for Operations {
 
     async fn bump(&self, request: Request<BumpRequest>) -> Answer<Withdrawn> {
         let BumpRequest { txid, sat_per_vb } = request.into_inner();
-        let txid = parse_txid(txid.split(':').next().unwrap_or_default(), &[])?;
-        let rate = parse_fee_rate(sat_per_vb)?;
+        let (rate, active) = (parse_fee_rate(sat_per_vb)?, self.0.active()?);
+        let what = crate::close::hurried(active, &txid).await?;
         let consent = Consent::of_call()?;
-        let child = self.0.active()?.change(move |node| node.bump(txid, rate, consent)).await?;
+        let child = active.change(move |node| node.bump(what, rate, consent)).await?;
         Ok(Response::new(Withdrawn { txid: child.to_string() }))
     }
 

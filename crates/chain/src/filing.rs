@@ -26,7 +26,8 @@ pub(crate) fn file_closes(journal: &Journal, fundings: &Fundings) {
         close.is_resolved && !fundings.contains(**key) && !state.fundings.contains_key(key)
     };
     let filed = |(key, close): (&ChannelKey, &Close)| {
-        let close = postcard::to_stdvec(close).expect("a close is plain data");
+        let mut close = postcard::to_stdvec(close).expect("a close is plain data");
+        close.extend(state.notes.get(key).into_iter().flat_map(|notes| notes.reason.bytes()));
         (*key, Entry::Closed { channel: key.0, close })
     };
     let (keys, entries): (Vec<_>, _) =
@@ -34,6 +35,14 @@ pub(crate) fn file_closes(journal: &Journal, fundings: &Fundings) {
     drop(state);
     if !keys.is_empty() {
         journal.record_with(Record::Filed(keys), entries);
+    }
+}
+
+impl Close {
+    /// That of an [`Entry::Closed`]. From level 4 its reason follows it.
+    pub fn filed(bytes: &[u8]) -> Close {
+        let (close, reason) = postcard::take_from_bytes(bytes).expect("a verified close decodes");
+        Close { reason: String::from_utf8_lossy(reason).into(), ..close }
     }
 }
 
@@ -51,8 +60,7 @@ pub fn final_closes(
     }
     archive.closes(history, |channel, close| {
         if is_wanted(ChannelKey(channel)) {
-            let close = postcard::from_bytes(close).expect("a verified close decodes");
-            closes.insert(ChannelKey(channel), close);
+            closes.insert(ChannelKey(channel), Close::filed(close));
         }
     })?;
     Ok(closes)

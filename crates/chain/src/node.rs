@@ -18,7 +18,7 @@ use crate::follower::GRACE;
 use crate::service::Running;
 use crate::source::{Reading, Source, hash_at};
 use crate::state::Record;
-use crate::{Estimate, OwnAddress, Pulse, Purse, Quorum, State, Worth};
+use crate::{Estimate, Hurried, LateClose, OwnAddress, Pulse, Purse, Quorum, State, Worth};
 
 /// A successor has heard from no source yet. For this long, that does not mean that none answers.
 const FIRST_READING_WITHIN: Duration = Duration::from_secs(2);
@@ -105,10 +105,11 @@ pub(crate) enum Command {
         reply: Sender<Result<Txid>>,
     },
     Bump {
-        txid: Txid,
+        hurried: Hurried,
         feerate: FeeRate,
         reply: Sender<Result<Txid>>,
     },
+    Ended(ChannelKey, LateClose),
     History(Breaches, Result<Retired>),
     /// To be dropped once all that came before it has been acted on.
     Marker(Sender<()>),
@@ -294,12 +295,17 @@ impl Handle {
         addresses.recv().context("the node is stopping")
     }
 
-    /// Raises an unconfirmed funding or withdrawal to `feerate`, with a child that it returns.
-    pub fn bump(&self, txid: Txid, feerate: FeeRate) -> Result<Txid> {
+    /// Makes a payment, a close or a sweep pay `feerate`. Returns the logged transaction that does so.
+    pub fn bump(&self, hurried: impl Into<Hurried>, feerate: FeeRate) -> Result<Txid> {
         self.await_first_reading();
         let (reply, child) = mpsc::channel();
-        self.command(Command::Bump { txid, feerate, reply });
+        self.command(Command::Bump { hurried: hurried.into(), feerate, reply });
         child.recv().context("the node is stopping")?
+    }
+
+    /// Has a channel whose splice the store lacks listed as closed.
+    pub fn note_late_close(&self, key: ChannelKey, late: LateClose) {
+        self.command(Command::Ended(key, late));
     }
 
     /// Sends every source a transaction that rests on no state, once. It still passes the gate.

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::books::pruning::Pruning;
 use crate::books::{Books, Step};
 use crate::fundings::Fundings;
+use crate::notes::Notes;
 use crate::outside::{self, Outside};
 use crate::splices::{Resizing, Resizings};
 use crate::trusted::Trusted;
@@ -63,6 +64,8 @@ pub struct State {
     pub(crate) booked: BTreeMap<Height, Vec<Line>>,
     pub(crate) outside: Outside,
     pub(crate) trusted: BTreeMap<ChannelKey, Trusted>,
+    /// From the start of each close until it is filed.
+    pub(crate) notes: BTreeMap<ChannelKey, Notes>,
 }
 
 /// The wallet's money.
@@ -101,6 +104,9 @@ pub struct Close {
     pub progress: Progress,
     /// Whether nothing is left to claim. It is watched until no reorganisation can undo that.
     pub is_resolved: bool,
+    /// Why it began, if that is known. Only a close that is [told](State::told_close) or filed has it.
+    #[serde(skip)]
+    pub reason: String,
 }
 
 /// A signed transaction of ours, which is broadcast at every block until it ends.
@@ -217,6 +223,8 @@ pub(crate) enum Record {
         places: Vec<(ChannelKey, ShortChannelId)>,
         lines: Vec<Line>,
     },
+    /// It takes level 4.
+    Noted(ChannelKey, Notes),
 }
 
 impl State {
@@ -360,12 +368,19 @@ impl State {
                 if self.closes.get(&key).is_some_and(is_void) {
                     self.closes.remove(&key);
                 }
+                if !self.closes.contains_key(&key) {
+                    self.notes.remove(&key);
+                }
                 self.trails.remove(&key);
                 self.displaced.remove(&key);
                 self.books.settled.remove(&key);
                 self.attempts.retain(|_, attempt| attempt.key != Some(key));
             }
-            Record::Filed(keys) => keys.iter().for_each(|key| _ = self.closes.remove(key)),
+            Record::Filed(keys) => keys.iter().for_each(|key| {
+                self.closes.remove(key);
+                self.notes.remove(key);
+            }),
+            Record::Noted(key, notes) => drop(self.notes.insert(key, notes)),
             Record::Imported(places) => self.fundings.extend(places),
             Record::Trusted(key, trusted) => drop(self.trusted.insert(key, trusted)),
             Record::Amended { block, places, lines } => {

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::books::pruning::Pruning;
 use crate::books::{Books, Step};
+use crate::notes::Notes;
 use crate::outside::{self, Outside};
 use crate::splices::Resizings;
 use crate::state::{self as live, Attempt, Balance, Close, Record as Live, Sighting};
@@ -57,6 +58,7 @@ enum Record<'a> {
     Trusted(ChannelKey, Cow<'a, Trusted>),
     // Level 4 begins here.
     Amended(Height, Cow<'a, [(ChannelKey, ShortChannelId)]>, Cow<'a, [Line]>),
+    Noted(ChannelKey, Cow<'a, Notes>),
 }
 
 frozen! {
@@ -74,7 +76,8 @@ frozen! {
         market: Feerates,
         payout: ScriptBuf,
     } without {
-        awaited, books, highest_undone, revived, undone, rewards, booked, outside, trusted, splices
+        awaited, books, highest_undone, revived, undone, rewards, booked, outside, trusted, splices,
+        notes
     }
 }
 
@@ -93,6 +96,7 @@ enum StateField {
     Trusted(BTreeMap<ChannelKey, Trusted>),
     // Level 4 begins here.
     Splices(Resizings),
+    Notes(BTreeMap<ChannelKey, Notes>),
 }
 
 frozen! {
@@ -142,6 +146,7 @@ impl Live {
             Live::Amended { block, places, lines } => {
                 Record::Amended(*block, Borrowed(places), Borrowed(lines))
             }
+            Live::Noted(key, notes) => Record::Noted(*key, Borrowed(notes)),
             Live::Trusted(key, trusted) => Record::Trusted(*key, Borrowed(trusted)),
             Live::Imported(places) => Record::Imported(Borrowed(places)),
         })
@@ -193,6 +198,7 @@ impl Live {
             Record::Amended(block, places, lines) => {
                 Live::Amended { block, places: places.into_owned(), lines: lines.into_owned() }
             }
+            Record::Noted(key, notes) => Live::Noted(key, notes.into_owned()),
             Record::Trusted(key, trusted) => Live::Trusted(key, trusted.into_owned()),
             Record::Imported(places) => Live::Imported(places.into_owned()),
         })
@@ -223,6 +229,7 @@ fn restore(base: State, fields: Vec<StateField>) -> Live {
             StateField::Outside(outside) => state.outside = outside,
             StateField::Trusted(trusted) => state.trusted = trusted,
             StateField::Splices(splices) => state.splices = splices,
+            StateField::Notes(notes) => state.notes = notes,
         }
     }
     Live::Image(state)
@@ -265,9 +272,12 @@ impl live::State {
         if !self.trusted.is_empty() {
             fields.push(StateField::Trusted(self.trusted.clone()));
         }
-        // Nor are there splices below level 4.
+        // Nor are there splices or notes below level 4.
         if !self.splices.is_empty() {
             fields.push(StateField::Splices(self.splices.clone()));
+        }
+        if !self.notes.is_empty() {
+            fields.push(StateField::Notes(self.notes.clone()));
         }
         Record::StateImage(self.base(), fields)
     }

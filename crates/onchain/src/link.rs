@@ -23,6 +23,8 @@ pub enum ToChain {
     /// The channel is closed: get its closing transaction confirmed and claim what is ours. Send it
     /// again whenever one of its incoming HTLCs is given a preimage.
     Enforce(Box<Channel>),
+    /// Why the channel's close has begun, for the operator. A successor does not repeat it.
+    Explain(ChannelKey, String),
     /// No shard owns this watched channel, which is moving in. Punish a revoked commitment that
     /// confirms, as a watchtower would, and do nothing else.
     Guard(Box<Channel>),

@@ -6,10 +6,10 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Error, Result, ensure};
-use bitcoin::{Amount, Block, BlockHash, FeeRate, Script, Transaction};
-use picket_chain::Quorum;
+use bitcoin::{Amount, Block, BlockHash, FeeRate, OutPoint, Script, Transaction};
+use picket_chain::{LateClose, Quorum};
 use picket_channel::{ChannelKey, Height, Keys, Msat, Side};
-use picket_onchain::deadlines::{FINAL, FUNDING, REORG};
+use picket_onchain::deadlines::{FINAL, FORGET, FUNDING, REORG, is_buried};
 
 use crate::sweeper::Sweeper;
 use crate::{ChannelList, Listed};
@@ -88,7 +88,7 @@ impl<'a> Strays<'a> {
         self.sweeper.open_channels().filter(|key| self.matters.get(key) != Some(&false))
     }
 
-    fn connect(&mut self, height: Height, block: Block) -> Result<BlockHash> {
+    pub(crate) fn connect(&mut self, height: Height, block: Block) -> Result<BlockHash> {
         let (hash, parent) = (block.block_hash(), block.header.prev_blockhash);
         ensure!(self.last.is_none_or(|last| last == parent), "the chain has reorganised");
         let found = block.txdata.into_iter().filter(|tx| self.sweeper.connect(height, tx));
@@ -110,6 +110,31 @@ impl<'a> Strays<'a> {
     /// The transactions that the block after `tip` may hold.
     pub fn sweeps(&self, tip: Height, rate: FeeRate) -> Vec<Transaction> {
         self.sweeper.sweeps(tip, rate)
+    }
+
+    /// The closes that are swept, and as deep at `tip` as those that the node lists as closed.
+    pub fn final_closes(&self, tip: Height) -> Vec<(ChannelKey, LateClose)> {
+        let mined = |txid| self.found.iter().find(|(_, tx)| tx.compute_txid() == txid);
+        let spends = |tx: &Transaction, at| tx.input.iter().any(|it| it.previous_output == at);
+        let spender = |at: OutPoint| self.found.iter().find(|(_, tx)| spends(tx, at));
+        let late = |(key, tx, ours): (_, &Transaction, Vec<picket_onchain::Input>)| {
+            let (height, funding) =
+                (mined(tx.compute_txid())?.0, tx.input.first()?.previous_output);
+            let capacity =
+                mined(funding.txid).and_then(|(_, it)| it.output.get(funding.vout as usize));
+            let ours = BTreeMap::from_iter(ours.iter().map(|input| (input.outpoint, input)));
+            let (mut last, mut swept) = (height, Amount::ZERO);
+            for (input, (at, by)) in
+                ours.into_values().flat_map(|it| Some((it, spender(it.outpoint)?)))
+            {
+                last = last.max(*at);
+                swept += if input.is_rivalled_by(by) { Amount::ZERO } else { input.value };
+            }
+            let close =
+                LateClose { tx: tx.clone(), height, capacity: capacity.map(|it| it.value), swept };
+            is_buried(last, FORGET, tip).then_some((key, close))
+        };
+        self.sweeper.swept_closes().filter_map(late).collect()
     }
 
     /// The funding output and the peer of each channel that is [open](Held::open).

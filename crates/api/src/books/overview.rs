@@ -9,14 +9,18 @@ use strum::VariantArray;
 use tokio::sync::Mutex;
 
 use super::{Accounts, failures};
-use crate::Failure;
 use crate::active::Active;
+use crate::closes::{Pending, each_pending};
 use crate::funds::InChannels;
+use crate::input::parse_node_id;
 use crate::lnd::{channel_balance, earned_sat, pending_channels, wallet_balance};
 use crate::model::{Stage, View};
-use crate::proto::lnrpc::Amount;
+use crate::proto::lnrpc::{Amount, CloseAccount, PendingChannelsResponse};
 use crate::proto::picket::overview::{Earnings, OnChain};
-use crate::proto::picket::{FailureQuery, FeesEarned, Liquidity, Overview, WalletCover};
+use crate::proto::picket::{
+    FailureQuery, FeesEarned, Liquidity, Overview, PendingClose, WalletCover,
+};
+use crate::{Failure, short_id};
 
 const KEEP_AT_LEAST: Duration = Duration::from_secs(10);
 /// The workers copy each channel for an overview. This holds that to a fixed share of their time.
@@ -25,6 +29,7 @@ const KEEP_PER_CHANNEL: Duration = Duration::from_micros(500);
 const EARNINGS_WITHIN: Duration = Duration::from_secs(3);
 const FAILURES_OF_MS: u64 = 60 * 60 * 1000;
 const COSTLIEST_CHANNELS: usize = 5;
+const CLOSES: usize = 10;
 
 /// The latest overview and when it lapses. Any number of open pages cost the node as much as one.
 #[derive(Default)]
@@ -38,17 +43,20 @@ impl KeptOverview {
         }
         let view = active.view().await?;
         let keep_for = KEEP_AT_LEAST.max(KEEP_PER_CHANNEL * view.snapshot.channels.len() as u32);
-        let (earnings, on_chain, liquidity, rest) = tokio::join!(
+        let (earnings, on_chain, channels, rest) = tokio::join!(
             earnings(active),
             on_chain(active),
-            liquidity(active, &view),
+            channels(active, &view),
             active.read({
                 let view = view.clone();
                 move |node| Ok(from_memory(node.accounts(), &view))
             })
         );
         let (earnings, on_chain) = (Some(earnings), Some(on_chain?));
-        let overview = Overview { earnings, on_chain, liquidity: Some(liquidity?), ..rest? };
+        let (liquidity, mut closes) = channels?;
+        let (liquidity, pending_closes) = (Some(liquidity), closes.len() as u64);
+        closes.truncate(CLOSES);
+        let overview = Overview { earnings, on_chain, liquidity, closes, pending_closes, ..rest? };
         *kept = Some((overview.clone(), Instant::now() + keep_for));
         Ok(overview)
     }
@@ -99,7 +107,30 @@ fn from_memory(accounts: &dyn Accounts, view: &View) -> Overview {
     }
 }
 
-async fn liquidity(active: &Active, view: &View) -> Result<Liquidity, Failure> {
+fn closes(pending: PendingChannelsResponse, view: &View) -> Vec<PendingClose> {
+    let all = each_pending(pending).filter_map(|mut it| Some((it.channel.close.take()?, it)));
+    let mut all = Vec::from_iter(all);
+    all.sort_by_key(|(close, it)| {
+        (close.kind != "breach_close", it.limbo_sat == 0, Reverse(close.since))
+    });
+    let row = |(close, Pending { stage, channel, limbo_sat }): (CloseAccount, _)| PendingClose {
+        alias: parse_node_id(&channel.remote_node_pub)
+            .map(|peer| view.alias_of(&peer))
+            .unwrap_or_default(),
+        channel: match channel.chan_id {
+            0 => channel.channel_point,
+            id => short_id::format(id),
+        },
+        stage: stage.into(),
+        kind: close.kind,
+        reason: close.reason,
+        returns: close.returns,
+        limbo_sat: limbo_sat.unsigned_abs(),
+    };
+    all.into_iter().map(row).collect()
+}
+
+async fn channels(active: &Active, view: &View) -> Result<(Liquidity, Vec<PendingClose>), Failure> {
     let (balance, sat) = (channel_balance(view), |it: Option<Amount>| it.unwrap_or_default().sat);
     let pending = pending_channels(active, view).await?;
     // The coins cannot be listed until a chain source has been reached.
@@ -129,5 +160,5 @@ async fn liquidity(active: &Active, view: &View) -> Result<Liquidity, Failure> {
             sums.balanced_channels += 1;
         }
     }
-    Ok(sums)
+    Ok((sums, closes(pending, view)))
 }

@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use super::output::{Printer, row};
 use super::session::Session;
 use super::{funding, splicing};
+use crate::closes::{Pending, each_pending};
 use crate::lnd::{CLOSING, IN_DOUBT};
 use crate::proto::lnrpc::*;
 use crate::proto::picket::{
@@ -78,7 +79,8 @@ pub struct Close {
     #[arg(long, value_name = "ADDRESS", conflicts_with = "force")]
     to: Option<String>,
     /// Pay this fee rate instead of the estimate. Repeat the command with a higher one to raise the
-    /// close. Without option_simple_close, only the channel's funder chooses, and only once
+    /// close. Without option_simple_close, only the channel's funder chooses, and only once:
+    /// `picket wallet bump` raises any close
     #[arg(long, value_name = "SAT_PER_VB", conflicts_with = "force")]
     fee_rate: Option<f64>,
 }
@@ -173,40 +175,29 @@ async fn list_open(mut session: Session, printer: Printer<'_>) -> Result<()> {
     printer.print(columns, open_channels(&mut session).await?.into_iter().map(row))
 }
 
+fn given(text: String) -> Option<String> {
+    Some(text).filter(|text| !text.is_empty())
+}
+
 async fn list_pending(mut session: Session, printer: Printer<'_>) -> Result<()> {
     let pending =
         session.lnd.pending_channels(PendingChannelsRequest::default()).await?.into_inner();
-    let row =
-        |stage, channel: Option<PendingChannel>, limbo, close: Option<&ForceClosedChannel>| {
-            let c = channel.unwrap_or_default();
-            // A forced close is never of the first type, which an older release leaves in place.
-            let known = close.filter(|it| it.close_type() != ClosureType::CooperativeClose);
-            let id = known.map(|it| short_id::format(it.chan_id));
-            let kind = known.map(|it| it.close_type().as_str_name().to_lowercase());
-            let matures = close.map(|it| it.maturity_height).filter(|height| *height > 0);
-            row![
-                c.channel_point,
-                stage,
-                c.capacity,
-                c.local_balance,
-                limbo,
-                c.remote_node_pub,
-                id,
-                kind,
-                matures
-            ]
-        };
-    let stage = |c: &WaitingCloseChannel| match &c.channel {
-        _ if c.close_height > 0 => "sweeping",
-        Some(channel) if channel.chan_status_flags == IN_DOUBT => "in-doubt",
-        _ => "closing",
-    };
-    let opening = pending.pending_open_channels.into_iter();
-    let closing = pending.waiting_close_channels.into_iter();
-    let forced = pending.pending_force_closing_channels.into_iter();
-    let all = (opening.map(|c| row("opening", c.channel, 0, None)))
-        .chain(closing.map(|c| row(stage(&c), c.channel, c.limbo_balance, None)))
-        .chain(forced.map(|c| row("sweeping", c.channel.clone(), c.limbo_balance, Some(&c))));
+    let all = each_pending(pending).map(|Pending { stage, channel: c, limbo_sat }| {
+        let CloseAccount { kind, reason, returns, matures, .. } = c.close.unwrap_or_default();
+        row![
+            c.channel_point,
+            stage,
+            c.capacity,
+            c.local_balance,
+            limbo_sat,
+            c.remote_node_pub,
+            (c.chan_id != 0).then(|| short_id::format(c.chan_id)),
+            given(kind),
+            (matures > 0).then_some(matures),
+            given(returns),
+            given(reason)
+        ]
+    });
     let columns = [
         "channel_point",
         "stage",
@@ -217,6 +208,8 @@ async fn list_pending(mut session: Session, printer: Printer<'_>) -> Result<()> 
         "channel",
         "kind",
         "matures",
+        "returns",
+        "reason",
     ];
     printer.print(columns, all)
 }
@@ -232,10 +225,12 @@ async fn list_closed(mut session: Session, printer: Printer<'_>) -> Result<()> {
             c.capacity,
             c.settled_balance,
             c.closing_tx_hash,
-            c.remote_pubkey
+            c.remote_pubkey,
+            given(c.reason)
         ]
     };
-    let columns = ["channel", "kind", "height", "capacity_sat", "settled_sat", "txid", "peer"];
+    let columns =
+        ["channel", "kind", "height", "capacity_sat", "settled_sat", "txid", "peer", "reason"];
     printer.print(columns, closed.channels.into_iter().map(row))
 }
 

@@ -84,11 +84,12 @@ enum WalletAction {
         #[arg(long, value_name = "SAT_PER_VB")]
         fee_rate: Option<f64>,
     },
-    /// Hurry an unconfirmed opening or withdrawal, with a child that spends its change
+    /// Hurry an unconfirmed opening, withdrawal, close or sweep
     Bump {
-        /// Its transaction id, or the channel point
+        /// Its transaction id, an output that is being swept (TXID:0), or its channel
+        #[arg(value_name = "TXID|CHANNEL")]
         txid: String,
-        /// What the two transactions pay together
+        /// What it pays, together with its child if it needs one
         #[arg(long, value_name = "SAT_PER_VB")]
         fee_rate: f64,
     },

@@ -10,10 +10,10 @@ use picket_onchain::deadlines::FORGET;
 
 use super::channels::{IN_DOUBT, commit_fee, commit_weight};
 use super::{sat, whole_sat};
-use crate::Failure;
 use crate::active::Active;
 use crate::model::{self, Stage, View};
 use crate::proto::lnrpc::*;
+use crate::{Failure, closes};
 
 /// Those of the view's channels that are opening or have closed.
 pub async fn pending_channels(
@@ -48,7 +48,7 @@ pub fn pending(
     let tip = view.snapshot.tip.height;
     let mut pending = PendingChannelsResponse::default();
     for channel in view.pending_channels() {
-        let summary = Some(summarise(channel));
+        let summary = Some(summarise(channel, closes.get(&channel.key), tip));
         let confirmed = closes.get(&channel.key).and_then(|close| Some((close, close.confirmed?)));
         // A peer that never funds its channel has none to close, and owes us nothing.
         let may_be_unfunded = channel.terms.funder == Side::Remote && channel.id() == 0;
@@ -56,7 +56,7 @@ pub fn pending(
             if may_be_unfunded && confirmed.is_none() { Stage::Opening } else { channel.stage };
         match (stage, confirmed) {
             (Stage::Opening, _) => pending.pending_open_channels.push(PendingOpenChannel {
-                channel: summary,
+                channel: summary.map(|it| PendingChannel { close: None, ..it }),
                 commit_fee: commit_fee(channel),
                 commit_weight: commit_weight(channel),
                 fee_per_kw: channel.balances.feerate.0.into(),
@@ -102,9 +102,6 @@ pub fn pending(
                     blocks_til_maturity: to_go.try_into().unwrap_or(i32::MAX),
                     recovered_balance: sat(close.progress.recovered),
                     pending_htlcs: htlcs.map(|htlc| describe_htlc(htlc, tip)).collect(),
-                    close_type: closure_type(close.progress.kind.unwrap_or(CloseKind::Unknown))
-                        .into(),
-                    chan_id: channel.id(),
                 });
             }
         }
@@ -136,13 +133,17 @@ fn describe_htlc(htlc: &picket_onchain::PendingHtlc, tip: Height) -> PendingHtlc
     }
 }
 
-fn summarise(channel: &model::Channel) -> PendingChannel {
+fn summarise(channel: &model::Channel, close: Option<&Close>, tip: Height) -> PendingChannel {
     let terms = &channel.terms;
+    // A reorganisation may have undone a splice, and let an older funding be spent.
+    let older = close
+        .filter(|close| channel.replaced().iter().any(|it| it.funding.outpoint == close.funding));
     PendingChannel {
         remote_node_pub: channel.peer.to_string(),
-        channel_point: channel.funding.outpoint.to_string(),
-        capacity: sat(channel.funding.capacity),
-        local_balance: whole_sat(channel.spendable(Side::Local)),
+        channel_point: older.map_or(channel.funding.outpoint, |it| it.funding).to_string(),
+        capacity: sat(older.map_or(channel.funding.capacity, |it| it.capacity)),
+        local_balance: older
+            .map_or(whole_sat(channel.spendable(Side::Local)), |it| sat(it.balance)),
         remote_balance: whole_sat(channel.spendable(Side::Remote)),
         local_chan_reserve_sat: sat(terms.local.reserve),
         remote_chan_reserve_sat: sat(terms.remote.reserve),
@@ -150,6 +151,8 @@ fn summarise(channel: &model::Channel) -> PendingChannel {
         commitment_type: CommitmentType::Anchors.into(),
         chan_status_flags: String::new(),
         private: !terms.public,
+        chan_id: older.and_then(|it| it.scid).map_or(channel.id(), |scid| scid.0),
+        close: Some(closes::account(channel, close, tip)),
     }
 }
 
@@ -184,6 +187,7 @@ pub fn closed(
             settled_balance: sat(closing.progress.recovered),
             close_type: close_type.into(),
             open_initiator: initiator(closing.funder).into(),
+            reason: closes::reason(closing, closing.progress.kind),
         })
     };
     ClosedChannelsResponse { channels: closes.values().filter_map(summarise).collect() }

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 
 use bitcoin::{FeeRate, TxOut};
+use picket_chain::Hurried;
 use picket_router::OpenRequest;
 use tonic::{Request, Status};
 
@@ -28,6 +29,19 @@ pub fn check_min_confs(min_confs: i32) -> Result<(), Status> {
 }
 
 impl Lnd {
+    /// Raises `what` on these `terms`, and says by which transaction.
+    async fn bump(&self, what: Hurried, terms: BumpFeeRequest) -> Result<String, Status> {
+        if terms.budget != 0 || terms.deadline_delta != 0 {
+            return Err(Status::unimplemented("give a fee rate, and no budget or deadline"));
+        }
+        let rates = [signed(terms.sat_per_vbyte), terms.sat_per_byte.into()];
+        let rate = self.rate(terms.target_conf.into(), rates).await?;
+        let rate = rate.ok_or_else(|| Status::invalid_argument("give a fee rate"))?;
+        let consent = Consent::of_call()?;
+        let child = self.0.active()?.change(move |node| node.bump(what, rate, consent)).await?;
+        Ok(format!("raised by {child}"))
+    }
+
     /// The rate that a request asks for in one of LND's three ways, if it does.
     pub(super) async fn rate(
         &self,
@@ -313,16 +327,37 @@ impl WalletKit for Lnd {
 
     async fn bump_fee(&self, request: Request<BumpFeeRequest>) -> Answer<BumpFeeResponse> {
         let request = request.into_inner();
-        if request.budget != 0 || request.deadline_delta != 0 {
-            return Err(Status::unimplemented("give a fee rate, and no budget or deadline"));
+        let output = request.outpoint.clone().unwrap_or_default();
+        let txid = parse_txid(&output.txid_str, &output.txid_bytes)?;
+        let output = bitcoin::OutPoint::new(txid, output.output_index);
+        Ok(BumpFeeResponse { status: self.bump(output.into(), request).await? }.into())
+    }
+
+    async fn bump_force_close_fee(
+        &self,
+        request: Request<walletrpc::BumpForceCloseFeeRequest>,
+    ) -> Answer<walletrpc::BumpForceCloseFeeResponse> {
+        let walletrpc::BumpForceCloseFeeRequest {
+            chan_point,
+            deadline_delta,
+            starting_feerate: sat_per_vbyte,
+            budget,
+            target_conf,
+            ..
+        } = request.into_inner();
+        let funding = super::policy::parse_point(&chan_point.unwrap_or_default())?;
+        let (key, stage) = crate::close::locate(self.0.active()?, &funding.to_string()).await?;
+        if stage != crate::model::Stage::Closed {
+            return Err(Status::failed_precondition("the channel has no close to raise"));
         }
-        let outpoint = request.outpoint.unwrap_or_default();
-        let txid = parse_txid(&outpoint.txid_str, &outpoint.txid_bytes)?;
-        let rates = [signed(request.sat_per_vbyte), request.sat_per_byte.into()];
-        let rate = self.rate(request.target_conf.into(), rates).await?;
-        let rate = rate.ok_or_else(|| Status::invalid_argument("give a fee rate"))?;
-        let consent = Consent::of_call()?;
-        let child = self.0.active()?.change(move |node| node.bump(txid, rate, consent)).await?;
-        Ok(BumpFeeResponse { status: format!("raised by {child}") }.into())
+        let terms = BumpFeeRequest {
+            deadline_delta,
+            sat_per_vbyte,
+            budget,
+            target_conf,
+            ..Default::default()
+        };
+        let status = self.bump(Hurried { channel: Some(key), ..funding.into() }, terms).await?;
+        Ok(walletrpc::BumpForceCloseFeeResponse { status }.into())
     }
 }

@@ -23,7 +23,7 @@ pub const RULES: &[(Rule, &str)] = &[
     (Rule::Counted, "SendPaymentV2 SendToRoute SendToRouteV2"),
     (Rule::Counted, "SendCoins SendMany Withdraw Bump BumpFee FinalizePsbt"),
     (Rule::Counted, "OpenChannel OpenChannelSync BatchOpenChannel OpenChannels OpenPresent"),
-    (Rule::Counted, "ProposeChannels CloseChannel CloseChannelOnTerms Splice"),
+    (Rule::Counted, "ProposeChannels CloseChannel CloseChannelOnTerms BumpForceCloseFee Splice"),
     // A stopped node punishes no cheat, and claims no HTLC.
     (Rule::Loosens, "ChangeSpendingPolicy ChangeSettings AddTower Stop"),
     // Its caller could speak to peers as the node, and read the onions that are meant for it.

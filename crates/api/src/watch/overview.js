@@ -1,4 +1,4 @@
-// Draws earnings, liquidity and failures. The API gives its 64-bit numbers as strings.
+// Draws earnings, liquidity, closes and failures. The API gives its 64-bit numbers as strings.
 
 import { Refusal, ask, isPrivate } from "./credential.js";
 import { fill, html, number, time } from "./elements.js";
@@ -7,6 +7,15 @@ const REFRESH_MS = 5000;
 /** A standby waits up to 10 s for there to be an active. */
 const ANSWER_WITHIN_MS = 20_000;
 const SAT_PER_BTC = 1e8;
+
+/** @type {Record<string, [name: string, tone: string]>} */
+const KINDS = {
+  cooperative_close: ["By agreement", "good"],
+  local_force_close: ["Forced by us", "calm"],
+  remote_force_close: ["Forced by the peer", "calm"],
+  breach_close: ["The peer cheated", "bad"],
+  unknown_close: ["Unknown to the store", "bad"],
+};
 
 /** The latest request. It has no `nextAt` until it has ended.
  * @type {{ nextAt?: number }} */
@@ -62,8 +71,8 @@ function cards({ at_unix_ms: at, earned, earned_error, liquidity, wallet, wallet
       ["Ours, to send", money(liquidity.local_sat)],
       ["Peers', to receive", money(liquidity.remote_sat)],
       ["Under way, in plus out", money(liquidity.in_flight_sat)],
-      ["Ours, in channels that are opening", money(liquidity.opening_sat)],
-      ["Ours, coming back from closes", money(liquidity.closing_sat)],
+      ["Ours, in openings", money(liquidity.opening_sat)],
+      ["Ours, in closes", money(liquidity.closing_sat)],
       ["In the on-chain wallet", wallet ? money(total(wallet.confirmed_sat, wallet.unconfirmed_sat, wallet.leased_sat)) : "unknown"],
     ], wallet ? walletNote(wallet) : wallet_error),
     card("Channels", [
@@ -73,6 +82,25 @@ function cards({ at_unix_ms: at, earned, earned_error, liquidity, wallet, wallet
       ["Of these, being spliced", count(liquidity.splicing_channels)],
       ["Offline, closing or in doubt", count(total(liquidity.unusable_channels, liquidity.closing_channels))],
     ], `${money(total(liquidity.unusable_sat, liquidity.closing_sat))} of ours is in channels that cannot forward now.`));
+}
+
+/** @param {any} overview */
+function closes({ closes: shown = [], pending_closes: all }) {
+  const rows = shown.map(({ channel, alias, stage, kind, reason, returns, limbo_sat }) => {
+    const [name, tone] = KINDS[kind] ?? ["Closed", "calm"];
+    const note = { closing: ", unconfirmed", "in-doubt": ", held back" }[stage] ?? "";
+    return [
+      [html("span", {}, channel), html("small", {}, html("bdi", {}, alias))],
+      [html("span", { class: stage === "in-doubt" ? "bad" : tone }, name + note), html("small", {}, html("bdi", {}, reason))],
+      [money(limbo_sat)],
+      [returns],
+    ];
+  });
+  const rest = Number(all) - rows.length;
+  const more = html("small", {}, ...withCode(rest > 0 ? `And ${count(rest)} more: see \`picket channels --pending\`.` : ""));
+  const list = table(["Channel", "How and why", "Still due to us", "Money back"], rows);
+  list.id = "closes";
+  return rows.length ? figure("Closes", list, more) : "";
 }
 
 /** @param {any} overview */
@@ -119,7 +147,7 @@ export async function refreshOverview() {
   try {
     const { answer } = await ask("picket/overview", ANSWER_WITHIN_MS);
     if (request !== own) return;
-    fill("overview", cards(answer), reasons(answer), costliest(answer));
+    fill("overview", cards(answer), closes(answer), reasons(answer), costliest(answer));
     fill("overview-note");
   } catch (error) {
     if (request !== own) return;

@@ -38,6 +38,17 @@ function summarise(tone, text) {
   fill("summary", html("span", { class: tone }, text));
 }
 
+/** @param {any} activity The active's, if there is one. @returns {string[]} */
+function notices(activity) {
+  const { cheats = 0, forced_by_us: ours = 0, forced_by_peers: theirs = 0 } = activity?.closes ?? {};
+  const closes = [
+    [cheats, "by a cheat. The node punishes that by itself, so keep it running"],
+    [ours + theirs, "by force in the last hour or so"],
+  ];
+  const tell = ([count, how]) => `${number(count)} ${count === 1 ? "channel was" : "channels were"} closed ${how}.`;
+  return [...(activity?.alerts ?? []), ...closes.filter(([count]) => count).map(tell)];
+}
+
 /** @param {any} host */
 function hostCard(host) {
   const facts = [["Address", host.address], ["Store member", host.store]];
@@ -171,12 +182,12 @@ async function refresh() {
     } else if (active) {
       const { active_channels: up, channels, connected_peers: peers } = active.activity;
       const counts = `${number(up)} of ${number(channels)} channels, ${number(peers)} peers`;
-      summarise("good", `Active on ${active.name}: ${counts}`);
+      summarise(active.activity.closes?.cheats ? "bad" : "good", `Active on ${active.name}: ${counts}`);
     } else {
       summarise("bad", "No instance is active");
     }
     fill("alias", `${cluster.alias} · ${cluster.network}`);
-    fill("alerts", ...(active?.activity?.alerts ?? []).map((text) => html("li", { class: "bad" }, text)));
+    fill("alerts", ...notices(active?.activity).map((text) => html("li", { class: "bad" }, text)));
     fill("hosts", ...[...cluster.hosts, ...cluster.arbiters].map(hostCard));
     drawTakeovers(cluster, nowMs);
   } catch (error) {

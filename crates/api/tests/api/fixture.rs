@@ -458,6 +458,7 @@ fn channel(index: u64, stage: Stage, fees: Fees) -> Channel {
         stage,
         splices: None,
         is_given_up: false,
+        is_forced: false,
         is_close_withheld: false,
         is_announced: index != 1 && stage != Stage::Opening,
         is_imported: false,
@@ -692,8 +693,13 @@ impl Node for Scripted {
         self.call("fee_market", |_| Feerates { floor, normal, urgent })
     }
 
-    fn bump(&self, txid: Txid, _: FeeRate, consent: Consent) -> Result<Txid, Failure> {
-        self.spend("bump", &consent).map(|()| txid)
+    fn bump(
+        &self,
+        what: picket_chain::Hurried,
+        _: FeeRate,
+        consent: Consent,
+    ) -> Result<Txid, Failure> {
+        self.spend("bump", &consent).map(|()| what.txid)
     }
 
     fn glance(&self) -> Snapshot {

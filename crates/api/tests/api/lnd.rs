@@ -69,6 +69,7 @@ pub fn confirmed_close(index: u64, kind: CloseKind, is_resolved: bool) -> Close 
         confirmed: Some((funding(99).txid, Height(490))),
         progress: Progress { kind: Some(kind), limbo, recovered, matures: Some(Height(634)) },
         is_resolved,
+        reason: String::new(),
     }
 }
 
@@ -234,4 +235,21 @@ fn known_bug_the_closed_channels_of_an_old_node_are_one_message_of_any_size() {
     };
     assert_eq!(listed(100), Ok(100));
     assert_eq!(listed(20_000), Ok(20_000), "known bug listed 22");
+}
+
+#[test]
+fn a_close_on_a_funding_that_a_splice_had_replaced_is_listed_by_that_funding() {
+    let cluster = Cluster::start(&[Stage::Closed]);
+    cluster.world.lock().closes.insert(ChannelKey(0), confirmed_close(7, CloseKind::Breach, false));
+    cluster.world.lock().edit = Some(|snapshot| {
+        let old = picket_channel::Funding { outpoint: funding(7), ..snapshot.channels[0].funding };
+        let (scid, until) = (ShortChannelId(scid(7)), Height(400));
+        let replaced = vec![picket_channel::Replaced { funding: old, scid, until }];
+        let splices = picket_api::model::Splices { replaced, ..Default::default() };
+        snapshot.channels[0].splices = Some(splices.into());
+    });
+    let row = &cluster.json("channels --pending")[0];
+    assert_eq!([&row["channel"], &row["channel_point"]], ["107x1x0", &funding(7).to_string()]);
+    let raised = cluster.json("wallet bump 107x1x0 --fee-rate 9");
+    assert_eq!(raised[0]["child_txid"], funding(0).txid.to_string());
 }

@@ -162,7 +162,7 @@ fn the_page_and_picket_wallet_agree_on_money_in_closes_change_and_leases() {
         tab.run("document.querySelector('a').click()");
         tab.await_text("Not signed in");
         tab.submit(&hex::encode(named(&cluster, "on-call readonly").unwrap()));
-        tab.await_text("opening 599,000 sat Ours, coming back from closes 599,070 sat");
+        tab.await_text("in openings 599,000 sat Ours, in closes 599,070 sat");
         tab.await_text("wallet 321 sat 20 sat in the wallet has yet to confirm. 300 sat in the");
         tab.await_text("Offline, closing or in doubt 2 599,070 sat of ours");
     });
@@ -221,5 +221,49 @@ fn a_reader_signs_in_on_a_standby_and_sees_the_figures_through_a_takeover_until_
         cluster.picket("macaroon revoke on-call").unwrap();
         tab.await_text("Refused: the macaroon has expired or been revoked");
         assert_eq!(tab.run("document.body.textContent.includes('1,234')"), json!(false));
+    });
+}
+
+#[test]
+fn the_page_and_the_command_tell_each_close_alike_and_a_reason_stays_text() {
+    isolated(|| {
+        let cluster = Cluster::start(&[Stage::Closed; 5]);
+        let mut world = cluster.world.lock();
+        world.edit = Some(|Snapshot { channels, .. }| channels[0].is_forced = true);
+        use CloseKind::*;
+        for (key, kind) in [(1, Cooperative), (2, LocalForce), (3, Breach), (4, Unknown)] {
+            let mut close = confirmed_close(key, kind, false);
+            close.reason = HOSTILE.into();
+            if let Cooperative | Unknown = kind {
+                (close.progress.limbo, close.progress.matures) = Default::default();
+            }
+            world.closes.insert(ChannelKey(key), close);
+        }
+        drop(world);
+
+        let rows = cluster.json("channels --pending");
+        let column = |name| json!([0, 1, 2, 3, 4].map(|row| &rows[row][name]));
+        let ids = ["100x1x0", "101x1x0", "102x1x0", "103x1x0", "104x1x0"];
+        assert_eq!(column("channel"), json!(ids));
+        let kinds = ["local_force", "cooperative", "local_force", "breach", "unknown"];
+        assert_eq!(column("kind"), json!(kinds.map(|kind| format!("{kind}_close"))));
+        let later = "after block 634, in 134 blocks";
+        let returns = ["144 blocks after its close confirms", "returned", later, later, "unknown"];
+        assert_eq!(column("returns"), json!(returns));
+        assert_eq!(rows[2]["reason"], HOSTILE);
+
+        let mut tab = Tab::open(&cluster.url(1, "/"));
+        tab.await_text("the private page");
+        tab.run("document.querySelector('a').click()");
+        tab.await_text("Not signed in");
+        tab.submit(&hex::encode(named(&cluster, "on-call readonly").unwrap()));
+        let page = tab.await_text("The peer cheated the peer broadcast a revoked commitment");
+        let places = [3, 0, 2, 1, 4].map(|row| page.find(ids[row]).unwrap());
+        assert!(places.is_sorted(), "{page}");
+        for expected in returns.iter().chain(&["Forced by us, unconfirmed", "By agreement"]) {
+            assert!(page.contains(expected), "{expected:?} is not in {page}");
+        }
+        assert_eq!(tab.run("document.querySelectorAll('img').length"), 0);
+        assert_eq!(tab.run("document.documentElement.scrollWidth <= innerWidth"), json!(true));
     });
 }

@@ -148,7 +148,7 @@ impl<'a> Bidder<'a> {
 
     /// The least that brings a transaction, with its parent, to `rate`, and lets it replace `rivals`:
     /// it must pay for them, their descendants and its own relay, at a higher rate than each.
-    fn fee(
+    pub(super) fn fee(
         &self,
         claim: &Claim,
         rate: FeeRate,

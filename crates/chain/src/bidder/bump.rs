@@ -23,9 +23,9 @@ impl Bidder<'_> {
         guard: &Guard,
     ) -> Result<Txid> {
         let mut payments = self.payments(spare, fundings).into_iter();
-        let mut child = payments.find(|it| it.claim.inputs[0].outpoint.txid == txid).context(
-            "that is not an unconfirmed opening or withdrawal of this node's, with change to spend",
-        )?;
+        let mut child = payments
+            .find(|it| it.claim.inputs[0].outpoint.txid == txid)
+            .context("that opening or withdrawal has no change to spend, or is not out yet")?;
         let claim = &mut child.claim;
         let paid = claim.parent.as_ref().map_or(Amount::ZERO, |parent| parent.fee);
         claim.budget = rate * self.package_weight(claim);

@@ -3,6 +3,7 @@
 mod batches;
 mod build;
 mod bump;
+mod hurry;
 mod payment;
 mod purse;
 mod round;
@@ -22,6 +23,7 @@ use picket_suspects::{Blamed, Suspect, blame};
 use tracing::error;
 
 use self::build::Built;
+pub use self::hurry::Hurried;
 pub(crate) use self::payment::Payment;
 use self::purse::Purse;
 pub(crate) use self::vetting::{Allowance, Lineage, is_oversize};
@@ -100,6 +102,11 @@ impl<'a> Bidder<'a> {
             is_crowded: false,
             raised: Vec::new(),
         }
+    }
+
+    /// What it has logged.
+    pub fn raised(self) -> Vec<Txid> {
+        self.raised
     }
 
     /// Makes or raises a claim. Its coins are then safe from the claims that come after it.

@@ -159,7 +159,7 @@ impl Bidder<'_> {
     }
 
     /// Whether a new transaction for `claim` would cancel a payment.
-    fn would_evict(&self, claim: &Claim) -> bool {
+    pub(super) fn would_evict(&self, claim: &Claim) -> bool {
         let own = self.purse.attempts_for(claim);
         self.purse.is_spent_by_payment(claim)
             || own.iter().any(|it| self.lineage.carries_payment(it))

@@ -3,19 +3,20 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::{Duration, Instant};
 
-use bitcoin::{FeeRate, Transaction, Txid};
-use picket_channel::{Closure, Height, HtlcId, Outcome, PaymentHash, Preimage, ShortChannelId};
+use bitcoin::{Amount, FeeRate, Transaction, Txid};
+use picket_channel::{Closure, Height, HtlcId, Outcome, PaymentHash, Preimage};
 use picket_onchain::deadlines::{COOPERATIVE, REORG, is_buried};
-use picket_onchain::{Claim, CloseKind, Enforcer, Evidence, Finding, Plan, Trail};
+use picket_onchain::{Claim, CloseKind, Enforcer, Evidence, Finding, Plan};
 use tracing::{error, info};
 
 use super::Review;
-use crate::Close;
+use crate::bidder::Wanted;
 use crate::books::total;
 use crate::node::Journal;
 use crate::source::Mempools;
 use crate::state::Record;
 use crate::wallet::Wallet;
+use crate::{Close, State};
 
 /// Time for a sound source to show a spend that has just been asked for.
 const LOOKS_WITHIN: Duration = Duration::from_secs(3);
@@ -65,7 +66,7 @@ impl Case {
     ) {
         let was_withheld = std::mem::take(&mut self.is_withheld);
         let channel = self.enforcer.channel();
-        let (key, funding) = (channel.key(), channel.funding().outpoint);
+        let (key, funding, name) = (channel.key(), channel.funding().outpoint, channel.name());
         if is_asked && channel.closure() == Some(&Closure::Forced) && !self.is_public {
             let (ours, state) = (self.enforcer.commitments(), journal.state());
             let mined = state.trails.get(&key).map(|trail| trail.txid);
@@ -77,7 +78,7 @@ impl Case {
         }
         match (was_withheld, self.is_withheld) {
             (false, true) => error!(
-                channel = %funding,
+                channel = %name, %funding,
                 "a force close is held back, because this channel's state may be old; reach the \
                  peer, or vouch for the state if it is the latest"
             ),
@@ -125,6 +126,8 @@ impl Case {
                 let (displaced, is_slow) =
                     (state.displaced.get(&key), since.plus(COOPERATIVE) <= height);
                 let children = self.send(displaced, wallet, mempools, (is_slow, height), review);
+                let child = self.child_of_agreed(wallet, mempools, review.rates.normal);
+                review.patient.extend(child.map(|claim| Wanted { key: Some(key), claim, since }));
                 self.enforcer.wait(children)
             }
         };
@@ -146,7 +149,7 @@ impl Case {
             total(paid.filter(|it| wallet.owns(it) || Some(&*it.script_pubkey) == delivery));
         let claimed = trail.map_or(Vec::new(), |_| self.claimed_beside(&plan.claims));
         let evidence = trail.map(|trail| self.enforcer.evidence(trail, height));
-        let close = self.summary(state.fundings.get(&key).copied(), trail, &plan, since);
+        let close = self.summary(&state, &plan, since);
         let is_beyond_reorg = trail.is_none_or(|trail| {
             let last = trail.spends.values().map(|spend| spend.height).fold(trail.height, Ord::max);
             is_buried(last, REORG + 1, height)
@@ -155,7 +158,7 @@ impl Case {
 
         if before.as_ref() != Some(&close) {
             if before.is_none_or(|before| before.progress.kind != close.progress.kind) {
-                announce(&close);
+                self.announce(&close);
             }
             journal.record(Record::Progressed(key, close));
         }
@@ -246,6 +249,20 @@ impl Case {
         children
     }
 
+    /// The child that could pay for a close by agreement: for the one in a mempool, or else for our last.
+    fn child_of_agreed(
+        &self,
+        wallet: &Wallet,
+        mempools: &Mempools,
+        rate: FeeRate,
+    ) -> Option<Claim> {
+        let channel = self.enforcer.channel();
+        let Some(Closure::Cooperative(own)) = channel.closure() else { return None };
+        let is_agreed = |tx: &&Transaction| channel.terms().commitment_number(tx).is_none();
+        let tx = self.shown(mempools).map(|(_, tx)| tx).find(is_agreed).unwrap_or(own);
+        self.enforcer.raise_agreed(tx, wallet.coins_in(tx).next()?, rate)
+    }
+
     /// The paid incoming HTLCs that none of `claims` can be for. Each has a claim as soon as the
     /// close confirms, for as long as it has an unspent output.
     fn claimed_beside(&self, claims: &[Claim]) -> Vec<HtlcId> {
@@ -310,39 +327,52 @@ impl Case {
         (own, child.into_iter().chain(BTreeMap::from_iter(rivals).into_values()).collect())
     }
 
-    fn summary(
-        &self,
-        place: Option<ShortChannelId>,
-        trail: Option<&Trail>,
-        plan: &Plan,
-        since: Height,
-    ) -> Close {
+    fn summary(&self, state: &State, plan: &Plan, since: Height) -> Close {
         let channel = self.enforcer.channel();
-        let (terms, funding) = (channel.terms(), channel.funding());
-        Close {
+        let (key, terms) = (channel.key(), channel.terms());
+        let (place, trail) = (state.fundings.get(&key).copied(), state.trails.get(&key));
+        let mut close = Close {
             peer: channel.peer(),
-            funding: funding.outpoint,
+            funding: channel.funding().outpoint,
             scid: channel.scid().or(place).or(terms.is_zero_conf().then(|| channel.alias())),
-            capacity: funding.capacity,
+            capacity: channel.funding().capacity,
             funder: terms.funder,
             balance: channel.balances().local.floor(),
             since,
             confirmed: trail.map(|trail| (trail.txid, trail.height)),
             progress: plan.progress.clone(),
             is_resolved: plan.is_resolved,
+            reason: String::new(),
+        };
+        // A reorganisation may have undone a splice that is in force, and let an older funding be spent.
+        if let Some(old) =
+            trail.and_then(|it| channel.replaced_at(channel.funding_of(&it.tx).outpoint))
+        {
+            let undone = channel.spliced() - state.splices.change(key);
+            let balance = close.balance.to_sat().saturating_add_signed(-undone.to_sat());
+            (close.funding, close.capacity) = (old.funding.outpoint, old.funding.capacity);
+            (close.scid, close.balance) = (Some(old.scid), Amount::from_sat(balance));
         }
+        close
     }
-}
 
-fn announce(Close { funding, peer, progress, .. }: &Close) {
-    match progress.kind {
-        None => info!(%funding, %peer, "a channel is closing"),
-        Some(CloseKind::Breach) => {
-            error!(%funding, %peer, "the peer broadcast a revoked commitment")
+    fn announce(&self, Close { funding, peer, progress, .. }: &Close) {
+        let logged = self.enforcer.logged();
+        let channel =
+            logged.replaced_at(*funding).map_or_else(|| logged.name(), |old| old.scid.to_string());
+        match progress.kind {
+            None => info!(%channel, %funding, %peer, "a channel is closing"),
+            Some(CloseKind::Breach) => {
+                error!(%channel, %funding, %peer, "the peer broadcast a revoked commitment")
+            }
+            Some(CloseKind::Unknown) => error!(
+                %channel, %funding, %peer,
+                "a commitment or a splice that the log has no record of spent a funding"
+            ),
+            Some(kind) => {
+                let matures = progress.matures.map(|height| height.0);
+                info!(%channel, %funding, %peer, ?kind, matures, "a channel closed");
+            }
         }
-        Some(CloseKind::Unknown) => {
-            error!(%funding, %peer, "a commitment or a splice that the log has no record of spent a funding");
-        }
-        Some(kind) => info!(%funding, %peer, ?kind, "a channel closed"),
     }
 }

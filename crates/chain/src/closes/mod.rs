@@ -53,6 +53,8 @@ pub(crate) struct Closes {
 pub(crate) struct Review {
     pub broadcasts: Vec<Vec<Transaction>>,
     pub claims: Vec<Wanted>,
+    /// The children of closes by agreement, which go out early only if the operator asks.
+    pub patient: Vec<Wanted>,
     /// The live attempt that spends each output.
     pub claimed_by: HashMap<OutPoint, Txid>,
     /// The rates that decide which HTLCs are worth claiming.

@@ -11,6 +11,7 @@ mod following;
 mod handed;
 mod overlooked;
 mod quotes;
+mod raising;
 mod returning;
 mod spending;
 mod splicing;
@@ -108,6 +109,7 @@ pub(crate) struct Running {
     shown: Option<View>,
     /// The tip at the last review, if nothing else has changed since.
     reviewed: Option<BlockHash>,
+    raisable: raising::Raisable,
     /// The tip at which all live attempts were last broadcast.
     rebroadcast: Option<BlockHash>,
     /// The attempts that have come due since the last review. Sending all again for each of them
@@ -227,6 +229,7 @@ impl Service {
             stuck: Default::default(),
             shown: None,
             reviewed: None,
+            raisable: None,
             rebroadcast: None,
             unsent: HashSet::new(),
             offered: HashSet::new(),
@@ -325,6 +328,7 @@ impl Running {
             Command::Wake => {}
             Command::Job(job) => job(self),
             Command::Audit(audit) => self.audit(audit),
+            Command::Ended(key, late) => self.journal.note_late_close(key, &late, &self.wallet),
             Command::Purse(reply) => drop(reply.send(self.purse())),
             Command::Reserve(more, reply) => _ = reply.send(self.reserve(more)),
             Command::Addresses(reply) => drop(reply.send(self.wallet.addresses())),
@@ -348,9 +352,9 @@ impl Running {
                 self.refresh_balance();
                 reply.send(paid).ok();
             }
-            Command::Bump { txid, feerate, reply } => {
+            Command::Bump { hurried, feerate, reply } => {
                 self.reviewed = None;
-                let child = self.bump(txid, feerate);
+                let child = self.bump(hurried, feerate);
                 self.unsent.extend(child.as_ref().ok());
                 self.refresh_balance();
                 reply.send(child).ok();
@@ -386,6 +390,10 @@ impl Running {
                 self.fundings.watch(*watch);
             }
             ToChain::Enforce(channel) => self.closes.enforce(*channel),
+            ToChain::Explain(key, reason) if self.fundings.contains(key) => {
+                self.journal.note_reason(key, &reason);
+            }
+            ToChain::Explain(..) => {}
             ToChain::Guard(channel) => self.closes.guard(*channel),
             ToChain::Withhold(key) => self.closes.withhold(key),
             ToChain::Release(key) => self.closes.release(key),
@@ -449,6 +457,7 @@ impl Running {
         if review.awaits_mempools {
             self.reviewed = None;
         }
+        self.note_raisable(front.1, &mut review);
         self.needs.lock().withheld_closes = review.waiting_closes;
         self.broadcast(review);
         self.book_closes();

@@ -4,14 +4,14 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use bitcoin::{Amount, FeeRate, OutPoint, Transaction, TxOut, Txid};
+use bitcoin::{Amount, FeeRate, OutPoint, Transaction, TxOut};
 use picket_channel::{ChannelKey, Height};
 use picket_onchain::deadlines::COOPERATIVE;
 use picket_onchain::{Input, reserve};
 use tracing::error;
 
 use super::Running;
-use crate::bidder::{Allowance, Bidder, Lineage, Payment};
+use crate::bidder::{Allowance, Lineage, Payment};
 use crate::books::{outputs, total};
 use crate::state::{Attempt, Record};
 use crate::{Balance, Estimate};
@@ -177,20 +177,8 @@ impl Running {
         &self.reserved() | &self.leased()
     }
 
-    /// Signs and logs a child that raises the funding or withdrawal `txid` to `rate`.
-    pub(super) fn bump(&mut self, txid: Txid, rate: FeeRate) -> Result<Txid> {
-        let rate = self.checked_rate(Some(rate))?;
-        let (height, _) = self.tip().context("the node has not reached the chain yet")?;
-        let spare = self.spare();
-        let (mempools, market) = (self.follower.mempools(), self.market);
-        let leased = self.leased();
-        let bidder =
-            Bidder::new(&self.journal, &mut self.wallet, leased, &mempools, height, market);
-        bidder.bump(txid, rate, spare, &self.fundings, &self.guard)
-    }
-
     /// What the wallet has above its reserve.
-    fn spare(&self) -> Amount {
+    pub(super) fn spare(&self) -> Amount {
         self.balance(0).1.checked_sub(self.reserve(0)).unwrap_or_default()
     }
 

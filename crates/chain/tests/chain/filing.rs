@@ -101,3 +101,18 @@ fn a_lost_segment_fails_the_list_of_closes_only_if_it_could_hold_one() {
     let written_off = after(archive.write_off(&lost, 0, |_| 0).unwrap().changes(Level::TWO));
     assert!(final_closes(&archive, &written_off, Level::TWO, |_| true).unwrap().is_empty());
 }
+
+#[test]
+fn the_reason_for_a_close_outlasts_a_checkpoint_and_is_filed_with_it() {
+    let mut world = World::open(false);
+    world.hosts[US].force_close();
+    world.hosts[US].service().send(picket_onchain::ToChain::Explain(KEY, "é".repeat(60_000)));
+    world.confirm(world.funding);
+    world.hosts[US].take_over_from_a_checkpoint();
+    eventually("the close to be filed", || {
+        world.mine(50);
+        world.settle();
+        assert_eq!(world.hosts[US].closes()[&KEY].reason, "é".repeat(200));
+        world.hosts[US].ties.filed.lock().contains_key(&KEY).then_some(())
+    });
+}

@@ -60,7 +60,7 @@ impl Node for Ties {
             match entry {
                 Entry::Booking(booking) => self.bookings.lock().push(booking),
                 Entry::Closed { channel, close } => {
-                    let close = postcard::from_bytes(&close).unwrap();
+                    let close = Close::filed(&close);
                     assert!(self.filed.lock().insert(ChannelKey(channel), close).is_none());
                 }
                 other => panic!("{other:?}"),
@@ -205,7 +205,12 @@ impl Host {
     }
 
     pub fn closes(&self) -> BTreeMap<ChannelKey, Close> {
-        let mut closes = self.service().with_state(|state| state.closes().clone());
+        let told = |state: &State| {
+            BTreeMap::from_iter(
+                state.closes().keys().flat_map(|it| Some((*it, state.told_close(*it)?))),
+            )
+        };
+        let mut closes = self.service().with_state(told);
         closes.extend(self.ties.filed.lock().clone());
         closes
     }

@@ -26,6 +26,7 @@ mod penalties;
 mod pending;
 mod pinning;
 mod quotes;
+mod raising;
 mod random;
 mod simple_close;
 mod sources;

@@ -1,7 +1,7 @@
 //! Channels with several fundings. [`World::mine`] checks the books at every block.
 
 use bitcoin::{Amount, OutPoint, Script, Transaction, TxIn, TxOut};
-use picket_chain::Resize;
+use picket_chain::{LateClose, Resize};
 use picket_channel::{Channel, Outcome, Splice};
 use picket_history::Kind;
 use picket_onchain::{CloseKind, Standing};
@@ -173,6 +173,7 @@ fn a_cheat_is_punished_on_the_old_funding_a_candidate_and_the_new_one() {
             let splice = splice(&mut world, US, IN, 2);
             let payment = world.lock_in(PEER, 50_000, 500);
             let old = world.channel(PEER).clone();
+            let first = (old.funding().outpoint, old.funding().capacity, old.scid());
             let is_on_new = matches!(on, On::Candidate | On::New);
             let stale = if is_on_new { old.as_spliced(splice.txid()).unwrap() } else { old };
             let revoked = commitment(&world, stale.clone());
@@ -196,7 +197,10 @@ fn a_cheat_is_punished_on_the_old_funding_a_candidate_and_the_new_one() {
                 world.confirm(World::output(&revoked, sat));
             }
             world.mine(1);
-            assert_eq!(world.hosts[US].closes()[&KEY].progress.kind, Some(CloseKind::Breach));
+            let close = &world.hosts[US].closes()[&KEY];
+            assert_eq!(close.progress.kind, Some(CloseKind::Breach));
+            assert_eq!((close.funding, close.capacity, close.scid) == first, !is_on_new);
+            assert_eq!(close.balance.to_sat() > CAPACITY / 2 + 50_000, is_on_new);
             let gain = CAPACITY as i64 / 2 - 50_000;
             assert!((gain - 2_000..=gain).contains(&booked(&world, Kind::Penalty)));
         });
@@ -244,6 +248,18 @@ fn a_splice_that_an_old_state_lacks_fails_no_htlc_and_is_never_forgotten() {
         let us = &world.hosts[US];
         assert_eq!((world.outcome(&payment), us.is_resolved), (None::<&Outcome>, false));
         assert_eq!(us.service().with_state(|state| state.lost_splices()), lost);
+
+        // The close that ends it is only listed.
+        let (tx, height) = (commitment(&world, world.channel(PEER).clone()), world.height());
+        let (txid, capacity, swept) = (tx.compute_txid(), Some(AMOUNT * 3), AMOUNT);
+        us.service().note_late_close(KEY, LateClose { tx, height, capacity, swept });
+        world.settle();
+        world.hosts[US].take_over_from_a_checkpoint();
+        world.mine(1);
+        let (us, close) = (&world.hosts[US], &world.hosts[US].closes()[&KEY]);
+        assert_eq!((close.is_resolved, close.confirmed), (true, Some((txid, height))));
+        assert_eq!((Some(close.capacity), close.progress.recovered), (capacity, swept));
+        assert_eq!((world.outcome(&payment), us.is_resolved), (None::<&Outcome>, false));
     }
 }
 

@@ -281,6 +281,11 @@ impl Channel {
         self.terms.usable_id(self.scid, self.alias)
     }
 
+    /// What the log and the commands call it: that id, or until then its channel point.
+    pub fn name(&self) -> String {
+        self.usable_id().map_or_else(|| self.funding().outpoint.to_string(), |id| id.to_string())
+    }
+
     /// The alias in our `channel_ready`, by which payers may name the channel to us.
     pub fn alias(&self) -> ShortChannelId {
         self.alias

@@ -22,7 +22,7 @@ use picket_api::model::{Closing, PolicyChange, PolicyInForce, Progress, Snapshot
 use picket_api::proto::picket::{Activity, ImportStatus};
 use picket_api::shared::Choices;
 use picket_api::{Change, Consent, Failure, Node, moving};
-use picket_chain::{Close, Estimate, Funds, OwnAddress, Sweep};
+use picket_chain::{Close, Estimate, Funds, Hurried, OwnAddress, Sweep};
 use picket_channel::{
     ChannelKey, CloseOrder, Height, HtlcId, Msat, NodeId, PeerAddress, ShortChannelId, Source,
 };
@@ -144,8 +144,10 @@ impl Node for Ties {
         only: Option<BTreeSet<ChannelKey>>,
     ) -> Result<BTreeMap<ChannelKey, Close>, Failure> {
         let is_wanted = |key| only.as_ref().is_none_or(|only| only.contains(&key));
-        let mut recent = self.active().chain.with_state(|chain| chain.closes().clone());
-        recent.retain(|key, _| is_wanted(*key));
+        let recent = self.active().chain.with_state(|chain| {
+            let keys = chain.closes().keys().copied().filter(|key| is_wanted(*key));
+            Vec::from_iter(keys.filter_map(|key| Some((key, chain.told_close(key)?))))
+        });
         let level = self.active().journal.log.level().get();
         let mut closes = self.ledger(|archive, history| {
             picket_chain::final_closes(archive, history, level, is_wanted)
@@ -156,9 +158,7 @@ impl Node for Ties {
 
     fn closes_of(&self, keys: Vec<ChannelKey>) -> Result<BTreeMap<ChannelKey, Close>, Failure> {
         let closes = self.active().chain.with_state(|chain| {
-            keys.into_iter()
-                .filter_map(|key| Some((key, chain.closes().get(&key)?.clone())))
-                .collect()
+            keys.into_iter().filter_map(|key| Some((key, chain.told_close(key)?))).collect()
         });
         self.committed(async { closes })
     }
@@ -430,9 +430,10 @@ impl Node for Ties {
         self.committed(async { signature })
     }
 
-    fn bump(&self, txid: Txid, rate: FeeRate, consent: Consent) -> Result<Txid, Failure> {
-        let child = self.on_chain(consent, |chain| chain.bump(txid, rate))?;
-        self.committed(async { child })
+    fn bump(&self, what: Hurried, rate: FeeRate, consent: Consent) -> Result<Txid, Failure> {
+        // A refusal may say that some of a channel's sweeps rose.
+        let child = self.on_chain(consent, |chain| chain.bump(what, rate));
+        self.committed(async { child })?
     }
 
     fn import_status(&self) -> Result<ImportStatus, Failure> {

@@ -160,6 +160,7 @@ fn channel(shard: &Shard, link: &Link) -> Channel {
         peer_alias: channel.peer_alias(),
         stage: stage(shard, link),
         is_given_up: false,
+        is_forced: channel.closure() == Some(&Closure::Forced),
         is_close_withheld: link.is_close_withheld(),
         is_announced: link.is_announced(),
         is_imported: shard.settings().keys.is_imported(channel.key()),

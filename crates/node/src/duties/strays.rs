@@ -70,6 +70,9 @@ fn follow(file: &mut File, list: &ChannelList, began: Option<Height>) -> Channel
                 .sweeps(height, chain.feerates()?.normal)
                 .into_iter()
                 .for_each(|it| chain.broadcast(it));
+            for (key, close) in strays.final_closes(height) {
+                chain.note_late_close(key, close);
+            }
             Ok(())
         };
         if !list.channels.is_empty() && reached != tip && look().is_ok() {

@@ -107,3 +107,27 @@ fn old_data_claims_an_htlc_and_punishes_a_cheat_on_a_candidate_that_the_list_lac
         );
     }
 }
+
+#[test]
+fn the_close_behind_a_lost_splice_is_final_once_its_sweep_is_deep() {
+    let ((list, funding), keys, to) = (one_channel(), keys(), to());
+    let (spliced, last) = splice(&list.channels[&KEY].funding, 2);
+    let ours = paying(500_000, &to_remote_script(&list.channels[&KEY].terms.local.keys.payment));
+    let tx = spending(&last, 0x8000_0000, vec![ours]);
+    let mut strays = crate::Strays::new(&list, &keys, &to, Height(1));
+    let mut block = bitcoin::constants::genesis_block(bitcoin::Network::Regtest);
+    let mut connect = |strays: &mut crate::Strays, height, txdata| {
+        block.txdata = txdata;
+        strays.connect(Height(height), block.clone()).unwrap();
+    };
+    connect(&mut strays, 1, vec![funding, spliced]);
+    assert_eq!(strays.final_closes(Height(999)), []);
+    connect(&mut strays, 20, vec![tx.clone()]);
+    assert_eq!(strays.final_closes(Height(999)), []);
+    let sweeps = strays.sweeps(Height(50), CHEAP);
+    connect(&mut strays, 51, sweeps);
+    assert_eq!(strays.final_closes(Height(149)), []);
+    let (height, capacity, swept) = (Height(20), Some(last.capacity), Amount::from_sat(500_000));
+    let close = picket_chain::LateClose { tx, height, capacity, swept };
+    assert_eq!(strays.final_closes(Height(150)), [(KEY, close)]);
+}

@@ -1,7 +1,7 @@
 //! Closing channels, by choice or for an HTLC's deadline, and hearing what the chain decided.
 
 use lightning::types::features::InitFeatures;
-use picket_channel::{Channel, ChannelKey, Msat, Outcome};
+use picket_channel::{Channel, ChannelKey, Closure, Msat, Outcome};
 use picket_onchain::{Finding, ToChain, View, Watch};
 
 use super::Shard;
@@ -61,14 +61,40 @@ impl Shard {
         if self.state.link(key).is_some_and(Link::is_in_doubt) {
             return tracing::debug!(?key, ?reason, "a channel in doubt stays open");
         }
-        self.decide(key, |channel, _, effects| {
-            let was_closed = channel.is_closed();
-            channel.force_close(effects);
-            if channel.is_closed() && !was_closed {
-                tracing::warn!(channel = %channel.id(), ?reason, "force-closing a channel");
-                effects.messages.push(picket_channel::error(channel.id(), reason));
-            }
+        self.explaining(key, reason, |shard| {
+            shard.decide(key, |channel, _, effects| {
+                let was_closed = channel.is_closed();
+                channel.force_close(effects);
+                if channel.is_closed() && !was_closed {
+                    effects.messages.push(picket_channel::error(channel.id(), reason));
+                }
+            })
         });
+    }
+
+    /// Does `step`. If that begins or forces the channel's close, the operator is told this `reason`.
+    pub(super) fn explaining<T>(
+        &mut self,
+        key: ChannelKey,
+        reason: &str,
+        step: impl FnOnce(&mut Self) -> T,
+    ) -> T {
+        let stand = |it: &Channel| (it.closure() == Some(&Closure::Forced), it.is_shutting_down());
+        let (was_forced, was_shutting_down) = self.channel(key).map(stand).unwrap_or_default();
+        let outcome = step(self);
+        let Some(channel) = self.channel(key) else { return outcome };
+        let (funding, peer) = (channel.funding().outpoint, channel.peer());
+        match stand(channel) {
+            (true, _) if !was_forced => tracing::warn!(
+                channel = %channel.name(), %funding, %peer, ?reason, "force-closing a channel"
+            ),
+            (false, true) if !was_shutting_down => tracing::info!(
+                channel = %channel.name(), %funding, %peer, ?reason, "closing a channel by agreement"
+            ),
+            _ => return outcome,
+        }
+        self.turn.output.chain.push(ToChain::Explain(key, reason.into()));
+        outcome
     }
 
     /// Takes in what the chain service has found out about a channel.
@@ -84,7 +110,13 @@ impl Shard {
             }
             Finding::Unspent
                 if self.state.link(key).is_some_and(|it| it.clearance() != Clearance::Given) => {}
-            Finding::Unspent => _ = self.decide(key, |channel, _, fx| channel.force_unspent(fx)),
+            Finding::Unspent => {
+                self.explaining(
+                    key,
+                    "a close that one source showed is in no agreed block",
+                    |shard| shard.decide(key, |channel, _, fx| channel.force_unspent(fx)),
+                );
+            }
             Finding::Closed(evidence) => {
                 let Some(channel) = self.channel(key) else { return };
                 self.directory.note_close(channel, evidence);

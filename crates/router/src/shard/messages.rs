@@ -119,12 +119,19 @@ impl Shard {
         let lacks_signatures =
             matches!(&message, Message::Reestablish(it) if self.asks_for_signatures(key, it));
         let is_withheld = self.state.link(key).is_some_and(Link::is_close_withheld);
-        let handled = self.decide(key, |channel, env, effects| {
-            if let (Message::Reestablish(theirs), true) = (&message, is_withheld) {
-                channel.check_agreement(env, theirs)?;
-            }
-            channel.handle(env, message, effects)
-        });
+        let is_shutdown = matches!(message, Message::Shutdown(_));
+        let handle = |shard: &mut Self| {
+            shard.decide(key, |channel, env, effects| {
+                if let (Message::Reestablish(theirs), true) = (&message, is_withheld) {
+                    channel.check_agreement(env, theirs)?;
+                }
+                channel.handle(env, message, effects)
+            })
+        };
+        let handled = match is_shutdown {
+            true => self.explaining(key, "the peer asked to close the channel", handle),
+            false => handle(self),
+        };
         if let Some(link) = self.state.link(key) {
             self.unsigned.follow(&link.channel, update.filter(|_| matches!(handled, Some(Ok(())))));
         }

@@ -10,6 +10,8 @@ use super::Shard;
 use crate::doubt::Clearance;
 use crate::{Bounds, InboundFee, Item, Peer, Policy, Settings};
 
+const BY_OPERATOR: &str = "the operator closed the channel";
+
 /// Why nothing is broadcast for a close: the channel's state may be old.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum InDoubt {
@@ -44,9 +46,9 @@ impl Shard {
     pub fn close_for_operator(&mut self, key: ChannelKey, force: bool) -> Result<(), InDoubt> {
         self.check_doubt(key)?;
         if force {
-            self.force_close(key, "the operator closed the channel");
+            self.force_close(key, BY_OPERATOR);
         } else {
-            self.close(key);
+            self.explaining(key, BY_OPERATOR, |shard| shard.close(key));
         }
         Ok(())
     }
@@ -76,7 +78,9 @@ impl Shard {
             return Ok(Err("its close has confirmed"));
         }
         self.choose_way_to_close(key);
-        let begun = self.decide(key, |channel, env, fx| channel.shutdown_as(order, env, fx));
+        let begun = self.explaining(key, BY_OPERATOR, |shard| {
+            shard.decide(key, |channel, env, fx| channel.shutdown_as(order, env, fx))
+        });
         if let Some(channel) = self.channel(key).filter(|it| it.needs_connection_to_raise()) {
             self.reconnect(channel.peer());
         }
@@ -88,7 +92,9 @@ impl Shard {
         if self.state.link(key).is_some_and(|link| link.clearance() != Clearance::Given) {
             return Err(InDoubt::HeldBack);
         }
-        self.decide(key, |channel, _, effects| channel.force_agreed_close(effects));
+        self.explaining(key, BY_OPERATOR, |shard| {
+            shard.decide(key, |channel, _, effects| channel.force_agreed_close(effects))
+        });
         Ok(())
     }
 

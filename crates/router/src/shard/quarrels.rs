@@ -150,10 +150,10 @@ impl Shard {
 
     /// The peer has given a reason to force-close a channel that is in doubt.
     pub(super) fn hold_back_close(&mut self, peer: NodeId, key: ChannelKey, reason: String) {
-        let Some(id) = self.channel(key).map(Channel::id) else { return };
+        let Some(channel) = self.channel(key).map(Channel::name) else { return };
         if self.quarrel(key).owed_close.is_none() {
             tracing::error!(
-                %peer, channel = %id, reason,
+                %peer, %channel, reason,
                 "a channel should be force-closed, but its state may be old; vouch for it if it is \
                  the latest"
             );
@@ -176,7 +176,7 @@ impl Shard {
     pub(super) fn note_error(&mut self, peer: NodeId, key: ChannelKey, text: &str) {
         if let Some(channel) = self.channel(key).filter(|it| !it.is_closed()) {
             if !channel.is_failed_by_peer() && !channel.is_parked() {
-                tracing::warn!(%peer, channel = %channel.id(), ?text, "a peer sent an error");
+                tracing::warn!(%peer, channel = %channel.name(), ?text, "a peer sent an error");
             }
             self.quarrel(key).has_peer_failed = true;
         }

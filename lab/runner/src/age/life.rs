@@ -109,6 +109,7 @@ impl Life {
         let [funding, closing] = [(); 2].map(|()| Txid::from_byte_array(self.rng.random()));
         let (balance, kind) = (Amount::from_sat(1_000_000), Some(CloseKind::Cooperative));
         let close = encode(&Close {
+            reason: String::new(),
             peer: self.peer,
             funding: OutPoint::new(funding, 0),
             scid: Some(ShortChannelId(scid)),

@@ -101,6 +101,15 @@ fn a_cheat_and_forced_closes_are_shown_by_kind_also_by_a_successor() {
         let kinds = [1, 2, 3].map(|channel| &of(channel)["kind"]);
         assert_eq!(kinds, ["breach_close", "local_force_close", "remote_force_close"]);
         assert!(of(2)["matures"].as_u64() > Some(u64::from(stage.height()) + 100));
+        let reasons = [
+            "the peer broadcast a revoked commitment",
+            "the operator closed the channel",
+            "the peer broadcast its commitment",
+        ];
+        assert_eq!([1, 2, 3].map(|channel| &of(channel)["reason"]), reasons);
+        let (id, funding) = (&of(2)["channel"], stage.funding(2));
+        stage.wait_for_log(&format!(r#""channel":{id},"funding":"{funding}""#));
+        stage.rows(&format!("close {} --force", id.as_str().unwrap()));
         stage.mine(6);
         shows([1.0, 0.0, 0.0]);
     });

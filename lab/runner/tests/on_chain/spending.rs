@@ -12,7 +12,9 @@ use picket_api::proto::routerrpc::{SendPaymentRequest, SendToRouteRequest};
 use picket_api::proto::signrpc::SharedKeyRequest;
 use picket_api::proto::signrpc::signer_client::SignerClient;
 use picket_api::proto::walletrpc::wallet_kit_client::WalletKitClient;
-use picket_api::proto::walletrpc::{BumpFeeRequest, FinalizePsbtRequest, FundPsbtRequest};
+use picket_api::proto::walletrpc::{
+    BumpFeeRequest, BumpForceCloseFeeRequest, FinalizePsbtRequest, FundPsbtRequest,
+};
 use picket_api::spending::rules::{Rule, changes, rule_of};
 use picket_lab::api::Transport;
 use picket_peers::PeerIndex;
@@ -28,6 +30,7 @@ const LIMIT: u64 = 50_000;
 const TOO_MUCH: u64 = LIMIT + 1;
 /// No transaction is so small that it could pay this within the limit.
 const DEAR_RATE: u64 = 500;
+const BUMP_CLOSE: &str = "/walletrpc.WalletKit/BumpForceCloseFee";
 
 fn address(number: u8) -> String {
     bitcoin::Address::p2wsh(Script::from_bytes(&[number]), Network::Regtest).to_string()
@@ -115,6 +118,12 @@ async fn steal(stage: &Stage, link: Transport, name: &str, stuck: &str) -> tonic
             let request =
                 BumpFeeRequest { outpoint, sat_per_vbyte: DEAR_RATE, ..Default::default() };
             wallet.bump_fee(request).await.map(drop)
+        }
+        BUMP_CLOSE => {
+            let (chan_point, starting_feerate) = (closing(stage.funding(0)).channel_point, 30);
+            let request =
+                BumpForceCloseFeeRequest { chan_point, starting_feerate, ..Default::default() };
+            wallet.bump_force_close_fee(request).await.map(drop)
         }
         "/walletrpc.WalletKit/FinalizePsbt" => {
             let request = ProposeRequest { channels: vec![plain], skip_absent: false };
@@ -234,7 +243,8 @@ fn no_method_takes_more_than_the_policy_allows_and_a_forced_close_is_never_held_
         let mut guarded = Vec::from_iter(changes().filter(|it| rule_of(it) != Some(Rule::Free)));
         // Its PSBT goes on holding a coin.
         guarded.sort_by_key(|path| path.ends_with("/FinalizePsbt"));
-        for path in guarded {
+        // That one needs a close, and is tried last.
+        for path in guarded.into_iter().filter(|path| *path != BUMP_CLOSE) {
             let refusal =
                 runtime.block_on(steal(stage, link.clone(), path, stuck)).expect_err(path);
             assert!(refusal.message().contains("spending policy"), "{path}: {refusal}");
@@ -252,6 +262,27 @@ fn no_method_takes_more_than_the_policy_allows_and_a_forced_close_is_never_held_
         stage.rows(&format!("spending set --limit 0 --disallow {}", address(1)));
         stage.force_close(0);
         stage.await_spend(stage.funding(0));
+        let refusal = runtime.block_on(steal(stage, link, BUMP_CLOSE, stuck)).unwrap_err();
+        assert!(refusal.message().contains("spending policy"), "{refusal}");
+    });
+}
+
+#[test]
+fn a_close_that_is_raised_by_hand_counts_what_each_raise_adds() {
+    with_peers(2, |stage| {
+        wait_until_wallet_is_whole(stage);
+        stage.rows(&format!("spending set --limit {LIMIT}"));
+        let id = stage.funding(0);
+        assert!(run(stage, &format!("wallet bump {id} --fee-rate 20")).is_err());
+        stage.set_presence(0, picket_peers::Presence::Offline);
+        stage.force_close(0);
+        stage.await_spend(stage.funding(0));
+        for rate in [20, 40] {
+            let raised = stage.rows(&format!("wallet bump {id} --fee-rate {rate}"));
+            let txid = raised[0]["child_txid"].as_str().unwrap().parse().unwrap();
+            let child = stage.eventually("the child", || stage.chain.transaction(txid).unwrap());
+            assert_eq!(used(stage), child.fee.to_sat());
+        }
     });
 }
 

@@ -137,6 +137,11 @@ impl Channel {
         self.splices().past.as_ref().map_or(&[], |past| &past.replaced)
     }
 
+    /// The one of those that is this output.
+    pub fn replaced_at(&self, output: bitcoin::OutPoint) -> Option<&Replaced> {
+        self.replaced().iter().find(|it| it.funding.outpoint == output)
+    }
+
     /// The funding with which the channel was opened.
     pub fn first_funding(&self) -> &Funding {
         self.replaced().first().map_or(self.funding(), |it| &it.funding)
