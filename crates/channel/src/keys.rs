@@ -2,8 +2,8 @@
 //!
 //! The derivation is a stored format: a change to it loses the coins of every open channel.
 //!
-//! Only [`Keys::node_secret`] and [`Keys::channel`] give out a secret, and no other code knows how one
-//! is derived.
+//! Only [`Keys::node_secret`], [`Keys::channel`] and [`Keys::tool_secret`] give out a secret, and no
+//! other code knows how one is derived.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -135,6 +135,11 @@ impl Keys {
             htlc_base: secret("htlc"),
             commitment_seed: derive(&self.root, "commitment seed", key.0),
         }
+    }
+
+    /// A key under which an operator's tool keeps its own data. The node uses it for nothing.
+    pub fn tool_secret(&self, family: u32, index: u32) -> SecretKey {
+        curve::secret(derive(&self.root, "tool", u64::from(family) << 32 | u64::from(index)))
     }
 
     /// The payment secret of this node's invoice for `hash`. It follows from the hash, so an HTLC

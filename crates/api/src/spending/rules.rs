@@ -12,8 +12,8 @@ pub enum Rule {
     Counted,
     /// It may loosen, and then needs the key or the delay.
     Loosens,
-    /// It is refused.
-    Refused,
+    /// Its handler refuses the requests that would give a thief the node's own key.
+    Restricted,
     /// It lets nothing out that the node owns.
     Free,
 }
@@ -26,8 +26,8 @@ pub const RULES: &[(Rule, &str)] = &[
     (Rule::Counted, "ProposeChannels CloseChannel CloseChannelOnTerms BumpForceCloseFee Splice"),
     // A stopped node punishes no cheat, and claims no HTLC.
     (Rule::Loosens, "ChangeSpendingPolicy ChangeSettings AddTower Stop"),
-    // Its caller could speak to peers as the node, and read the onions that are meant for it.
-    (Rule::Refused, "DeriveSharedKey"),
+    // With that key its caller could speak to peers as the node, and read the node's onions.
+    (Rule::Restricted, "DeriveSharedKey"),
     // The wallet's signatures come only from `FinalizePsbt`, and a push is counted when it is proposed.
     (Rule::Free, "FundPsbt ReleaseOutput FundingStateStep FundChannels PublishTransaction"),
     // No forward sends on more than it brought, whatever the fees and whatever a tool rules.
@@ -55,14 +55,14 @@ pub fn changes() -> impl Iterator<Item = &'static str> {
     crate::methods::METHODS.iter().filter(|row| !row.1.is_read()).map(|row| row.0)
 }
 
-/// Refuses a change that has no rule too.
+/// Refuses a change that has no rule.
 pub(crate) fn admit(call: Call, path: &str, choices: &Choices) -> Result<(), Status> {
     if choices.spending.is_none() || call.is_read() {
         return Ok(());
     }
     match rule_of(path) {
-        Some(Rule::Counted | Rule::Loosens | Rule::Free) => Ok(()),
-        Some(Rule::Refused) | None => Err(Status::failed_precondition(
+        Some(_) => Ok(()),
+        None => Err(Status::failed_precondition(
             "no token may make this call while the node has a spending policy",
         )),
     }

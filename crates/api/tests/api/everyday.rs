@@ -46,7 +46,7 @@ fn a_signature_is_valid_only_for_its_message_and_from_a_known_node() {
 }
 
 #[test]
-fn a_shared_key_is_made_only_with_the_nodes_own_and_not_for_a_reader() {
+fn a_shared_key_is_made_only_with_the_nodes_own_or_a_tools_and_not_for_a_reader() {
     let cluster = Cluster::start(&[]);
     let derive = |token, key_loc, key_desc| {
         let request = SharedKeyRequest { ephemeral_pubkey: node_id(4).0.into(), key_loc, key_desc };
@@ -66,11 +66,19 @@ fn a_shared_key_is_made_only_with_the_nodes_own_and_not_for_a_reader() {
     }
     for answer in [
         as_admin(at(0, 0), None),
+        as_admin(at(9, 0), None),
+        as_admin(at(21, -1), None),
+        as_admin(at(21, 0), described(at(6, 0), &[])),
+        as_admin(None, described(at(21, 0), &id.0)),
         as_admin(None, described(at(6, 1), &[])),
         as_admin(None, described(at(6, 0), &node_id(1).0)),
     ] {
         assert_eq!(answer, Err(tonic::Code::Unimplemented));
     }
+    let of_tool = |family, index| as_admin(None, described(at(family, index), &[])).unwrap();
+    let all = [of_tool(21, 0), of_tool(21, 1), of_tool(22, 0), theirs.secret_bytes().into()];
+    assert_eq!(std::collections::HashSet::from(all.clone()).len(), all.len());
+    assert_eq!(as_admin(at(21, 0), None).unwrap(), all[0]);
     let reader = std::fs::read(&cluster.configs[0].files.readonly_token).unwrap();
     assert_eq!(derive(reader, None, None), Err(tonic::Code::PermissionDenied));
 }

@@ -9,7 +9,7 @@ use picket_api::proto::picket::operator_client::OperatorClient;
 use picket_api::proto::picket::{self, *};
 use picket_api::proto::routerrpc::router_client::RouterClient;
 use picket_api::proto::routerrpc::{SendPaymentRequest, SendToRouteRequest};
-use picket_api::proto::signrpc::SharedKeyRequest;
+use picket_api::proto::signrpc::{KeyLocator, SharedKeyRequest};
 use picket_api::proto::signrpc::signer_client::SignerClient;
 use picket_api::proto::walletrpc::wallet_kit_client::WalletKitClient;
 use picket_api::proto::walletrpc::{
@@ -215,7 +215,10 @@ async fn steal(stage: &Stage, link: Transport, name: &str, stuck: &str) -> tonic
         }
         "/signrpc.Signer/DeriveSharedKey" => {
             let request = SharedKeyRequest { ephemeral_pubkey: node_pubkey, ..Default::default() };
-            SignerClient::new(link).derive_shared_key(request).await.map(drop)
+            let mut signer = SignerClient::new(link);
+            let key_loc = Some(KeyLocator { key_family: 21, key_index: 0 });
+            signer.derive_shared_key(SharedKeyRequest { key_loc, ..request.clone() }).await.unwrap();
+            signer.derive_shared_key(request).await.map(drop)
         }
         other => panic!("add a theft by {other}"),
     }
