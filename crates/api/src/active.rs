@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
-use bitcoin::{FeeRate, OutPoint};
+use bitcoin::OutPoint;
 use picket_router::OpenRequest;
 use picket_suspects::{contain, on_behalf};
 use tokio::sync::{Mutex, OnceCell, Semaphore, watch};
@@ -233,9 +233,9 @@ impl Active {
     pub async fn open(
         &self,
         mut requests: Vec<OpenRequest>,
-        feerate: Option<FeeRate>,
+        outlay: picket_onchain::Outlay,
     ) -> Result<Vec<OutPoint>, Failure> {
-        requests.iter_mut().for_each(|request| request.feerate = feerate);
+        requests.iter_mut().for_each(|request| request.choices.outlay = outlay.clone());
         self.open_with(requests.len(), |node, is_wanted| node.open(requests, is_wanted)).await
     }
 

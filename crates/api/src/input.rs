@@ -3,13 +3,16 @@
 use bitcoin::hashes::Hash;
 use bitcoin::secp256k1::PublicKey;
 use bitcoin::{Address, Amount, FeeRate, Network, TxOut, Txid};
-use picket_channel::{Msat, NodeId, PeerAddress, Point, Proposal};
+use picket_chain::Payees;
+use picket_channel::{ChosenTerms, Msat, NodeId, PeerAddress, Point, Proposal};
 use picket_config::Config;
-use picket_router::{InboundFee, OpenRequest};
+use picket_onchain::Outlay;
+use picket_router::{InboundFee, OpenChoices, OpenRequest};
 use tonic::Status;
 
 use crate::instance::Instance;
 use crate::model::{Bounds, Channel, Fees, View};
+use crate::proto::picket;
 use crate::short_id;
 
 pub fn parse_node_id(text: &str) -> Result<NodeId, Status> {
@@ -45,21 +48,53 @@ pub fn parse_output(address: &str, sat: u64, config: &Config) -> Result<TxOut, S
     Ok(TxOut { value: parse_amount(sat)?, script_pubkey })
 }
 
-pub fn parse_opening(
-    peer: NodeId,
-    address: Option<&str>,
-    capacity_sat: u64,
-    push_sat: u64,
-    private: bool,
-    zero_conf: bool,
-) -> Result<OpenRequest, Status> {
-    let capacity = parse_amount(capacity_sat)?;
-    let address = address.map(parse_peer_address).transpose()?;
-    if push_sat > capacity_sat {
+/// One address, which gets `sat`, or with `all` the most that the wallet can spare.
+pub fn parse_payee(address: &str, sat: u64, all: bool, config: &Config) -> Result<Payees, Status> {
+    match (all, sat) {
+        (false, _) => Ok(Payees::Each(vec![parse_output(address, sat, config)?])),
+        (true, 0) => Ok(Payees::Most(parse_address(address, config)?.script_pubkey())),
+        (true, _) => Err(Status::invalid_argument("give an amount or send all, and not both")),
+    }
+}
+
+pub fn parse_outlay(feerate: Option<FeeRate>, coins: &[String]) -> Result<Outlay, Status> {
+    let coin = |text: &String| {
+        text.parse()
+            .map_err(|_| Status::invalid_argument(format!("{text:?} is not a coin (TXID:0)")))
+    };
+    Ok(Outlay { feerate, coins: coins.iter().map(coin).collect::<Result<_, _>>()? })
+}
+
+pub fn parse_opening(it: &picket::OpenRequest, instance: &Instance) -> Result<OpenRequest, Status> {
+    let peer = parse_node_id(&it.peer)?;
+    let capacity = match (it.most, it.capacity_sat) {
+        (false, sat) => parse_amount(sat)?,
+        (true, 0) => Amount::MAX_MONEY,
+        (true, _) => {
+            return Err(Status::invalid_argument("give an amount or fund the most, and not both"));
+        }
+    };
+    let address = it.address.as_deref().map(parse_peer_address).transpose()?;
+    if it.push_sat > capacity.to_sat() {
         return Err(Status::invalid_argument("the push exceeds the capacity"));
     }
-    let proposal = Proposal { capacity, push: Msat(push_sat * 1000), public: !private, zero_conf };
-    Ok(OpenRequest { peer, address, proposal, feerate: None, batch: None })
+    let (push, public, zero_conf) = (Msat(it.push_sat * 1000), !it.private, it.zero_conf);
+    let proposal = Proposal { capacity, push, public, zero_conf };
+    let close_script = it.close_address.as_ref().map(|to| parse_address(to, &instance.config));
+    let close_script = close_script.transpose()?.map(|to| to.script_pubkey());
+    let usual = instance.member.choices().settings().fees;
+    let fees = it.base_msat.or(it.rate_ppm).map(|_| {
+        let base_msat = it.base_msat.unwrap_or(usual.base_msat);
+        let rate_ppm = it.rate_ppm.unwrap_or(usual.rate_ppm);
+        checked_fees(usual, base_msat, rate_ppm, usual.expiry_delta.into())
+    });
+    let choices = OpenChoices {
+        terms: ChosenTerms { contest_delay: it.contest_delay, close_script },
+        fees: fees.transpose()?,
+        outlay: Outlay::default(),
+        takes_most: it.most,
+    };
+    Ok(OpenRequest { peer, address, proposal, choices, batch: None })
 }
 
 /// A channel's fees must pass the same checks as the default ones.

@@ -75,6 +75,8 @@ pub struct Channel {
     pub is_announced: bool,
     /// It moved in from LND, so its terms have the balance with which it came in place of a push.
     pub is_imported: bool,
+    /// The only address that a close by agreement can pay us, if it was bound to one.
+    pub close_address: Option<String>,
     /// The closing transaction that both sides have signed.
     pub agreed_close: Option<Txid>,
     /// For how long its peer has been there.

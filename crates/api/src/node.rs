@@ -224,14 +224,14 @@ pub trait Node: Send + Sync {
     fn new_address(&self) -> Result<Address, Failure>;
     /// The chain source's estimates.
     fn fee_market(&self) -> Result<Feerates, Failure>;
-    /// Pays from the wallet, at the estimate unless a rate is given.
+    /// Pays from the wallet.
     fn withdraw(
         &self,
-        outputs: Vec<TxOut>,
-        rate: Option<FeeRate>,
+        payees: picket_chain::Payees,
+        outlay: picket_onchain::Outlay,
         consent: Consent,
     ) -> Result<Txid, Failure>;
-    /// What that would cost now.
+    /// What a payment of `outputs` would cost now.
     fn estimate(&self, outputs: Vec<TxOut>, rate: Option<FeeRate>) -> Result<Estimate, Failure>;
     /// The wallet's latest addresses, and any older one that holds a coin.
     fn addresses(&self) -> Result<Vec<OwnAddress>, Failure>;

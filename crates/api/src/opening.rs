@@ -2,12 +2,13 @@
 
 use bitcoin::{Address, OutPoint, TxOut};
 use picket_chain::Ticket;
+use picket_onchain::Outlay;
 use picket_router::OpenRequest;
 use tonic::Status;
 
 use crate::Consent;
 use crate::funding::{Proposing, Step, parse_transaction, template};
-use crate::input::{parse_fee_rate, parse_node_id, parse_opening};
+use crate::input::{parse_fee_rate, parse_opening, parse_outlay};
 use crate::instance::Instance;
 use crate::proto::picket::{self, ProposeRequest, Proposed, ProposedChannel};
 
@@ -36,19 +37,27 @@ pub async fn fund(
     Ok(active.change_with_peer(move |node| node.funder().fund(ticket, tx, step, consent)).await?)
 }
 
-pub fn parse_openings(channels: &[picket::OpenRequest]) -> Result<Vec<OpenRequest>, Status> {
-    let parse = |it: &picket::OpenRequest| {
-        let (peer, address) = (parse_node_id(&it.peer)?, it.address.as_deref());
-        parse_opening(peer, address, it.capacity_sat, it.push_sat, it.private, it.zero_conf)
-    };
-    channels.iter().map(parse).collect()
+fn parse_openings(
+    channels: &[picket::OpenRequest],
+    instance: &Instance,
+) -> Result<Vec<OpenRequest>, Status> {
+    channels.iter().map(|it| parse_opening(it, instance)).collect()
+}
+
+/// The channels, and how the wallet pays for them.
+pub fn parse_many(
+    request: &picket::OpenManyRequest,
+    instance: &Instance,
+) -> Result<(Vec<OpenRequest>, Outlay), Status> {
+    let feerate = request.sat_per_vb.map(parse_fee_rate).transpose()?;
+    Ok((parse_openings(&request.channels, instance)?, parse_outlay(feerate, &request.coins)?))
 }
 
 pub async fn propose_many(
     instance: &Instance,
     request: ProposeRequest,
 ) -> Result<Proposed, Status> {
-    let requests = parse_openings(&request.channels)?;
+    let requests = parse_openings(&request.channels, instance)?;
     let tickets = Vec::from_iter(requests.iter().map(|_| rand::random::<Ticket>()));
     let how = Proposing { publishes: true, skips_absent: request.skip_absent };
     let outputs = propose(instance, tickets.iter().copied().zip(requests).collect(), how).await?;
@@ -68,9 +77,8 @@ pub async fn open_present(
     instance: &Instance,
     request: picket::OpenManyRequest,
 ) -> Result<picket::OpenedPresent, Status> {
-    let (active, mut requests) = (instance.active()?, parse_openings(&request.channels)?);
-    let feerate = request.sat_per_vb.map(parse_fee_rate).transpose()?;
-    requests.iter_mut().for_each(|request| request.feerate = feerate);
+    let (active, (mut requests, outlay)) = (instance.active()?, parse_many(&request, instance)?);
+    requests.iter_mut().for_each(|request| request.choices.outlay = outlay.clone());
     let opened = active
         .open_with(requests.len(), |node, wanted| node.funder().open_present(requests, wanted));
     let describe = |outcome: Result<OutPoint, String>| picket::OpenedOrLeftOut {

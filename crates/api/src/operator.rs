@@ -125,7 +125,8 @@ impl Operator for Operations {
     }
 
     async fn open_channel(&self, request: Request<OpenRequest>) -> Answer<Opened> {
-        let request = OpenManyRequest { channels: vec![request.into_inner()], sat_per_vb: None };
+        let request =
+            OpenManyRequest { channels: vec![request.into_inner()], ..Default::default() };
         Ok(self.open_channels(Request::new(request)).await?.map(|mut all| all.opened.remove(0)))
     }
 
@@ -150,10 +151,8 @@ impl Operator for Operations {
     }
 
     async fn open_channels(&self, request: Request<OpenManyRequest>) -> Answer<OpenedMany> {
-        let OpenManyRequest { channels, sat_per_vb } = request.into_inner();
-        let requests = opening::parse_openings(&channels)?;
-        let rate = sat_per_vb.map(parse_fee_rate).transpose()?;
-        let fundings = self.0.active()?.open(requests, rate).await?.into_iter();
+        let (requests, outlay) = opening::parse_many(request.get_ref(), &self.0)?;
+        let fundings = self.0.active()?.open(requests, outlay).await?.into_iter();
         let opened = fundings.map(|at| Opened { channel_point: at.to_string() }).collect();
         Ok(Response::new(OpenedMany { opened }))
     }
@@ -273,12 +272,12 @@ impl Operator for Operations {
     }
 
     async fn withdraw(&self, request: Request<WithdrawRequest>) -> Answer<Withdrawn> {
-        let WithdrawRequest { address, amount_sat, sat_per_vb } = request.into_inner();
-        let output = parse_output(&address, amount_sat, &self.0.config)?;
-        let rate = sat_per_vb.map(parse_fee_rate).transpose()?;
+        let WithdrawRequest { address, amount_sat, sat_per_vb, all, coins } = request.into_inner();
+        let payees = parse_payee(&address, amount_sat, all, &self.0.config)?;
+        let outlay = parse_outlay(sat_per_vb.map(parse_fee_rate).transpose()?, &coins)?;
         let consent = Consent::of_call()?;
         let txid =
-            self.0.active()?.spend(move |node| node.withdraw(vec![output], rate, consent)).await?;
+            self.0.active()?.spend(move |node| node.withdraw(payees, outlay, consent)).await?;
         Ok(Response::new(Withdrawn { txid: txid.to_string() }))
     }
 

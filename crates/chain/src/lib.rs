@@ -40,7 +40,7 @@ pub use notes::LateClose;
 pub use outside::{Handed, Offer, Outside, Ticket};
 pub use pulse::Pulse;
 pub use retired::retired_htlcs;
-pub use service::{Found, Funds, Lease, Options, Resize, Service, check_rate};
+pub use service::{Found, Funds, Lease, Options, Payees, Resize, Service, check_rate};
 pub use source::{
     ChainInfo, Headers, Landmark, Quorum, Rpc, Scout, addresses, agreed, drop_twins, probe, reached,
 };

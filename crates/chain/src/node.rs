@@ -12,13 +12,13 @@ use picket_channel::{ChannelKey, CommitmentNumber, RetiredHtlc};
 use picket_format::{ClusterLevel, Level};
 use picket_history::{Booking, Entry};
 use picket_log::{Held, Position};
-use picket_onchain::{Feerates, Finding, Holdings, ToChain, View};
+use picket_onchain::{Feerates, Finding, Holdings, Outlay, ToChain, View};
 
 use crate::follower::GRACE;
 use crate::service::Running;
 use crate::source::{Reading, Source, hash_at};
 use crate::state::Record;
-use crate::{Estimate, Hurried, LateClose, OwnAddress, Pulse, Purse, Quorum, State, Worth};
+use crate::{Estimate, Hurried, LateClose, OwnAddress, Payees, Pulse, Purse, Quorum, State, Worth};
 
 /// A successor has heard from no source yet. For this long, that does not mean that none answers.
 const FIRST_READING_WITHIN: Duration = Duration::from_secs(2);
@@ -99,11 +99,6 @@ pub(crate) enum Command {
     Feerates(Sender<Feerates>),
     Shard(ToChain),
     NewAddress(Sender<Address>),
-    Withdraw {
-        outputs: Vec<TxOut>,
-        feerate: Option<FeeRate>,
-        reply: Sender<Result<Txid>>,
-    },
     Bump {
         hurried: Hurried,
         feerate: FeeRate,
@@ -274,10 +269,7 @@ impl Handle {
 
     /// The same for one or more outputs, with one transaction.
     pub fn withdraw_to(&self, outputs: Vec<TxOut>, feerate: Option<FeeRate>) -> Result<Txid> {
-        self.await_first_reading();
-        let (reply, paid) = mpsc::channel();
-        self.command(Command::Withdraw { outputs, feerate, reply });
-        paid.recv().context("the node is stopping")?
+        self.pay_out(Payees::Each(outputs), Outlay::at(feerate))
     }
 
     /// What that would cost.

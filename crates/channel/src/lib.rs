@@ -74,7 +74,7 @@ pub use message::{
 };
 pub use onion::Onion;
 pub use onion::untrusted::read_untrusted;
-pub use opening::{Acceptance, Opening, Progress, Proposal};
+pub use opening::{Acceptance, ChosenTerms, Opening, Progress, Proposal};
 pub use payer::{Fault, Hop, Path, Sealed};
 pub use revocations::Revocations;
 pub use room::Room;

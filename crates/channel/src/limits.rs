@@ -15,9 +15,9 @@ pub(crate) const MIN_HTLCS: u16 = 5;
 /// The most that other nodes wait for a funding transaction to be buried, and so do we.
 pub(crate) const MAX_CONFIRMATIONS: u32 = 144;
 /// The longest contest delay that other nodes accept.
-const MAX_CONTEST_DELAY: u16 = 2016;
+pub(crate) const MAX_CONTEST_DELAY: u16 = 2016;
 /// A day. Less would not outlast an outage of the cluster or a full mempool.
-const MIN_CONTEST_DELAY: u16 = 144;
+pub(crate) const MIN_CONTEST_DELAY: u16 = 144;
 /// A smaller channel cannot pay for its own close.
 pub(crate) const MIN_CAPACITY_SAT: u64 = 10_000;
 /// Beside more dust, Core Lightning as funder signs nothing once it wants another fee rate.
@@ -220,7 +220,8 @@ impl Limits {
         self.confirmations.unwrap_or(scaled as u32)
     }
 
-    pub(crate) fn contest_delay_for(&self, capacity: Amount) -> u16 {
+    /// The blocks for which a peer's commitment locks its coins, in a channel of this size.
+    pub fn contest_delay_for(&self, capacity: Amount) -> u16 {
         let scaled = (capacity.to_sat() / 10_000).clamp(288, MAX_CONTEST_DELAY.into());
         self.contest_delay_blocks.unwrap_or(scaled as u16)
     }

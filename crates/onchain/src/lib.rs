@@ -25,7 +25,9 @@ pub use bid::{Bid, price_of_patience};
 pub use claim::{Claim, Input, Parent, is_rival};
 pub use enforcer::{Enforcer, Evidence, Kin, Plan, Settlement, Spender};
 pub use holdings::Holdings;
-pub use link::{Batch, CloseKind, Feerates, Finding, Progress, Standing, ToChain, View, Watch};
+pub use link::{
+    Batch, CloseKind, Feerates, Finding, Outlay, Progress, Standing, ToChain, View, Watch,
+};
 pub use market::{HEADROOM, Market, Quote};
 pub use pending::PendingHtlc;
 pub use splices::Splices;

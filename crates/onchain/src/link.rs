@@ -4,6 +4,8 @@
 //! state implies, so every message may arrive twice and must do no harm then. A sender appends the
 //! events behind a message to the log before it sends the message.
 
+use std::collections::BTreeSet;
+
 use bitcoin::{Amount, BlockHash, FeeRate, OutPoint, ScriptBuf, TxOut, Txid, Witness};
 use picket_channel::{
     Channel, ChannelKey, CommitmentNumber, Feerate, Height, HtlcId, Msat, Outcome, ShortChannelId,
@@ -40,13 +42,29 @@ pub enum ToChain {
         key: ChannelKey,
         /// Its funding output.
         output: TxOut,
-        /// The rate to pay, if not the estimate.
-        feerate: Option<FeeRate>,
+        /// How to pay for it.
+        outlay: Outlay,
         /// The channels that share the transaction, if any do.
         batch: Option<Batch>,
     },
     /// The shard has dropped this channel after [`Finding::Resolved`], or has given up opening it.
     Forget(ChannelKey),
+}
+
+/// What the operator has chosen of a transaction that spends the wallet's coins.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Outlay {
+    /// The rate to pay, if not the estimate.
+    pub feerate: Option<FeeRate>,
+    /// It spends all of these, and no others. With none, the wallet chooses.
+    pub coins: BTreeSet<OutPoint>,
+}
+
+impl Outlay {
+    /// One that leaves all but the rate to the wallet.
+    pub fn at(feerate: Option<FeeRate>) -> Self {
+        Self { feerate, ..Self::default() }
+    }
 }
 
 /// Channels that one transaction funds.

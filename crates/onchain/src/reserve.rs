@@ -42,6 +42,11 @@ pub fn funds(coins: impl IntoIterator<Item = Amount>, market: &Feerates) -> Amou
     coins.into_iter().map(worth).sum()
 }
 
+/// A coin that counts for at least `amount`.
+pub fn coin_worth(amount: Amount, market: &Feerates) -> Amount {
+    if funds([amount], market) < amount { amount + discount(market) } else { amount }
+}
+
 /// The most that a coin counts for less than its value.
 pub fn discount(market: &Feerates) -> Amount {
     least_rate(market) * COIN

@@ -50,8 +50,8 @@ pub use replica::{Many, Replica};
 pub use resume::Share;
 pub use settings::{Backlog, Now, Settings, Store, Tools};
 pub use shard::{
-    Applicant, HtlcEvent, HtlcStep, InDoubt, Legs, Logging, OpenRequest, Paused, PolicyChange,
-    SCREENING_WITHIN, Shard, SpliceOutcome, Stats, Stock, Testimony,
+    Applicant, HtlcEvent, HtlcStep, InDoubt, Legs, Logging, OpenChoices, OpenRequest, Paused,
+    PolicyChange, SCREENING_WITHIN, Shard, SpliceOutcome, Stats, Stock, Testimony,
 };
 pub use stale::Stale;
 pub use state::{Link, State};

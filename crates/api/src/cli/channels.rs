@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
+use picket_format::Level;
 
 use super::output::{Printer, row};
 use super::session::Session;
@@ -14,6 +15,9 @@ use crate::proto::picket::{
     CloseRequest, OpenManyRequest, OpenRequest, ProposeRequest, VouchRequest,
 };
 use crate::short_id;
+
+/// Stands for a capacity.
+const MOST: &str = "max";
 
 #[derive(clap::Args)]
 #[group(multiple = false)]
@@ -31,7 +35,8 @@ pub struct List {
 
 #[derive(clap::Args)]
 pub struct Open {
-    /// A connected node, or NODE_ID@HOST:PORT to connect first, and then the channel's capacity.
+    /// A connected node, or NODE_ID@HOST:PORT to connect first, and then the channel's capacity,
+    /// or `max` for all that the wallet can spare beside its reserve.
     /// Several such pairs share one transaction, and all open or none does
     #[arg(value_names = ["NODE_ID", "CAPACITY_SAT"], num_args = 2.., required = true)]
     channels: Vec<String>,
@@ -47,13 +52,34 @@ pub struct Open {
     /// Use the channel before it confirms. The peer must agree, and it must be opened alone
     #[arg(long)]
     zero_conf: bool,
+    #[command(flatten)]
+    choices: Choices,
     /// Pay from an outside wallet: write the channels' outputs to this new file as a PSBT. Have that
     /// wallet fund and sign it, but NOT broadcast it, and give the result to `picket fund`
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["fee_rate", "zero_conf"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["fee_rate", "zero_conf", "coins"])]
     psbt: Option<std::path::PathBuf>,
     /// Go on without the peers that refuse, or have not accepted within 10 s
     #[arg(long)]
     skip_absent: bool,
+}
+
+#[derive(clap::Args, Default, PartialEq)]
+struct Choices {
+    /// Bind our side of any close by agreement to this segwit address, for good
+    #[arg(long, value_name = "ADDRESS")]
+    close_to: Option<String>,
+    /// Charge this on every forward, from the start
+    #[arg(long, value_name = "MSAT")]
+    base_msat: Option<u32>,
+    /// Charge this many millionths of the amount, from the start
+    #[arg(long, value_name = "PPM")]
+    rate_ppm: Option<u32>,
+    /// Have this long to punish the peer for a cheat: 144 to 2016
+    #[arg(long, value_name = "BLOCKS")]
+    contest_delay: Option<u32>,
+    /// Spend this coin of `picket coins`, and none that is not named. It may be repeated
+    #[arg(long = "coin", value_name = "TXID:INDEX")]
+    coins: Vec<String>,
 }
 
 #[derive(clap::Args)]
@@ -242,33 +268,51 @@ impl Open {
             push_sat,
             private,
             zero_conf,
+            choices,
             psbt,
             skip_absent,
         } = self;
         if zero_conf {
             session.require_level_2("a zero-conf channel").await?;
         }
+        if choices != Choices::default() || channels.iter().any(|it| it == MOST) {
+            session.require_level(Level::FOUR, "an opening with such a choice").await?;
+        }
+        let Choices { close_to, base_msat, rate_ppm, contest_delay, coins } = choices;
         let request = |pair: &[String]| {
-            let capacity_sat = pair.get(1).and_then(|sat| sat.parse().ok());
+            let most = pair.get(1).is_some_and(|it| it == MOST);
+            let capacity_sat = pair.get(1).and_then(|sat| sat.parse().ok()).or(most.then_some(0));
             let capacity_sat = capacity_sat.with_context(|| {
                 format!("{:?} needs a capacity after it, in whole sat", pair[0])
             })?;
             let mut parts = pair[0].splitn(2, '@').map(String::from);
             let (peer, address) = (parts.next().unwrap_or_default(), parts.next());
-            Ok(OpenRequest { peer, address, capacity_sat, push_sat, private, zero_conf })
+            Ok(OpenRequest {
+                peer,
+                address,
+                capacity_sat,
+                most,
+                push_sat,
+                private,
+                zero_conf,
+                close_address: close_to.clone(),
+                base_msat,
+                rate_ppm,
+                contest_delay,
+            })
         };
         let mut channels = channels.chunks(2).map(request).collect::<Result<Vec<_>>>()?;
         if let Some(path) = psbt {
             let request = ProposeRequest { channels, skip_absent };
             return funding::propose(session, printer, request, &path).await;
         } else if skip_absent {
-            let request = OpenManyRequest { channels, sat_per_vb };
+            let request = OpenManyRequest { channels, sat_per_vb, coins };
             return funding::open_present(session, printer, request).await;
         }
-        let opened = if channels.len() == 1 && sat_per_vb.is_none() {
+        let opened = if channels.len() == 1 && sat_per_vb.is_none() && coins.is_empty() {
             vec![session.spend(channels.remove(0), async |to, it| to.open_channel(it).await).await?]
         } else {
-            let request = OpenManyRequest { channels, sat_per_vb };
+            let request = OpenManyRequest { channels, sat_per_vb, coins };
             session.spend(request, async |to, it| to.open_channels(it).await).await?.opened
         };
         printer.print(["channel_point"], opened.iter().map(|it| row![it.channel_point]))

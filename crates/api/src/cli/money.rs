@@ -4,6 +4,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
 use bitcoin::FeeRate;
+use picket_format::Level;
 use picket_onchain::{Feerates, reserve};
 
 use super::output::{Printer, row};
@@ -79,7 +80,14 @@ enum WalletAction {
         /// Where to
         address: String,
         /// What the address receives. The fee comes on top
-        amount_sat: u64,
+        #[arg(required_unless_present = "all")]
+        amount_sat: Option<u64>,
+        /// Send all that the wallet can spare beside its reserve, or all that the named coins bring
+        #[arg(long, conflicts_with = "amount_sat")]
+        all: bool,
+        /// Spend this coin of `picket coins`, and none that is not named. It may be repeated
+        #[arg(long = "coin", value_name = "TXID:INDEX")]
+        coins: Vec<String>,
         /// Pay this fee rate instead of the estimate
         #[arg(long, value_name = "SAT_PER_VB")]
         fee_rate: Option<f64>,
@@ -217,8 +225,12 @@ impl Wallet {
                 let answer = session.operator.new_address(Empty {}).await?.into_inner();
                 printer.print(["address"], [row![answer.address]])
             }
-            Some(WalletAction::Send { address, amount_sat, fee_rate: sat_per_vb }) => {
-                let request = WithdrawRequest { address, amount_sat, sat_per_vb };
+            Some(WalletAction::Send { address, amount_sat, all, coins, fee_rate: sat_per_vb }) => {
+                if all || !coins.is_empty() {
+                    session.require_level(Level::FOUR, "a withdrawal with such a choice").await?;
+                }
+                let amount_sat = amount_sat.unwrap_or_default();
+                let request = WithdrawRequest { address, amount_sat, sat_per_vb, all, coins };
                 let sent = session.spend(request, async |to, it| to.withdraw(it).await).await?;
                 printer.print(["txid"], [row![sent.txid]])
             }

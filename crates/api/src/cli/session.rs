@@ -134,10 +134,15 @@ impl Session {
 
     /// For a field that an active of an earlier release would ignore. None can run at level 2.
     pub async fn require_level_2(&mut self, what: &'static str) -> Result<()> {
+        self.require_level(Level::TWO, what).await
+    }
+
+    /// The same for any `level`.
+    pub async fn require_level(&mut self, level: Level, what: &'static str) -> Result<()> {
         let hosts = self.operator.status(Empty {}).await?.into_inner().hosts;
-        let is_reached = hosts.iter().any(|it| it.format_level >= Level::TWO.number().into());
-        Ok(ClusterLevel::from(if is_reached { Level::TWO } else { Level::ONE })
-            .require(Level::TWO, what)?)
+        let highest = hosts.iter().map(|it| it.format_level).max().unwrap_or_default();
+        let highest = highest.try_into().ok().and_then(Level::new).unwrap_or_default();
+        Ok(ClusterLevel::from(highest).require(level, what)?)
     }
 
     /// A new session like this one, with `host`.

@@ -69,6 +69,7 @@ pub fn describe(view: &View, channel: &model::Channel) -> Channel {
         commitment_type: CommitmentType::Anchors.into(),
         lifetime: super::signed(channel.uptime.watched.as_secs()),
         uptime: super::signed(channel.uptime.connected.as_secs()),
+        close_address: channel.close_address.clone().unwrap_or_default(),
         push_amount_sat: if channel.is_imported { 0 } else { terms.pushed.0 / 1000 },
         local_constraints: Some(constraints(terms, Side::Local)),
         remote_constraints: Some(constraints(terms, Side::Remote)),

@@ -45,9 +45,12 @@ impl Lnd {
         let ticket = parse_ticket(&shim.pending_chan_id)?;
         let base =
             Some(&*shim.base_psbt).filter(|it| !it.is_empty()).map(parse_psbt).transpose()?;
-        let (opening, None) = self.parse_one(request).await? else {
-            return Err(Status::invalid_argument("give no fee rate: the PSBT decides it"));
-        };
+        let (opening, outlay) = self.parse_one(request).await?;
+        if outlay != Default::default() {
+            return Err(Status::invalid_argument(
+                "give no fee rate or coins: the PSBT decides them",
+            ));
+        }
         let how = Proposing { publishes: !shim.no_publish, skips_absent: false };
         let output = propose(&self.0, vec![(ticket, opening)], how).await?.remove(0);
         let output = output.map_err(Status::failed_precondition)?;

@@ -3,7 +3,8 @@
 use std::collections::HashMap;
 
 use bitcoin::{FeeRate, TxOut};
-use picket_chain::Hurried;
+use picket_chain::{Hurried, Payees};
+use picket_onchain::Outlay;
 use picket_router::OpenRequest;
 use tonic::{Request, Status};
 
@@ -14,6 +15,7 @@ use crate::Consent;
 use crate::funding::Step;
 use crate::input::*;
 use crate::proto::lnrpc::*;
+use crate::proto::picket;
 use crate::proto::walletrpc::wallet_kit_server::WalletKit;
 use crate::proto::walletrpc::{self, BumpFeeRequest, BumpFeeResponse};
 
@@ -67,21 +69,12 @@ impl Lnd {
         Ok(NewAddressResponse { address }.into())
     }
 
-    pub(super) async fn withdraw(&self, request: SendCoinsRequest) -> Answer<SendCoinsResponse> {
-        if request.send_all || !request.outpoints.is_empty() {
-            return Err(Status::unimplemented("give an amount; the wallet chooses the coins"));
-        }
-        let SendCoinsRequest { target_conf, sat_per_vbyte, sat_per_byte, min_confs, .. } = request;
-        let addr_to_amount = [(request.addr, request.amount)].into();
-        let many = SendManyRequest {
-            addr_to_amount,
-            target_conf,
-            sat_per_vbyte,
-            sat_per_byte,
-            min_confs,
-            ..Default::default()
-        };
-        Ok(SendCoinsResponse { txid: self.withdraw_many(many).await?.txid }.into())
+    pub(super) async fn withdraw(&self, it: SendCoinsRequest) -> Answer<SendCoinsResponse> {
+        check_min_confs(it.min_confs)?;
+        let payees = parse_payee(&it.addr, it.amount as u64, it.send_all, &self.0.config)?;
+        let rates = [signed(it.sat_per_vbyte), it.sat_per_byte];
+        let outlay = outlay(self.rate(it.target_conf.into(), rates).await?, &it.outpoints)?;
+        Ok(SendCoinsResponse { txid: self.pay_out(payees, outlay).await? }.into())
     }
 
     pub(super) async fn withdraw_many(
@@ -89,13 +82,16 @@ impl Lnd {
         request: SendManyRequest,
     ) -> Result<SendManyResponse, Status> {
         check_min_confs(request.min_confs)?;
-        let outputs = self.outputs(&request.addr_to_amount)?;
+        let payees = Payees::Each(self.outputs(&request.addr_to_amount)?);
         let rates = [signed(request.sat_per_vbyte), request.sat_per_byte];
-        let rate = self.rate(request.target_conf.into(), rates).await?;
+        let outlay = outlay(self.rate(request.target_conf.into(), rates).await?, &[])?;
+        Ok(SendManyResponse { txid: self.pay_out(payees, outlay).await? })
+    }
+
+    async fn pay_out(&self, payees: Payees, outlay: Outlay) -> Result<String, Status> {
         let consent = Consent::of_call()?;
-        let txid =
-            self.0.active()?.spend(move |node| node.withdraw(outputs, rate, consent)).await?;
-        Ok(SendManyResponse { txid: txid.to_string() })
+        let txid = self.0.active()?.spend(move |node| node.withdraw(payees, outlay, consent));
+        Ok(txid.await?.to_string())
     }
 
     pub(super) async fn estimate(
@@ -134,9 +130,10 @@ impl Lnd {
         request: BatchOpenChannelRequest,
     ) -> Answer<BatchOpenChannelResponse> {
         check_min_confs(request.min_confs)?;
-        let openings = request.channels.iter().map(opening).collect::<Result<_, _>>()?;
+        let parse = |it| parse_opening(&opening(it)?, &self.0);
+        let openings = request.channels.iter().map(parse).collect::<Result<_, _>>()?;
         let rate = self.rate(request.target_conf.into(), [request.sat_per_vbyte, 0]).await?;
-        let fundings = self.0.active()?.open(openings, rate).await?.into_iter();
+        let fundings = self.0.active()?.open(openings, outlay(rate, &[])?).await?.into_iter();
         Ok(BatchOpenChannelResponse { pending_channels: fundings.map(pending).collect() }.into())
     }
 
@@ -147,17 +144,14 @@ impl Lnd {
         if it.funding_shim.is_some() {
             return Err(Status::unimplemented("funding by PSBT takes the stream of `OpenChannel`"));
         }
-        let (opening, rate) = self.parse_one(it).await?;
-        Ok(self.0.active()?.open(vec![opening], rate).await?.remove(0))
+        let (opening, outlay) = self.parse_one(it).await?;
+        Ok(self.0.active()?.open(vec![opening], outlay).await?.remove(0))
     }
 
     pub(super) async fn parse_one(
         &self,
         it: OpenChannelRequest,
-    ) -> Result<(OpenRequest, Option<FeeRate>), Status> {
-        if it.fund_max || !it.outpoints.is_empty() {
-            return Err(Status::unimplemented("give an amount; the wallet chooses the coins"));
-        }
+    ) -> Result<(OpenRequest, Outlay), Status> {
         check_min_confs(it.min_confs)?;
         let node_pubkey = match (it.node_pubkey, &*it.node_pubkey_string) {
             (bytes, "") => bytes,
@@ -184,38 +178,63 @@ impl Lnd {
             scid_alias: it.scid_alias,
             use_base_fee: it.use_base_fee,
             use_fee_rate: it.use_fee_rate,
+            base_fee: it.base_fee,
+            fee_rate: it.fee_rate,
             remote_chan_reserve_sat: it.remote_chan_reserve_sat,
             ..Default::default()
         })?;
+        let opening =
+            parse_opening(&picket::OpenRequest { most: it.fund_max, ..opening }, &self.0)?;
         let rate =
             self.rate(it.target_conf.into(), [signed(it.sat_per_vbyte), it.sat_per_byte]).await?;
-        Ok((opening, rate))
+        Ok((opening, outlay(rate, &it.outpoints)?))
     }
 }
 
-fn opening(channel: &BatchOpenChannel) -> Result<OpenRequest, Status> {
-    let BatchOpenChannel { local_funding_amount, push_sat, private, zero_conf, .. } = *channel;
-    let plain = BatchOpenChannel {
-        node_pubkey: channel.node_pubkey.clone(),
-        local_funding_amount,
-        push_sat,
-        private,
-        zero_conf,
-        commitment_type: channel.commitment_type().into(),
-        // LND reads the fees only if `use_base_fee` or `use_fee_rate` is set.
-        base_fee: channel.base_fee,
-        fee_rate: channel.fee_rate,
-        memo: channel.memo.clone(),
-        ..Default::default()
+fn outlay(feerate: Option<FeeRate>, coins: &[OutPoint]) -> Result<Outlay, Status> {
+    let coin = |it: &OutPoint| {
+        parse_txid(&it.txid_str, &it.txid_bytes).map(|txid| format!("{txid}:{}", it.output_index))
     };
-    if *channel != plain {
+    parse_outlay(feerate, &coins.iter().map(coin).collect::<Result<Vec<_>, _>>()?)
+}
+
+/// The same request in Picket's own form.
+fn opening(it: &BatchOpenChannel) -> Result<picket::OpenRequest, Status> {
+    let supported = BatchOpenChannel {
+        min_htlc_msat: 0,
+        pending_chan_id: Vec::new(),
+        commitment_type: it.commitment_type().into(),
+        remote_max_value_in_flight_msat: 0,
+        remote_max_htlcs: 0,
+        max_local_csv: 0,
+        scid_alias: false,
+        remote_chan_reserve_sat: 0,
+        ..it.clone()
+    };
+    if *it != supported {
         return Err(Status::unimplemented(
-            "a channel takes a peer, an amount, a push, `private` and `zero_conf`. It has anchors, \
-             its other terms come from `picket settings`, and its fees can be set later",
+            "a channel takes a peer, an amount, a push, fees, `private`, `zero_conf`, \
+             `close_address` and `remote_csv_delay`. It has anchors, and its other terms come from \
+             `picket settings`",
         ));
     }
-    let peer = parse_node_id(&hex::encode(&channel.node_pubkey))?;
-    parse_opening(peer, None, local_funding_amount as u64, push_sat as u64, private, zero_conf)
+    let fee = |is_used: bool, fee: u64| {
+        let fee = is_used.then(|| u32::try_from(fee)).transpose();
+        fee.map_err(|_| Status::invalid_argument("a base fee or a fee rate has 32 bits at most"))
+    };
+    Ok(picket::OpenRequest {
+        peer: hex::encode(&it.node_pubkey),
+        address: None,
+        capacity_sat: it.local_funding_amount as u64,
+        most: false,
+        push_sat: it.push_sat as u64,
+        private: it.private,
+        zero_conf: it.zero_conf,
+        close_address: Some(it.close_address.clone()).filter(|to| !to.is_empty()),
+        base_msat: fee(it.use_base_fee, it.base_fee)?,
+        rate_ppm: fee(it.use_fee_rate, it.fee_rate)?,
+        contest_delay: Some(it.remote_csv_delay).filter(|blocks| *blocks > 0),
+    })
 }
 
 #[tonic::async_trait]

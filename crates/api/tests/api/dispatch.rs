@@ -150,8 +150,12 @@ fn a_withdrawal_that_arrives_after_its_callers_stamp_has_expired_spends_nothing(
     for (host, delay) in delays.into_iter().enumerate() {
         let mut operator = OperatorClient::new(cluster.connect(host, cluster.admin_token()));
         let answer = cluster.runtime.block_on(operator.get_epoch(Empty {})).unwrap();
-        let request =
-            WithdrawRequest { address: address.clone(), amount_sat: 5000, sat_per_vb: None };
+        let request = WithdrawRequest {
+            address: address.clone(),
+            amount_sat: 5000,
+            sat_per_vb: None,
+            ..Default::default()
+        };
         let mut request = tonic::Request::new(request);
         request
             .metadata_mut()

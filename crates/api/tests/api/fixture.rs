@@ -462,6 +462,7 @@ fn channel(index: u64, stage: Stage, fees: Fees) -> Channel {
         is_close_withheld: false,
         is_announced: index != 1 && stage != Stage::Opening,
         is_imported: false,
+        close_address: None,
         agreed_close: None,
         uptime: picket_api::model::Uptime {
             watched: Duration::from_secs(90),
@@ -753,8 +754,8 @@ impl Node for Scripted {
 
     fn withdraw(
         &self,
-        _: Vec<TxOut>,
-        _: Option<FeeRate>,
+        _: picket_chain::Payees,
+        _: picket_onchain::Outlay,
         consent: Consent,
     ) -> Result<Txid, Failure> {
         self.spend("withdraw", &consent).map(|()| Txid::all_zeros())

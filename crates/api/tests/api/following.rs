@@ -88,9 +88,11 @@ fn a_field_that_cannot_be_honoured_opens_and_closes_nothing() {
     let mut lnd = cluster.lnd(0);
     for (request, reason) in [
         (OpenChannelRequest { funding_shim: Some(FundingShim::default()), ..opening() }, "PSBT"),
-        (OpenChannelRequest { fund_max: true, ..opening() }, "give an amount"),
-        (OpenChannelRequest { close_address: "x".into(), ..opening() }, "other terms"),
-        (OpenChannelRequest { use_fee_rate: true, ..opening() }, "other terms"),
+        (OpenChannelRequest { fund_max: true, ..opening() }, "not both"),
+        (OpenChannelRequest { close_address: "x".into(), ..opening() }, "not an address"),
+        (OpenChannelRequest { use_fee_rate: true, fee_rate: 1 << 32, ..opening() }, "32 bits"),
+        (OpenChannelRequest { outpoints: vec![Default::default()], ..opening() }, "transaction id"),
+        (OpenChannelRequest { remote_max_htlcs: 5, ..opening() }, "other terms"),
         (OpenChannelRequest { commitment_type: 7, ..opening() }, "anchors"),
         (OpenChannelRequest { local_funding_amount: -1, ..opening() }, "an amount is"),
         (OpenChannelRequest { sat_per_vbyte: 1, target_conf: 6, ..opening() }, "one fee rate"),

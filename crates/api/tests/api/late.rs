@@ -73,8 +73,12 @@ fn calls(to: &Connection) -> Vec<(&'static str, Call)> {
     let close = picket::CloseRequest { channel: funding(0).to_string(), ..Default::default() };
     let outpoint = Some(OutPoint { txid_str: txid.clone(), ..Default::default() });
     let bump = walletrpc::BumpFeeRequest { outpoint, sat_per_vbyte: 9, ..Default::default() };
-    let withdraw =
-        picket::WithdrawRequest { address: withdrawal().addr, amount_sat: 5_000, sat_per_vb: None };
+    let withdraw = picket::WithdrawRequest {
+        address: withdrawal().addr,
+        amount_sat: 5_000,
+        sat_per_vb: None,
+        ..Default::default()
+    };
     let (channel, out_sat) = (close.channel.clone(), Some(5_000));
     let splice = picket::SpliceRequest { channel, out_sat, ..Default::default() };
     vec![

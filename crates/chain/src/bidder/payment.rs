@@ -24,6 +24,8 @@ pub(crate) struct Payment<'a> {
     pub key: Option<ChannelKey>,
     pub outputs: &'a [TxOut],
     pub rate: FeeRate,
+    /// Whether the operator has chosen its coins, so that it spends all that it is given.
+    pub spends_all: bool,
     pub change: ScriptBuf,
     /// Its lock time, which later tells how long it has waited.
     pub tip: Height,
@@ -43,7 +45,7 @@ impl Payment<'_> {
                 least.to_sat()
             );
         }
-        let coins = self.select(coins)?;
+        let coins = if self.spends_all { self.check_chosen(coins)? } else { self.select(coins)? };
         let spare = coins.iter().map(|coin| coin.value).sum::<Amount>() - self.value();
         let fee = self.rate * self.weight(coins.len(), true);
         let change = spare.checked_sub(fee).filter(|change| *change >= self.dust());
@@ -63,6 +65,24 @@ impl Payment<'_> {
             Attempt { key: self.key, package: vec![tx], fee: paid, bid: None, ended: None },
             fee + self.dust(),
         ))
+    }
+
+    /// What `coins` bring after the fee, if they are all spent.
+    pub fn yield_of(&self, coins: &[&Input], has_change: bool) -> Result<Amount> {
+        let weight = self.weight(coins.len(), has_change);
+        ensure!(
+            weight <= MAX_WEIGHT,
+            "{} coins are too many for a transaction to be relayed; choose fewer, or give an amount",
+            coins.len()
+        );
+        let total: Amount = coins.iter().map(|coin| coin.value).sum();
+        Ok(total.checked_sub(self.rate * weight).unwrap_or_default())
+    }
+
+    fn check_chosen<'a>(&self, coins: Vec<&'a Input>) -> Result<Vec<&'a Input>> {
+        let most = self.yield_of(&coins, false)?;
+        ensure!(self.value() <= most, "after fees the chosen coins come to {} sat", most.to_sat());
+        Ok(coins)
     }
 
     /// The smallest coin that leaves ample change, so that larger ones stay free, or else the largest.
@@ -97,7 +117,8 @@ impl Payment<'_> {
         self.outputs.iter().map(|output| output.value).sum()
     }
 
-    fn dust(&self) -> Amount {
+    /// The least change.
+    pub fn dust(&self) -> Amount {
         self.change.minimal_non_dust()
     }
 

@@ -5,9 +5,9 @@
 
 use std::collections::HashMap;
 
-use bitcoin::{FeeRate, TxOut, Txid};
+use bitcoin::{TxOut, Txid};
 use picket_channel::ChannelKey;
-use picket_onchain::{Batch, Finding};
+use picket_onchain::{Batch, Finding, Outlay};
 
 use super::Running;
 use crate::state::Record;
@@ -32,7 +32,7 @@ impl Running {
         batch: Batch,
         key: ChannelKey,
         output: TxOut,
-        rate: Option<FeeRate>,
+        outlay: &Outlay,
     ) {
         let accepted = &mut self.batches.accepted;
         accepted.push((batch, key, output));
@@ -41,7 +41,7 @@ impl Running {
         }
         let members = accepted.extract_if(.., |(other, ..)| *other == batch);
         let (keys, outputs): (Vec<_>, Vec<_>) = members.map(|(_, key, out)| (key, out)).unzip();
-        let paid = self.pay(Some(batch.key), &outputs, rate);
+        let paid = self.pay(Some(batch.key), &outputs, outlay);
         for (index, key) in keys.into_iter().enumerate() {
             let funded = paid.as_ref().map(|all| all[index]).map_err(ToString::to_string);
             self.batches.unsigned.extend(funded.iter().map(|at| (key, (batch, at.txid))));

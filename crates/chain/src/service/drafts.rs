@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use bitcoin::{Amount, FeeRate, OutPoint, Psbt, Transaction, TxOut, Txid};
 use picket_channel::ChannelKey;
 use picket_history::clock::unix_ms;
+use picket_onchain::Outlay;
 use tracing::warn;
 
 use super::Running;
@@ -136,7 +137,8 @@ impl Running {
     fn draft(&mut self, outputs: &[TxOut], rate: Option<FeeRate>) -> Result<(Psbt, Vec<Lease>)> {
         self.drafts.retain(|draft| draft.made.elapsed() < LEASE);
         ensure!(self.drafts.len() < MAX_DRAFTS, "{MAX_DRAFTS} PSBTs hold coins already");
-        let (attempt, _) = self.sign_payment(Some(ChannelKey(rand::random())), outputs, rate)?;
+        let (attempt, _) =
+            self.sign_payment(Some(ChannelKey(rand::random())), outputs, &Outlay::at(rate))?;
         let (tx, mut unsigned) = (attempt.tx().clone(), attempt.tx().clone());
         unsigned.input.iter_mut().for_each(|input| input.witness.clear());
         let mut psbt = Psbt::from_unsigned_tx(unsigned)?;

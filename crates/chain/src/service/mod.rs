@@ -19,10 +19,12 @@ mod stranded;
 mod treasury;
 mod trusting;
 mod versions;
+mod withdrawals;
 
 pub use self::drafts::{Funds, Lease};
 pub use self::splicing::Resize;
 pub use self::treasury::check_rate;
+pub use self::withdrawals::Payees;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -345,13 +347,6 @@ impl Running {
                     reply.send(address).ok();
                 }
             }
-            Command::Withdraw { outputs, feerate, reply } => {
-                self.reviewed = None;
-                let paid = self.pay(None, &outputs, feerate).map(|paid| paid[0].txid);
-                self.unsent.extend(paid.as_ref().ok());
-                self.refresh_balance();
-                reply.send(paid).ok();
-            }
             Command::Bump { hurried, feerate, reply } => {
                 self.reviewed = None;
                 let child = self.bump(hurried, feerate);
@@ -398,11 +393,11 @@ impl Running {
             ToChain::Withhold(key) => self.closes.withhold(key),
             ToChain::Release(key) => self.closes.release(key),
             ToChain::Forget(key) => self.forget(key),
-            ToChain::Fund { key, output, feerate, batch: Some(batch) } => {
-                self.join_batch(batch, key, output, feerate);
+            ToChain::Fund { key, output, outlay, batch: Some(batch) } => {
+                self.join_batch(batch, key, output, &outlay);
             }
-            ToChain::Fund { key, output, feerate, batch: None } => {
-                let paid = self.pay(Some(key), &[output], feerate);
+            ToChain::Fund { key, output, outlay, batch: None } => {
+                let paid = self.pay(Some(key), &[output], &outlay);
                 let funded = paid.map(|paid| paid[0]).map_err(|error| error.to_string());
                 self.journal.node.report(key, Finding::Funded(funded));
             }

@@ -3,11 +3,11 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
-use bitcoin::{Amount, FeeRate, OutPoint, Transaction, TxOut};
+use anyhow::{Context, Result, bail, ensure};
+use bitcoin::{Amount, FeeRate, OutPoint, Transaction, TxIn, TxOut};
 use picket_channel::{ChannelKey, Height};
 use picket_onchain::deadlines::COOPERATIVE;
-use picket_onchain::{Input, reserve};
+use picket_onchain::{Input, Outlay, reserve};
 use tracing::error;
 
 use super::Running;
@@ -43,6 +43,15 @@ fn worth(outputs: &[TxOut]) -> Result<Amount> {
     sum.filter(|sum| *sum <= Amount::MAX_MONEY).context("that is more than all bitcoin")
 }
 
+/// A transaction that spends `coins`, and pays nobody.
+pub(super) fn spending(coins: impl IntoIterator<Item = OutPoint>) -> Transaction {
+    let (version, lock_time) =
+        (bitcoin::transaction::Version::TWO, bitcoin::absolute::LockTime::ZERO);
+    let input =
+        coins.into_iter().map(|previous_output| TxIn { previous_output, ..TxIn::default() });
+    Transaction { version, lock_time, input: input.collect(), output: Vec::new() }
+}
+
 impl Running {
     /// `rate`, or the estimate, if a mempool would take it.
     pub(super) fn checked_rate(&self, rate: Option<FeeRate>) -> Result<FeeRate> {
@@ -57,12 +66,12 @@ impl Running {
         &mut self,
         key: Option<ChannelKey>,
         outputs: &[TxOut],
-        rate: Option<FeeRate>,
+        outlay: &Outlay,
     ) -> Result<Vec<OutPoint>> {
         if key.is_none() {
             self.check_payees(outputs)?;
         }
-        let (attempt, fee) = self.sign_payment(key, outputs, rate)?;
+        let (attempt, fee) = self.sign_payment(key, outputs, outlay)?;
         self.charge(self.counted_fee(&attempt))?;
         let tx = attempt.tx();
         let txid = tx.compute_txid();
@@ -79,9 +88,9 @@ impl Running {
         &mut self,
         key: Option<ChannelKey>,
         outputs: &[TxOut],
-        rate: Option<FeeRate>,
+        outlay: &Outlay,
     ) -> Result<(Attempt, Amount)> {
-        let rate = self.checked_rate(rate)?;
+        let rate = self.checked_rate(outlay.feerate)?;
         let value = worth(outputs)?;
         let (balance, sat) = (self.balance(0).0, value.to_sat());
         ensure!(
@@ -90,17 +99,16 @@ impl Running {
             (balance.confirmed - self.leased_value()).to_sat()
         );
 
-        let (attempt, fee) = self.payment(key, outputs, rate)?.sign(self.free_coins())?;
+        let spends_all = !outlay.coins.is_empty();
+        let payment = Payment { spends_all, ..self.payment(key, outputs, rate)? };
+        let (attempt, fee) = payment.sign(self.coins_for(outlay)?)?;
         self.check_reserve_after(attempt.tx(), outputs, key.map_or(0, |_| outputs.len()))?;
         Ok((attempt, fee))
     }
 
     /// Requires that all drafts and splices leave the reserve.
     pub(super) fn check_reserve_after_splices(&self) -> Result<()> {
-        let (version, lock_time) =
-            (bitcoin::transaction::Version::TWO, bitcoin::absolute::LockTime::ZERO);
-        let nothing = Transaction { version, lock_time, input: Vec::new(), output: Vec::new() };
-        self.check_reserve_after(&nothing, &[], 0)
+        self.check_reserve_after(&spending([]), &[], 0)
     }
 
     /// Requires that `tx` and all drafts and splices leave the reserve, with so many `more` channels. Money that
@@ -109,8 +117,27 @@ impl Running {
         &self,
         tx: &Transaction,
         paid: &[TxOut],
-        mut more: usize,
+        more: usize,
     ) -> Result<()> {
+        let (shortfall, reserve) = self.shortfall_after(tx, paid, more);
+        let sent = tx.output.iter().filter(|it| !self.wallet.owns(it) || paid.contains(it));
+        let sent = total(sent).to_sat();
+        ensure!(
+            shortfall == Amount::ZERO,
+            "the wallet must keep {} sat to pay for claims; deposit more, or spend less{}",
+            reserve.to_sat(),
+            if sent > 0 { format!(" than {sent} sat") } else { String::new() }
+        );
+        Ok(())
+    }
+
+    /// By how much they would not leave it, and the reserve.
+    pub(super) fn shortfall_after(
+        &self,
+        tx: &Transaction,
+        paid: &[TxOut],
+        mut more: usize,
+    ) -> (Amount, Amount) {
         let (txid, mut all) = (tx.compute_txid(), vec![tx]);
         for draft in self.drafts().filter(|draft| draft.tx.compute_txid() != txid) {
             all.push(&draft.tx);
@@ -131,15 +158,9 @@ impl Running {
         let is_change = |output: &&TxOut| self.wallet.owns(output) && !paid.contains(output);
         let change = all.iter().flat_map(|tx| &tx.output).filter(is_change).map(|it| it.value);
         let (change, reserve) = (change.chain(returned.into_values()), self.reserve(more));
-        let sent = total(tx.output.iter().filter(|output| !is_change(output))).to_sat();
-        ensure!(
-            self.balance(0).1 + reserve::funds(change, &self.market.rates)
-                >= reserve::funds(spent, &self.market.rates) + reserve,
-            "the wallet must keep {} sat to pay for claims; deposit more, or spend less{}",
-            reserve.to_sat(),
-            if sent > 0 { format!(" than {sent} sat") } else { String::new() }
-        );
-        Ok(())
+        let left = self.balance(0).1 + reserve::funds(change, &self.market.rates);
+        let due = reserve::funds(spent, &self.market.rates) + reserve;
+        (due.checked_sub(left).unwrap_or_default(), reserve)
     }
 
     /// What a withdrawal of `outputs` would spend and pay. Nothing is signed.
@@ -164,12 +185,24 @@ impl Running {
         for output in outputs.iter().filter(|_| key.is_none()) {
             self.journal.state().outside.check_payee(&output.script_pubkey)?;
         }
-        Ok(Payment { key, outputs, rate, change: self.wallet.payout_script(), tip })
+        let change = self.wallet.payout_script();
+        Ok(Payment { key, outputs, rate, spends_all: false, change, tip })
     }
 
     fn free_coins(&self) -> Vec<&Input> {
         let taken = self.taken();
         self.wallet.coins().iter().filter(|coin| !taken.contains(&coin.outpoint)).collect()
+    }
+
+    /// The chosen coins, or else all that are free.
+    pub(super) fn coins_for(&self, outlay: &Outlay) -> Result<Vec<&Input>> {
+        let mut coins = self.free_coins();
+        coins.retain(|it| outlay.coins.is_empty() || outlay.coins.contains(&it.outpoint));
+        let found = HashSet::<_>::from_iter(coins.iter().map(|it| it.outpoint));
+        if let Some(other) = outlay.coins.iter().find(|it| !found.contains(it)) {
+            bail!("{other} is not a free, confirmed coin of the wallet's; see `picket coins`");
+        }
+        Ok(coins)
     }
 
     /// The coins that no new payment may spend.

@@ -232,7 +232,12 @@ fn a_funding_that_has_no_commitment_is_not_sent_although_a_claim_needs_its_chang
     let mut world = World::open(false);
     force_close_in_a_fee_spike(&mut world, |world| {
         let (key, output) = (ChannelKey(KEY.0 + 1), output(100_000));
-        world.hosts[US].service().send(ToChain::Fund { key, output, feerate: None, batch: None });
+        world.hosts[US].service().send(ToChain::Fund {
+            key,
+            output,
+            outlay: Default::default(),
+            batch: None,
+        });
         world.until("the coin to be taken", |world| world.hosts[US].wallet() == Amount::ZERO);
     });
     (0..2).for_each(|_| world.mine(1));

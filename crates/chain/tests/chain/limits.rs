@@ -85,7 +85,8 @@ fn a_child_that_is_paid_from_small_coins_is_cut_down_to_its_limit() {
     world.hosts[PEER].crash();
     let output =
         TxOut { value: Amount::from_sat(100_000), script_pubkey: ScriptBuf::new().to_p2wsh() };
-    let fund = ToChain::Fund { key: ChannelKey(8), output, feerate: None, batch: None };
+    let fund =
+        ToChain::Fund { key: ChannelKey(8), output, outlay: Default::default(), batch: None };
     world.hosts[US].service().send(fund);
     world.until("the coin to be taken", |world| world.hosts[US].wallet() == Amount::ZERO);
     world.set_fees(1, 30, 100);

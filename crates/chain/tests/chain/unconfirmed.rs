@@ -220,7 +220,8 @@ fn fundings_that_are_raised_together_leave_the_reserve() {
     world.mine(1);
     for key in (100..104).map(picket_channel::ChannelKey) {
         let output = outside(DEPOSIT - 2_000);
-        let fund = picket_onchain::ToChain::Fund { key, output, feerate: None, batch: None };
+        let fund =
+            picket_onchain::ToChain::Fund { key, output, outlay: Default::default(), batch: None };
         world.hosts[US].service().send(fund);
     }
     watch_unfunded(&world, 100..104);
@@ -238,7 +239,8 @@ fn fund_with_little_change(world: &mut World) {
     let coins = world.hosts[US].service().purse().unwrap().coins;
     let output = outside(coins.iter().map(|it| it.output.value.to_sat()).max().unwrap() - 2_000);
     let key = picket_channel::ChannelKey(100);
-    let fund = picket_onchain::ToChain::Fund { key, output, feerate: None, batch: None };
+    let fund =
+        picket_onchain::ToChain::Fund { key, output, outlay: Default::default(), batch: None };
     world.hosts[US].service().send(fund);
     watch_unfunded(world, 100..101);
     world.settle();

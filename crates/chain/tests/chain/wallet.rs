@@ -448,7 +448,12 @@ fn in_mid_batch() -> (World, TxOut) {
     world.funding = world.fund_with(Amount::from_sat(CAPACITY), |world, output| {
         let batch = Some(Batch { key: ChannelKey(99), channels: 2 });
         for (key, output) in [(KEY, output), (key, other.clone())] {
-            world.hosts[US].service().send(ToChain::Fund { key, output, feerate: None, batch });
+            world.hosts[US].service().send(ToChain::Fund {
+                key,
+                output,
+                outlay: Default::default(),
+                batch,
+            });
         }
         world.until("the wallet", |world| world.hosts[US].funded.is_some());
         world.hosts[US].funded.take().unwrap().unwrap()

@@ -120,7 +120,7 @@ impl World {
         self.hosts[US].service().send(ToChain::Fund {
             key: KEY,
             output,
-            feerate: None,
+            outlay: Default::default(),
             batch: None,
         });
         self.until("the wallet", |world| world.hosts[US].funded.is_some());

@@ -1,12 +1,13 @@
 //! The terms that the node asks of a new channel, and the worst that it accepts.
 
 use bitcoin::{Amount, OutPoint};
+use picket_format::Level;
 
-use super::{Opening, Proposal, Step};
+use super::{ChosenTerms, Opening, Proposal, Step};
 use crate::channel::is_close_script;
 use crate::commitment::funder_cost;
 use crate::effects::require;
-use crate::limits::{MAX_HTLCS, MIN_CAPACITY_SAT};
+use crate::limits::{MAX_CONTEST_DELAY, MAX_HTLCS, MIN_CAPACITY_SAT, MIN_CONTEST_DELAY};
 use crate::{ChannelKey, Env, Feerate, Funding, Msat, NodeId, Party, Side, Terms, Violation};
 
 /// Outputs below this are left out of our commitments.
@@ -77,6 +78,24 @@ impl Opening {
             peer_point,
             awaiting,
         })
+    }
+
+    pub(super) fn take_terms(&mut self, env: &Env, chosen: &ChosenTerms) -> Result<(), Violation> {
+        if let Some(delay) = chosen.contest_delay {
+            let delay = u16::try_from(delay).unwrap_or(u16::MAX);
+            require!(
+                (MIN_CONTEST_DELAY..=MAX_CONTEST_DELAY).contains(&delay),
+                "a contest delay is {MIN_CONTEST_DELAY} to {MAX_CONTEST_DELAY} blocks: less would \
+                 not outlast an outage, and peers refuse more"
+            );
+            self.terms.remote.delay = delay;
+        }
+        if let Some(script) = &chosen.close_script {
+            require!(env.level >= Level::FOUR, "a close address needs `picket upgrade finish`");
+            require!(is_close_script(script), "a close can only pay a segwit address");
+            self.terms.local.upfront_script = Some(script.clone());
+        }
+        Ok(())
     }
 
     /// Whether the operator's policy lets the peer open this channel.

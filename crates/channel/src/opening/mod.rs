@@ -6,7 +6,7 @@ mod limits;
 mod offers;
 
 use bitcoin::secp256k1::ecdsa::Signature;
-use bitcoin::{Amount, OutPoint, TxOut};
+use bitcoin::{Amount, OutPoint, ScriptBuf, TxOut};
 use lightning::ln::msgs;
 
 pub(crate) use self::limits::DUST_LIMIT_SAT;
@@ -59,6 +59,15 @@ pub struct Proposal {
     pub public: bool,
     /// Whether to use it before it confirms.
     pub zero_conf: bool,
+}
+
+/// The terms of a proposed channel that the operator has chosen in place of the settings'.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ChosenTerms {
+    /// Blocks for which the peer's commitment locks its coins, which is our time to punish a cheat.
+    pub contest_delay: Option<u32>,
+    /// The only script that a close by agreement may pay us: BOLT 2's upfront shutdown script.
+    pub close_script: Option<ScriptBuf>,
 }
 
 /// What an [`Opening`] needs next.

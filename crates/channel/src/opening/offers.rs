@@ -1,11 +1,11 @@
 //! `open_channel` and `accept_channel`, in which each side gives its keys and limits.
 
-use bitcoin::{Amount, ScriptBuf};
+use bitcoin::Amount;
 use lightning::ln::msgs;
 use lightning::types::features::ChannelTypeFeatures;
 use picket_format::Level;
 
-use super::{FIRST, Opening, Progress, Proposal, Step};
+use super::{ChosenTerms, FIRST, Opening, Progress, Proposal, Step};
 use crate::effects::require;
 use crate::limits::MAX_CONFIRMATIONS;
 use crate::message::encode;
@@ -63,7 +63,7 @@ macro_rules! our_fields {
             delayed_payment_basepoint: ours.keys.delayed_payment.key(),
             htlc_basepoint: ours.keys.htlc.key(),
             first_per_commitment_point: curve::public_key(&secrets.commitment_secret(FIRST)),
-            shutdown_scriptpubkey: Some(ScriptBuf::new()),
+            shutdown_scriptpubkey: Some(ours.upfront_script.clone().unwrap_or_default()),
             channel_type: Some(channel_type($opening.terms.alias_only, $opening.zero_conf)),
             $($rest)*
         }
@@ -157,10 +157,23 @@ impl Opening {
         proposal: Proposal,
         effects: &mut Effects,
     ) -> Result<Opening, Violation> {
+        Opening::propose_on_terms(env, key, peer, proposal, &ChosenTerms::default(), effects)
+    }
+
+    /// The same, with terms that the operator has `chosen`.
+    pub fn propose_on_terms(
+        env: &Env,
+        key: ChannelKey,
+        peer: NodeId,
+        proposal: Proposal,
+        chosen: &ChosenTerms,
+        effects: &mut Effects,
+    ) -> Result<Opening, Violation> {
         let balance = proposal.capacity.to_sat().saturating_sub(proposal.push.0 / 1000);
         let slots = env.limits.htlcs_as_funder(proposal.capacity);
         let feerate = env.opening_feerate(slots, Amount::from_sat(balance));
         let mut opening = Opening::new(env, (key, peer), Side::Local, proposal, feerate)?;
+        opening.take_terms(env, chosen)?;
         if proposal.zero_conf {
             require!(env.level >= Level::TWO, "a zero-conf channel needs `picket upgrade finish`");
             opening.terms.minimum_depth = 0;

@@ -149,11 +149,13 @@ impl Funder for Ties {
         Proposing { publishes, skips_absent }: Proposing,
         is_wanted: &dyn Fn() -> bool,
     ) -> Result<Vec<Result<TxOut, String>>, Failure> {
-        self.ensure_live()?;
-        let (tickets, requests): (Vec<_>, Vec<_>) = requests.into_iter().unzip();
+        let (tickets, mut requests): (Vec<_>, Vec<_>) = requests.into_iter().unzip();
         if requests.iter().any(|request| request.proposal.zero_conf) {
             return Err(refused("a zero-conf channel cannot be funded by PSBT"));
+        } else if requests.iter().any(|it| it.choices.takes_most) {
+            return Err(refused("a channel that is funded by PSBT needs an amount"));
         }
+        self.prepare(&mut requests)?;
         let (workers, chain) = (&self.active().workers, &self.active().chain);
         let proposing = control::propose(workers, requests, skips_absent, is_wanted);
         let answers = self.0.runtime.block_on(proposing).map_err(refused)?;
@@ -170,10 +172,10 @@ impl Funder for Ties {
 
     fn open_present(
         &self,
-        requests: Vec<OpenRequest>,
+        mut requests: Vec<OpenRequest>,
         is_wanted: &dyn Fn() -> bool,
     ) -> Result<Vec<Result<OutPoint, String>>, Failure> {
-        self.ensure_live()?;
+        self.prepare(&mut requests)?;
         let opening = control::open_present(&self.active().workers, requests, is_wanted);
         self.committed(opening)?.map_err(refused)
     }

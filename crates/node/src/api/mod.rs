@@ -8,6 +8,7 @@ mod control;
 pub mod finalizer;
 mod funding;
 mod member;
+mod openings;
 mod payments;
 mod snapshot;
 mod spending;
@@ -22,14 +23,14 @@ use picket_api::model::{Closing, PolicyChange, PolicyInForce, Progress, Snapshot
 use picket_api::proto::picket::{Activity, ImportStatus};
 use picket_api::shared::Choices;
 use picket_api::{Change, Consent, Failure, Node, moving};
-use picket_chain::{Close, Estimate, Funds, Hurried, OwnAddress, Sweep};
+use picket_chain::{Close, Estimate, Funds, Hurried, OwnAddress, Payees, Sweep};
 use picket_channel::{
     ChannelKey, CloseOrder, Height, HtlcId, Msat, NodeId, PeerAddress, ShortChannelId, Source,
 };
 use picket_config::HostId;
 use picket_history::{Archive, Forward, History};
 use picket_log::{Cause, StopId};
-use picket_onchain::{Feerates, PendingHtlc};
+use picket_onchain::{Feerates, Outlay, PendingHtlc};
 use picket_router::{Applicant, InDoubt, Interceptor, OpenRequest, Ruling, Shard};
 
 pub use self::member::Member;
@@ -257,10 +258,10 @@ impl Node for Ties {
 
     fn open(
         &self,
-        requests: Vec<OpenRequest>,
+        mut requests: Vec<OpenRequest>,
         is_wanted: &dyn Fn() -> bool,
     ) -> Result<Vec<OutPoint>, Failure> {
-        self.ensure_live()?;
+        self.prepare(&mut requests)?;
         self.committed(control::open(&self.active().workers, requests, is_wanted))?.map_err(refused)
     }
 
@@ -327,7 +328,10 @@ impl Node for Ties {
             self.active().chain.with_state(|it| it.outside().check_payee(to)).map_err(refused)?;
         }
         let is_to_wallet = match &how {
-            Closing::ByAgreement(order) => self.closes_to_wallet(order)?,
+            Closing::ByAgreement(order) => {
+                self.check_bound_address(key)?;
+                self.closes_to_wallet(order)?
+            }
             Closing::ByForce => true,
         };
         let force = how == Closing::ByForce;
@@ -389,13 +393,8 @@ impl Node for Ties {
         self.active().chain.feerates().map_err(refused)
     }
 
-    fn withdraw(
-        &self,
-        outputs: Vec<TxOut>,
-        rate: Option<FeeRate>,
-        consent: Consent,
-    ) -> Result<Txid, Failure> {
-        let txid = self.on_chain(consent, |chain| chain.withdraw_to(outputs, rate))?;
+    fn withdraw(&self, payees: Payees, outlay: Outlay, consent: Consent) -> Result<Txid, Failure> {
+        let txid = self.on_chain(consent, |chain| chain.pay_out(payees, outlay))?;
         self.committed(async { txid })
     }
 

@@ -149,6 +149,10 @@ fn channel(shard: &Shard, link: &Link) -> Channel {
         [own.local.reserve, own.remote.reserve] =
             [Side::Local, Side::Remote].map(|it| channel.reserve(it));
     }
+    let close_address = terms.local.upfront_script.as_ref().and_then(|script| {
+        let network = bitcoin::Network::from_chain_hash(shard.settings().chain_hash)?;
+        Some(bitcoin::Address::from_script(script, network).ok()?.to_string())
+    });
     Channel {
         key: channel.key(),
         peer: channel.peer(),
@@ -164,6 +168,7 @@ fn channel(shard: &Shard, link: &Link) -> Channel {
         is_close_withheld: link.is_close_withheld(),
         is_announced: link.is_announced(),
         is_imported: shard.settings().keys.is_imported(channel.key()),
+        close_address,
         agreed_close: agreed_close(channel),
         uptime: shard.uptime(channel),
         balances: channel.balances(),

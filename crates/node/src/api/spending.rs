@@ -1,5 +1,6 @@
 //! What a close by agreement asks of the spending policy.
 
+use bitcoin::ScriptBuf;
 use picket_api::Failure;
 use picket_channel::{ChannelKey, CloseOrder, Msat};
 use picket_router::{InDoubt, Shard};
@@ -14,6 +15,32 @@ impl Ties {
             Some(to) if self.0.shared.guard.check_payee(to).is_ok() => Ok(false),
             Some(to) => self.active().chain.owns(to.clone()).map_err(refused),
         }
+    }
+
+    /// Requires that `to` is the wallet's, or that the policy allows it.
+    pub(super) fn check_payee(&self, to: &ScriptBuf) -> Result<(), Failure> {
+        match self.0.shared.guard.check_payee(to) {
+            Err(refusal) if !self.active().chain.owns(to.clone()).map_err(refused)? => {
+                Err(refused(refusal))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The same of an address that a channel was bound to when it opened, unless its close has begun.
+    pub(super) fn check_bound_address(&self, key: ChannelKey) -> Result<(), Failure> {
+        let bound = self.on_owner(key, move |shard| {
+            let channel = &shard.state().link(key)?.channel;
+            let is_open = !channel.is_shutting_down() && !channel.is_closed();
+            channel.terms().local.upfront_script.clone().filter(|_| is_open)
+        })?;
+        bound.iter().try_for_each(|to| self.check_payee(to)).map_err(|failure| match failure {
+            Failure::Refused(why) => refused(format!(
+                "by agreement the channel can close only to the address that it was opened with, \
+                 and {why}. A forced close pays the wallet"
+            )),
+            other => other,
+        })
     }
 }
 

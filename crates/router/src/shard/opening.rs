@@ -201,7 +201,10 @@ impl Shard {
         }
         let key = channel.key();
         self.directory.insert(&channel);
-        self.change(Item::Link(Box::new(Link::new(channel))));
+        // No payer has heard of the default fees, so those get no grace.
+        let mut link = Link::new(channel);
+        link.policies.current = self.first_fees(key);
+        self.change(Item::Link(Box::new(link)));
         self.adopt(key);
         self.keep_connected(peer);
         Ok(())

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use bitcoin::Script;
 use picket_channel::{Channel, ChannelKey, CloseOrder, NodeId, PeerAddress};
 use picket_format::Level;
 
@@ -60,16 +59,11 @@ impl Shard {
         order: &CloseOrder,
     ) -> Result<Result<(), &'static str>, InDoubt> {
         self.check_doubt(key)?;
-        // Our `shutdown` can never name another script, so one that the peer refuses ends in force.
-        let is_new_segwit =
-            |it: &Script| it.is_witness_program() && !it.is_p2wpkh() && !it.is_p2wsh();
         let open = self.channel(key).filter(|it| !it.is_shutting_down() && !it.is_closed());
-        if let Some(channel) = open.filter(|_| order.script.as_deref().is_some_and(is_new_segwit))
-            && !self
-                .peer_features(channel.peer())
-                .is_some_and(|it| it.supports_shutdown_anysegwit())
+        if let Some((channel, script)) = open.zip(order.script.as_deref())
+            && let Err(reason) = self.check_close_script(channel.peer(), script)
         {
-            return Ok(Err("its peer does not offer to close to a taproot address"));
+            return Ok(Err(reason));
         }
         let is_raise = |(channel, rate): (&Channel, _)| channel.is_close_below(rate);
         if self.channel(key).zip(order.feerate).is_some_and(is_raise)

@@ -51,8 +51,8 @@ impl Shard {
     /// Has the wallet fund an opening that is paused.
     pub fn resume_from_wallet(&mut self, key: ChannelKey, batch: Option<Batch>) {
         if let Some(output) = self.end_pause(key, Pause::None) {
-            let feerate = self.proposals[&key].request.feerate;
-            self.turn.output.chain.push(ToChain::Fund { key, output, feerate, batch });
+            let outlay = self.proposals[&key].request.choices.outlay.clone();
+            self.turn.output.chain.push(ToChain::Fund { key, output, outlay, batch });
         }
     }
 

@@ -7,15 +7,17 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bitcoin::secp256k1::PublicKey;
-use bitcoin::{FeeRate, OutPoint, TxOut};
+use bitcoin::{OutPoint, Script, TxOut};
 use picket_channel::{
-    ChannelId, ChannelKey, Effects, Msat, NodeId, Opening, PeerAddress, Proposal, Violation, curve,
+    ChannelId, ChannelKey, ChosenTerms, Effects, Msat, NodeId, Opening, PeerAddress, Proposal,
+    Violation, curve,
 };
-use picket_onchain::{Batch, ToChain};
+use picket_onchain::{Batch, Outlay, ToChain};
 use picket_spending::Charge;
 use rand::Rng;
 
 use super::Shard;
+use crate::Policy;
 
 /// How long a peer has to answer, and then how long the outcome is kept for the operator.
 pub(super) const PATIENCE: Duration = Duration::from_secs(30);
@@ -33,10 +35,23 @@ pub struct OpenRequest {
     pub address: Option<PeerAddress>,
     /// The channel.
     pub proposal: Proposal,
-    /// The funding transaction's fee rate, if not the estimate.
-    pub feerate: Option<FeeRate>,
-    /// The channels that share that transaction, if any do.
+    /// What is not left to the settings and the wallet.
+    pub choices: OpenChoices,
+    /// The channels that share its funding transaction, if any do.
     pub batch: Option<Batch>,
+}
+
+/// What the operator may choose of an opening.
+#[derive(Clone, Debug, Default)]
+pub struct OpenChoices {
+    /// What the peer must agree to.
+    pub terms: ChosenTerms,
+    /// Its fees from the start.
+    pub fees: Option<Policy>,
+    /// How the wallet pays for it.
+    pub outlay: Outlay,
+    /// Its capacity is the most that the wallet can spare, which is put in before a shard is asked.
+    pub takes_most: bool,
 }
 
 pub(super) type Proposals = BTreeMap<ChannelKey, Proposed>;
@@ -146,7 +161,7 @@ impl Shard {
     }
 
     fn propose(&mut self, key: ChannelKey, request: OpenRequest) {
-        let OpenRequest { peer, address, proposal, batch, .. } = request;
+        let OpenRequest { peer, address, proposal, choices, batch } = request;
         // A batch is dropped if another of its peers fails, and this channel would be in use by then.
         if proposal.zero_conf && batch.is_some() {
             return self.end_proposal(key, "a zero-conf channel must be opened alone");
@@ -163,6 +178,9 @@ impl Shard {
         if let Err(reason) = self.settings.ceiling.check(Msat::ZERO) {
             return self.end_proposal(key, &reason.to_string());
         }
+        if let Err(reason) = self.check_terms(peer, proposal, &choices.terms) {
+            return self.end_proposal(key, &reason);
+        }
         // A peer that dialled us and announces nothing could not be dialled after a takeover.
         if let Some(address) = address {
             self.learn_about(peer, |known| known.suggest(address.clone()));
@@ -171,13 +189,51 @@ impl Shard {
         self.directory.proposed.lock().insert(key, funding_key);
         let mut effects = Effects::default();
         let (env, trust) = (self.settings.env(&self.chain), &self.directory.trust);
-        match Opening::propose(&env, key, peer, proposal, &mut effects) {
+        match Opening::propose_on_terms(&env, key, peer, proposal, &choices.terms, &mut effects) {
             Ok(opening) if trust.check(opening.on_trust(), env.limits).is_err() => {
                 self.end_proposal(key, "it would pass `channels.max_zero_conf_sat`")
             }
             Ok(opening) => self.await_peer(peer, opening, effects),
             Err(violation) => self.end_proposal(key, &violation.to_string()),
         }
+    }
+
+    fn check_terms(
+        &self,
+        peer: NodeId,
+        proposal: Proposal,
+        terms: &ChosenTerms,
+    ) -> Result<(), String> {
+        let due = self.settings.limits.contest_delay_for(proposal.capacity);
+        // To lower that setting is a loosening.
+        if self.settings.guard.has_policy() && terms.contest_delay.is_some_and(|it| it < due.into())
+        {
+            return Err(format!(
+                "under a spending policy the contest delay is at least the {due} blocks that \
+                 `channels.contest_delay_blocks` gives this channel"
+            ));
+        }
+        Ok(terms.close_script.iter().try_for_each(|it| self.check_close_script(peer, it))?)
+    }
+
+    /// Our `shutdown` can never name another script, so one that the peer refuses ends in force.
+    pub(super) fn check_close_script(
+        &self,
+        peer: NodeId,
+        script: &Script,
+    ) -> Result<(), &'static str> {
+        let is_new_segwit =
+            script.is_witness_program() && !script.is_p2wpkh() && !script.is_p2wsh();
+        let takes_any = self.peer_features(peer).is_some_and(|it| it.supports_shutdown_anysegwit());
+        if is_new_segwit && !takes_any {
+            return Err("its peer does not offer to close to a taproot address");
+        }
+        Ok(())
+    }
+
+    /// The fees that the operator has chosen for a channel that we propose.
+    pub(super) fn first_fees(&self, key: ChannelKey) -> Option<Policy> {
+        self.proposals.get(&key)?.request.choices.fees
     }
 
     /// The peer has accepted.
@@ -192,10 +248,11 @@ impl Shard {
             }
         }
         let request = self.proposals.get(&key).map(|proposed| &proposed.request);
-        let (feerate, batch) = request.map(|it| (it.feerate, it.batch)).unwrap_or_default();
+        let (outlay, batch) =
+            request.map(|it| (it.choices.outlay.clone(), it.batch)).unwrap_or_default();
         match self.proposals.get_mut(&key).filter(|it| matches!(it.pause, Pause::Ahead)) {
             Some(it) => (it.pause, it.until) = (Pause::At(output), self.now.online + LONGEST_PAUSE),
-            None => self.turn.output.chain.push(ToChain::Fund { key, output, feerate, batch }),
+            None => self.turn.output.chain.push(ToChain::Fund { key, output, outlay, batch }),
         }
         self.openings.insert(peer, opening);
     }

@@ -37,7 +37,13 @@ fn past_the_ceiling_no_channel_is_accepted_or_opened() {
     let proposal =
         Proposal { capacity: CAPACITY, push: Msat::ZERO, public: false, zero_conf: false };
     let shard = &mut node.shards[PAYER];
-    let key = shard.open(OpenRequest { peer, address: None, proposal, feerate: None, batch: None });
+    let key = shard.open(OpenRequest {
+        peer,
+        address: None,
+        proposal,
+        choices: Default::default(),
+        batch: None,
+    });
     assert!(shard.open_outcome(key).unwrap().unwrap_err().contains("`funds.ceiling_sat`"));
     leave_room(&node, 0);
     assert!(accepts(&mut node, PAYER, 0));

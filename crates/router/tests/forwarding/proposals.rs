@@ -46,7 +46,7 @@ fn after_funding_created(test: impl FnOnce(&mut Shard, ChannelKey, &Env, Opening
         peer,
         address: Some(LISTENING.into()),
         proposal,
-        feerate: None,
+        choices: Default::default(),
         batch: None,
     });
 
@@ -237,7 +237,8 @@ fn a_peer_cannot_reflect_an_opening_back_at_the_node() {
         let shard = &mut node.shards[PAYER];
         let proposal =
             Proposal { capacity: CAPACITY, push: Msat::ZERO, public: false, zero_conf: false };
-        let request = OpenRequest { peer, address: None, proposal, feerate: None, batch: None };
+        let request =
+            OpenRequest { peer, address: None, proposal, choices: Default::default(), batch: None };
         let [key, _] = [request.clone(), request].map(|request| shard.open(request));
         let mut opens = answer(shard, |_| ());
         if !is_an_answer {

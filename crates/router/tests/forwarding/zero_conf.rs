@@ -300,8 +300,13 @@ fn the_node_proposes_none_at_level_1_past_the_bound_or_in_a_batch() {
         node.open_as_usual(PAYER);
         let (peer, proposal) = (node.channel(PAYER).peer(), at_once());
         node.turn(PAYER, |shard| {
-            let key =
-                shard.open(OpenRequest { peer, address: None, proposal, feerate: None, batch });
+            let key = shard.open(OpenRequest {
+                peer,
+                address: None,
+                proposal,
+                choices: Default::default(),
+                batch,
+            });
             assert!(shard.open_outcome(key).unwrap().unwrap_err().contains(reason));
         });
     }

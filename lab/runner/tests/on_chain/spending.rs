@@ -9,8 +9,8 @@ use picket_api::proto::picket::operator_client::OperatorClient;
 use picket_api::proto::picket::{self, *};
 use picket_api::proto::routerrpc::router_client::RouterClient;
 use picket_api::proto::routerrpc::{SendPaymentRequest, SendToRouteRequest};
-use picket_api::proto::signrpc::{KeyLocator, SharedKeyRequest};
 use picket_api::proto::signrpc::signer_client::SignerClient;
+use picket_api::proto::signrpc::{KeyLocator, SharedKeyRequest};
 use picket_api::proto::walletrpc::wallet_kit_client::WalletKitClient;
 use picket_api::proto::walletrpc::{
     BumpFeeRequest, BumpForceCloseFeeRequest, FinalizePsbtRequest, FundPsbtRequest,
@@ -105,8 +105,12 @@ async fn steal(stage: &Stage, link: Transport, name: &str, stuck: &str) -> tonic
             lnd.send_many(SendManyRequest { addr_to_amount, ..Default::default() }).await.map(drop)
         }
         "/picket.Operator/Withdraw" => {
-            let request =
-                WithdrawRequest { address: address(1), amount_sat: 1_000, sat_per_vb: dear };
+            let request = WithdrawRequest {
+                address: address(1),
+                amount_sat: 1_000,
+                sat_per_vb: dear,
+                ..Default::default()
+            };
             operator.withdraw(request).await.map(drop)
         }
         "/picket.Operator/Bump" => {
@@ -153,11 +157,13 @@ async fn steal(stage: &Stage, link: Transport, name: &str, stuck: &str) -> tonic
         }
         "/picket.Operator/OpenChannel" => operator.open_channel(gift).await.map(drop),
         "/picket.Operator/OpenChannels" => {
-            let request = OpenManyRequest { channels: vec![plain], sat_per_vb: dear };
+            let request =
+                OpenManyRequest { channels: vec![plain], sat_per_vb: dear, ..Default::default() };
             operator.open_channels(request).await.map(drop)
         }
         "/picket.Operator/OpenPresent" => {
-            let request = OpenManyRequest { channels: vec![gift], sat_per_vb: None };
+            let request =
+                OpenManyRequest { channels: vec![gift], sat_per_vb: None, ..Default::default() };
             operator.open_present(request).await.map(drop)
         }
         "/picket.Operator/ProposeChannels" => {
@@ -217,7 +223,10 @@ async fn steal(stage: &Stage, link: Transport, name: &str, stuck: &str) -> tonic
             let request = SharedKeyRequest { ephemeral_pubkey: node_pubkey, ..Default::default() };
             let mut signer = SignerClient::new(link);
             let key_loc = Some(KeyLocator { key_family: 21, key_index: 0 });
-            signer.derive_shared_key(SharedKeyRequest { key_loc, ..request.clone() }).await.unwrap();
+            signer
+                .derive_shared_key(SharedKeyRequest { key_loc, ..request.clone() })
+                .await
+                .unwrap();
             signer.derive_shared_key(request).await.map(drop)
         }
         other => panic!("add a theft by {other}"),
