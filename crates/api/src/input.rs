@@ -57,12 +57,25 @@ pub fn parse_payee(address: &str, sat: u64, all: bool, config: &Config) -> Resul
     }
 }
 
-pub fn parse_outlay(feerate: Option<FeeRate>, coins: &[String]) -> Result<Outlay, Status> {
+fn parse_label(text: &str) -> Result<String, Status> {
+    // As in LND.
+    const MOST_BYTES: usize = 500;
+    (text.len() <= MOST_BYTES).then(|| text.to_owned()).ok_or_else(|| {
+        Status::invalid_argument(format!("a label or a memo has {MOST_BYTES} bytes at most"))
+    })
+}
+
+pub fn parse_outlay(
+    feerate: Option<FeeRate>,
+    coins: &[String],
+    label: &str,
+) -> Result<Outlay, Status> {
     let coin = |text: &String| {
         text.parse()
             .map_err(|_| Status::invalid_argument(format!("{text:?} is not a coin (TXID:0)")))
     };
-    Ok(Outlay { feerate, coins: coins.iter().map(coin).collect::<Result<_, _>>()? })
+    let coins = coins.iter().map(coin).collect::<Result<_, _>>()?;
+    Ok(Outlay { feerate, coins, label: parse_label(label)? })
 }
 
 pub fn parse_opening(it: &picket::OpenRequest, instance: &Instance) -> Result<OpenRequest, Status> {
@@ -91,6 +104,7 @@ pub fn parse_opening(it: &picket::OpenRequest, instance: &Instance) -> Result<Op
     let choices = OpenChoices {
         terms: ChosenTerms { contest_delay: it.contest_delay, close_script },
         fees: fees.transpose()?,
+        memo: parse_label(&it.memo)?,
         outlay: Outlay::default(),
         takes_most: it.most,
     };

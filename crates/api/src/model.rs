@@ -77,6 +77,8 @@ pub struct Channel {
     pub is_imported: bool,
     /// The only address that a close by agreement can pay us, if it was bound to one.
     pub close_address: Option<String>,
+    /// What the operator wrote of it at its opening.
+    pub memo: String,
     /// The closing transaction that both sides have signed.
     pub agreed_close: Option<Txid>,
     /// For how long its peer has been there.

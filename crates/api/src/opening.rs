@@ -50,7 +50,10 @@ pub fn parse_many(
     instance: &Instance,
 ) -> Result<(Vec<OpenRequest>, Outlay), Status> {
     let feerate = request.sat_per_vb.map(parse_fee_rate).transpose()?;
-    Ok((parse_openings(&request.channels, instance)?, parse_outlay(feerate, &request.coins)?))
+    Ok((
+        parse_openings(&request.channels, instance)?,
+        parse_outlay(feerate, &request.coins, &request.label)?,
+    ))
 }
 
 pub async fn propose_many(

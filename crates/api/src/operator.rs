@@ -272,9 +272,10 @@ impl Operator for Operations {
     }
 
     async fn withdraw(&self, request: Request<WithdrawRequest>) -> Answer<Withdrawn> {
-        let WithdrawRequest { address, amount_sat, sat_per_vb, all, coins } = request.into_inner();
+        let WithdrawRequest { address, amount_sat, sat_per_vb, all, coins, label } =
+            request.into_inner();
         let payees = parse_payee(&address, amount_sat, all, &self.0.config)?;
-        let outlay = parse_outlay(sat_per_vb.map(parse_fee_rate).transpose()?, &coins)?;
+        let outlay = parse_outlay(sat_per_vb.map(parse_fee_rate).transpose()?, &coins, &label)?;
         let consent = Consent::of_call()?;
         let txid =
             self.0.active()?.spend(move |node| node.withdraw(payees, outlay, consent)).await?;

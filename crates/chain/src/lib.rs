@@ -13,6 +13,7 @@ mod filing;
 mod fixed_id;
 mod follower;
 mod fundings;
+mod labels;
 mod listing;
 mod node;
 mod notes;

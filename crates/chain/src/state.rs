@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::books::pruning::Pruning;
 use crate::books::{Books, Step};
 use crate::fundings::Fundings;
+use crate::labels::{Labels, Subject};
 use crate::notes::Notes;
 use crate::outside::{self, Outside};
 use crate::splices::{Resizing, Resizings};
@@ -66,6 +67,7 @@ pub struct State {
     pub(crate) trusted: BTreeMap<ChannelKey, Trusted>,
     /// From the start of each close until it is filed.
     pub(crate) notes: BTreeMap<ChannelKey, Notes>,
+    pub(crate) labels: Labels,
 }
 
 /// The wallet's money.
@@ -225,6 +227,8 @@ pub(crate) enum Record {
     },
     /// It takes level 4.
     Noted(ChannelKey, Notes),
+    /// It takes level 4.
+    Labelled(Subject, String),
 }
 
 impl State {
@@ -360,6 +364,7 @@ impl State {
                 self.splices.forget(key);
                 self.awaited.remove(&key);
                 self.trusted.remove(&key);
+                self.labels.remove(&Subject::Channel(key));
                 // Anybody can open a channel and never fund it, so that leaves no trace unless it was trusted.
                 let is_void = |close: &Close| {
                     close.progress.kind == Some(CloseKind::NeverFunded)
@@ -388,6 +393,7 @@ impl State {
                 self.fundings.extend(places);
                 self.booked.entry(block).or_default().extend(lines);
             }
+            Record::Labelled(subject, text) => drop(self.labels.insert(subject, text)),
             Record::Books(step) => self.books.change(step),
             Record::Pruned(pruning) => pruning.apply(self),
             Record::Revealed(index) => self.revealed = Some(index),
@@ -460,6 +466,7 @@ impl State {
         self.attempts
             .retain(|_, attempt| attempt.ended.is_none_or(|at| !is_buried(at, REORG + 1, height)));
         self.revived.retain(|txid, _| self.attempts.get(txid).is_some_and(|it| it.ended.is_none()));
+        self.drop_spent_labels();
     }
 
     fn disconnect(&mut self) {

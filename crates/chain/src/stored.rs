@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::books::pruning::Pruning;
 use crate::books::{Books, Step};
+use crate::labels::{Labels, Subject};
 use crate::notes::Notes;
 use crate::outside::{self, Outside};
 use crate::splices::Resizings;
@@ -59,6 +60,7 @@ enum Record<'a> {
     // Level 4 begins here.
     Amended(Height, Cow<'a, [(ChannelKey, ShortChannelId)]>, Cow<'a, [Line]>),
     Noted(ChannelKey, Cow<'a, Notes>),
+    Labelled(Subject, Cow<'a, str>),
 }
 
 frozen! {
@@ -77,7 +79,7 @@ frozen! {
         payout: ScriptBuf,
     } without {
         awaited, books, highest_undone, revived, undone, rewards, booked, outside, trusted, splices,
-        notes
+        notes, labels
     }
 }
 
@@ -97,6 +99,7 @@ enum StateField {
     // Level 4 begins here.
     Splices(Resizings),
     Notes(BTreeMap<ChannelKey, Notes>),
+    Labels(Labels),
 }
 
 frozen! {
@@ -147,6 +150,7 @@ impl Live {
                 Record::Amended(*block, Borrowed(places), Borrowed(lines))
             }
             Live::Noted(key, notes) => Record::Noted(*key, Borrowed(notes)),
+            Live::Labelled(subject, text) => Record::Labelled(*subject, Borrowed(text)),
             Live::Trusted(key, trusted) => Record::Trusted(*key, Borrowed(trusted)),
             Live::Imported(places) => Record::Imported(Borrowed(places)),
         })
@@ -199,6 +203,7 @@ impl Live {
                 Live::Amended { block, places: places.into_owned(), lines: lines.into_owned() }
             }
             Record::Noted(key, notes) => Live::Noted(key, notes.into_owned()),
+            Record::Labelled(subject, text) => Live::Labelled(subject, text.into_owned()),
             Record::Trusted(key, trusted) => Live::Trusted(key, trusted.into_owned()),
             Record::Imported(places) => Live::Imported(places.into_owned()),
         })
@@ -230,6 +235,7 @@ fn restore(base: State, fields: Vec<StateField>) -> Live {
             StateField::Trusted(trusted) => state.trusted = trusted,
             StateField::Splices(splices) => state.splices = splices,
             StateField::Notes(notes) => state.notes = notes,
+            StateField::Labels(labels) => state.labels = labels,
         }
     }
     Live::Image(state)
@@ -278,6 +284,9 @@ impl live::State {
         }
         if !self.notes.is_empty() {
             fields.push(StateField::Notes(self.notes.clone()));
+        }
+        if !self.labels.is_empty() {
+            fields.push(StateField::Labels(self.labels.clone()));
         }
         Record::StateImage(self.base(), fields)
     }
@@ -328,6 +337,14 @@ mod tests {
         let standby =
             live::State { booked: BTreeMap::new(), outside: Outside::default(), ..full() };
         assert_eq!(after_checkpoint(standby.clone(), Level::ONE), standby);
+    }
+
+    #[test]
+    fn a_checkpoint_keeps_the_labels() {
+        let labels = Labels::from([(Subject::Channel(ChannelKey(7)), "shop".into())]);
+        let mut loaded = live::State::default();
+        loaded.apply(&live::State { labels, ..full() }.checkpoint(Level::FOUR)[0]).unwrap();
+        assert_eq!(loaded.memo(ChannelKey(7)), Some("shop"));
     }
 
     #[test]

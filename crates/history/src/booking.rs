@@ -2,6 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
+const MEMO: &str = "memo: ";
+const LABEL: &str = "label: ";
+
 /// Why the node's balance changed, or why money moved within it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Kind {
@@ -80,7 +83,7 @@ pub struct Line {
     pub scid: Option<u64>,
     /// A transaction's id as people write it, or a payment's hash.
     pub reference: Option<[u8; 32]>,
-    /// The address of a deposit or a withdrawal.
+    /// The address of a deposit or a withdrawal, and then any memo and label of the operator's.
     pub note: String,
 }
 
@@ -89,6 +92,26 @@ impl Line {
     pub fn new(unix_ms: u64, kind: Kind, change_msat: i64) -> Self {
         let note = String::new();
         Self { unix_ms, kind, change_msat, moved_msat: 0, scid: None, reference: None, note }
+    }
+
+    /// Ends its note with the operator's memo for its channel.
+    pub fn add_memo(&mut self, text: &str) {
+        self.add_to_note(MEMO, text);
+    }
+
+    /// Ends its note with the operator's label for its transaction.
+    pub fn add_label(&mut self, text: &str) {
+        self.add_to_note(LABEL, text);
+    }
+
+    /// That label, if its note has nothing else, as that of a payment's fee has not.
+    pub fn label(&self) -> Option<&str> {
+        self.note.strip_prefix(LABEL)
+    }
+
+    fn add_to_note(&mut self, heading: &str, text: &str) {
+        let gap = if self.note.is_empty() { "" } else { "; " };
+        self.note.extend([gap, heading, text]);
     }
 
     /// The line that undoes this one, when its block leaves the chain.

@@ -47,6 +47,8 @@ pub enum ToChain {
         /// The channels that share the transaction, if any do.
         batch: Option<Batch>,
     },
+    /// Keep this text of the operator's for a channel that is being opened.
+    Memo(ChannelKey, String),
     /// The shard has dropped this channel after [`Finding::Resolved`], or has given up opening it.
     Forget(ChannelKey),
 }
@@ -58,6 +60,8 @@ pub struct Outlay {
     pub feerate: Option<FeeRate>,
     /// It spends all of these, and no others. With none, the wallet chooses.
     pub coins: BTreeSet<OutPoint>,
+    /// What the books say of it.
+    pub label: String,
 }
 
 impl Outlay {

@@ -37,11 +37,12 @@ impl TransactionPage {
     }
 
     /// Takes in the next block.
-    pub fn add(&mut self, block: Block) {
+    pub fn add(&mut self, mut block: Block) {
         block.transactions.iter().for_each(|tx| _ = self.unseen.remove(&tx.raw));
         let transactions = self.part_of(block.transactions, block.height);
         if !transactions.is_empty() {
-            self.blocks.push(Block { transactions, lines: Vec::new(), ..block });
+            block.lines.retain(|line| line.label().is_some());
+            self.blocks.push(Block { transactions, ..block });
         }
     }
 

@@ -224,7 +224,10 @@ pub async fn transactions(span: Span, mut session: Session, printer: Printer<'_>
     let row = |tx: &Transaction| {
         let block = (tx.num_confirmations > 0).then(|| (timestamp(unix_ms(tx)), tx.block_height));
         let ((time, height), fee) = (block.unzip(), Some(tx.total_fees).filter(|fee| *fee > 0));
-        row![time, height, tx.label, tx.amount, fee, tx.tx_hash]
+        // An earlier release gives the kind only as the label.
+        let kind = if tx.kind.is_empty() { &tx.label } else { &tx.kind };
+        let label = Some(&tx.label).filter(|label| *label != kind);
+        row![time, height, kind, tx.amount, fee, tx.tx_hash, label]
     };
     let first =
         GetTransactionsRequest { max_transactions: TRANSACTIONS_AT_ONCE, ..Default::default() };
@@ -235,7 +238,7 @@ pub async fn transactions(span: Span, mut session: Session, printer: Printer<'_>
         next = next_page(request, &mut page);
         rows.extend(page.iter().rev().filter(|tx| period.contains(&unix_ms(tx))).map(row));
     }
-    printer.print(["time", "height", "kind", "amount_sat", "fee_sat", "txid"], rows)
+    printer.print(["time", "height", "kind", "amount_sat", "fee_sat", "txid", "label"], rows)
 }
 
 pub async fn write_off(mut session: Session, printer: Printer<'_>) -> Result<()> {

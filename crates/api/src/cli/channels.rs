@@ -56,7 +56,7 @@ pub struct Open {
     choices: Choices,
     /// Pay from an outside wallet: write the channels' outputs to this new file as a PSBT. Have that
     /// wallet fund and sign it, but NOT broadcast it, and give the result to `picket fund`
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["fee_rate", "zero_conf", "coins"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["fee_rate", "zero_conf", "coins", "label"])]
     psbt: Option<std::path::PathBuf>,
     /// Go on without the peers that refuse, or have not accepted within 10 s
     #[arg(long)]
@@ -80,6 +80,12 @@ struct Choices {
     /// Spend this coin of `picket coins`, and none that is not named. It may be repeated
     #[arg(long = "coin", value_name = "TXID:INDEX")]
     coins: Vec<String>,
+    /// Note this of each channel, in the books and in LND's lists of channels
+    #[arg(long, value_name = "TEXT")]
+    memo: Option<String>,
+    /// Note this of the transaction, in the books and in `picket transactions`
+    #[arg(long, value_name = "TEXT")]
+    label: Option<String>,
 }
 
 #[derive(clap::Args)]
@@ -278,7 +284,8 @@ impl Open {
         if choices != Choices::default() || channels.iter().any(|it| it == MOST) {
             session.require_level(Level::FOUR, "an opening with such a choice").await?;
         }
-        let Choices { close_to, base_msat, rate_ppm, contest_delay, coins } = choices;
+        let Choices { close_to, base_msat, rate_ppm, contest_delay, coins, memo, label } = choices;
+        let (memo, label) = (memo.unwrap_or_default(), label.unwrap_or_default());
         let request = |pair: &[String]| {
             let most = pair.get(1).is_some_and(|it| it == MOST);
             let capacity_sat = pair.get(1).and_then(|sat| sat.parse().ok()).or(most.then_some(0));
@@ -299,6 +306,7 @@ impl Open {
                 base_msat,
                 rate_ppm,
                 contest_delay,
+                memo: memo.clone(),
             })
         };
         let mut channels = channels.chunks(2).map(request).collect::<Result<Vec<_>>>()?;
@@ -306,13 +314,17 @@ impl Open {
             let request = ProposeRequest { channels, skip_absent };
             return funding::propose(session, printer, request, &path).await;
         } else if skip_absent {
-            let request = OpenManyRequest { channels, sat_per_vb, coins };
+            let request = OpenManyRequest { channels, sat_per_vb, coins, label };
             return funding::open_present(session, printer, request).await;
         }
-        let opened = if channels.len() == 1 && sat_per_vb.is_none() && coins.is_empty() {
+        let opened = if channels.len() == 1
+            && sat_per_vb.is_none()
+            && coins.is_empty()
+            && label.is_empty()
+        {
             vec![session.spend(channels.remove(0), async |to, it| to.open_channel(it).await).await?]
         } else {
-            let request = OpenManyRequest { channels, sat_per_vb, coins };
+            let request = OpenManyRequest { channels, sat_per_vb, coins, label };
             session.spend(request, async |to, it| to.open_channels(it).await).await?.opened
         };
         printer.print(["channel_point"], opened.iter().map(|it| row![it.channel_point]))

@@ -88,6 +88,9 @@ enum WalletAction {
         /// Spend this coin of `picket coins`, and none that is not named. It may be repeated
         #[arg(long = "coin", value_name = "TXID:INDEX")]
         coins: Vec<String>,
+        /// Note this of the transaction, in the books and in `picket transactions`
+        #[arg(long, value_name = "TEXT")]
+        label: Option<String>,
         /// Pay this fee rate instead of the estimate
         #[arg(long, value_name = "SAT_PER_VB")]
         fee_rate: Option<f64>,
@@ -225,12 +228,21 @@ impl Wallet {
                 let answer = session.operator.new_address(Empty {}).await?.into_inner();
                 printer.print(["address"], [row![answer.address]])
             }
-            Some(WalletAction::Send { address, amount_sat, all, coins, fee_rate: sat_per_vb }) => {
-                if all || !coins.is_empty() {
+            Some(WalletAction::Send {
+                address,
+                amount_sat,
+                all,
+                coins,
+                label,
+                fee_rate: sat_per_vb,
+            }) => {
+                if all || !coins.is_empty() || label.is_some() {
                     session.require_level(Level::FOUR, "a withdrawal with such a choice").await?;
                 }
-                let amount_sat = amount_sat.unwrap_or_default();
-                let request = WithdrawRequest { address, amount_sat, sat_per_vb, all, coins };
+                let (amount_sat, label) =
+                    (amount_sat.unwrap_or_default(), label.unwrap_or_default());
+                let request =
+                    WithdrawRequest { address, amount_sat, sat_per_vb, all, coins, label };
                 let sent = session.spend(request, async |to, it| to.withdraw(it).await).await?;
                 printer.print(["txid"], [row![sent.txid]])
             }

@@ -80,6 +80,7 @@ pub fn describe(view: &View, channel: &model::Channel) -> Channel {
             .filter(|_| terms.is_zero_conf())
             .map_or(0, |it| it.0),
         peer_alias: view.alias_of(&channel.peer),
+        memo: channel.memo.clone(),
         pending_splices: channel.splices.as_ref().map(|it| it.pending()).unwrap_or_default(),
     }
 }

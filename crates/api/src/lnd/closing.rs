@@ -153,6 +153,7 @@ fn summarise(channel: &model::Channel, close: Option<&Close>, tip: Height) -> Pe
         private: !terms.public,
         chan_id: older.and_then(|it| it.scid).map_or(channel.id(), |scid| scid.0),
         close: Some(closes::account(channel, close, tip)),
+        memo: channel.memo.clone(),
     }
 }
 

@@ -73,7 +73,8 @@ impl Lnd {
         check_min_confs(it.min_confs)?;
         let payees = parse_payee(&it.addr, it.amount as u64, it.send_all, &self.0.config)?;
         let rates = [signed(it.sat_per_vbyte), it.sat_per_byte];
-        let outlay = outlay(self.rate(it.target_conf.into(), rates).await?, &it.outpoints)?;
+        let outlay =
+            outlay(self.rate(it.target_conf.into(), rates).await?, &it.outpoints, &it.label)?;
         Ok(SendCoinsResponse { txid: self.pay_out(payees, outlay).await? }.into())
     }
 
@@ -84,7 +85,8 @@ impl Lnd {
         check_min_confs(request.min_confs)?;
         let payees = Payees::Each(self.outputs(&request.addr_to_amount)?);
         let rates = [signed(request.sat_per_vbyte), request.sat_per_byte];
-        let outlay = outlay(self.rate(request.target_conf.into(), rates).await?, &[])?;
+        let outlay =
+            outlay(self.rate(request.target_conf.into(), rates).await?, &[], &request.label)?;
         Ok(SendManyResponse { txid: self.pay_out(payees, outlay).await? })
     }
 
@@ -133,7 +135,8 @@ impl Lnd {
         let parse = |it| parse_opening(&opening(it)?, &self.0);
         let openings = request.channels.iter().map(parse).collect::<Result<_, _>>()?;
         let rate = self.rate(request.target_conf.into(), [request.sat_per_vbyte, 0]).await?;
-        let fundings = self.0.active()?.open(openings, outlay(rate, &[])?).await?.into_iter();
+        let fundings =
+            self.0.active()?.open(openings, outlay(rate, &[], &request.label)?).await?.into_iter();
         Ok(BatchOpenChannelResponse { pending_channels: fundings.map(pending).collect() }.into())
     }
 
@@ -180,6 +183,7 @@ impl Lnd {
             use_fee_rate: it.use_fee_rate,
             base_fee: it.base_fee,
             fee_rate: it.fee_rate,
+            memo: it.memo,
             remote_chan_reserve_sat: it.remote_chan_reserve_sat,
             ..Default::default()
         })?;
@@ -187,15 +191,15 @@ impl Lnd {
             parse_opening(&picket::OpenRequest { most: it.fund_max, ..opening }, &self.0)?;
         let rate =
             self.rate(it.target_conf.into(), [signed(it.sat_per_vbyte), it.sat_per_byte]).await?;
-        Ok((opening, outlay(rate, &it.outpoints)?))
+        Ok((opening, outlay(rate, &it.outpoints, "")?))
     }
 }
 
-fn outlay(feerate: Option<FeeRate>, coins: &[OutPoint]) -> Result<Outlay, Status> {
+fn outlay(feerate: Option<FeeRate>, coins: &[OutPoint], label: &str) -> Result<Outlay, Status> {
     let coin = |it: &OutPoint| {
         parse_txid(&it.txid_str, &it.txid_bytes).map(|txid| format!("{txid}:{}", it.output_index))
     };
-    parse_outlay(feerate, &coins.iter().map(coin).collect::<Result<Vec<_>, _>>()?)
+    parse_outlay(feerate, &coins.iter().map(coin).collect::<Result<Vec<_>, _>>()?, label)
 }
 
 /// The same request in Picket's own form.
@@ -234,6 +238,7 @@ fn opening(it: &BatchOpenChannel) -> Result<picket::OpenRequest, Status> {
         base_msat: fee(it.use_base_fee, it.base_fee)?,
         rate_ppm: fee(it.use_fee_rate, it.fee_rate)?,
         contest_delay: Some(it.remote_csv_delay).filter(|blocks| *blocks > 0),
+        memo: it.memo.clone(),
     })
 }
 

@@ -4,7 +4,7 @@ use bitcoin::hashes::Hash;
 use bitcoin::{Address, Network, Script, TxOut, Txid};
 use picket_chain::Purse;
 use picket_config::Config;
-use picket_history::{Block, Kind, clock};
+use picket_history::{Block, Kind, Line, clock};
 use tonic::Status;
 
 use super::sat;
@@ -96,7 +96,7 @@ async fn select(
 pub async fn sweeps(instance: &Instance, request: ListSweepsRequest) -> Result<Sweeps, Status> {
     let since = GetTransactionsRequest { start_height: request.start_height, ..Default::default() };
     let mut transactions = list(instance, since).await?.transactions;
-    transactions.retain(|tx| tx.label == name(Kind::Sweep));
+    transactions.retain(|tx| tx.kind == name(Kind::Sweep));
     Ok(if request.verbose {
         Sweeps::TransactionDetails(TransactionDetails { transactions, ..Default::default() })
     } else {
@@ -128,8 +128,12 @@ fn transaction(
     let output_details: Vec<_> = (0..).zip(&tx.output).map(output).collect();
     let addresses = output_details.iter().map(|output| output.address.clone());
     let now_s = (clock::unix_ms() / 1000) as i64;
+    let (txid, kind) = (tx.compute_txid(), name(record.kind).trim_end_matches("-fee").to_owned());
+    let lines = block.iter().flat_map(|block| &block.lines);
+    let mut lines = lines.filter(|it| it.reference.map(hex::encode) == Some(txid.to_string()));
+    let label = lines.find_map(Line::label).or(purse.labels.get(&txid).map(String::as_str));
     Transaction {
-        tx_hash: tx.compute_txid().to_string(),
+        tx_hash: txid.to_string(),
         amount: record.amount_sat,
         num_confirmations: confirmations(block.map(|block| block.height), purse) as i32,
         block_hash: block.map(|block| hex::encode(block.hash)).unwrap_or_default(),
@@ -138,7 +142,8 @@ fn transaction(
         total_fees: record.fee_sat.unwrap_or(0) as i64,
         dest_addresses: addresses.filter(|address| !address.is_empty()).collect(),
         raw_tx_hex: hex::encode(&record.raw),
-        label: name(record.kind).trim_end_matches("-fee").to_owned(),
+        label: label.unwrap_or(&kind).to_owned(),
+        kind,
         previous_outpoints: (0..).zip(&tx.input).map(input).collect(),
         output_details,
     }
@@ -233,8 +238,9 @@ mod tests {
             own_inputs: Vec::new(),
             own_outputs: Vec::new(),
         };
-        let (coins, unconfirmed) = Default::default();
-        let purse = Purse { height: Height(0), coins, unconfirmed, raised_closes: Amount::ZERO };
+        let (coins, unconfirmed, labels) = Default::default();
+        let purse =
+            Purse { height: Height(0), coins, unconfirmed, labels, raised_closes: Amount::ZERO };
         let true_unix_s = clock::own_unix_ms() / 1000 + 86_400;
         (0..2).for_each(|other| clock::hear(other, true_unix_s * 1000));
         let listed = transaction(&record, None, &purse, &init::write(&args).unwrap()[0]);

@@ -66,7 +66,13 @@ impl Accounts for Scripted {
     fn purse(&self) -> Result<Purse, Failure> {
         let unconfirmed = self.1.lock().accounts.unconfirmed.clone();
         let raised_closes = bitcoin::Amount::ZERO;
-        Ok(Purse { height: Height(0), coins: Vec::new(), unconfirmed, raised_closes })
+        Ok(Purse {
+            height: Height(0),
+            coins: Vec::new(),
+            unconfirmed,
+            labels: Default::default(),
+            raised_closes,
+        })
     }
 
     fn is_pressed_for_room(&self) -> bool {

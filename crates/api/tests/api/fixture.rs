@@ -463,6 +463,7 @@ fn channel(index: u64, stage: Stage, fees: Fees) -> Channel {
         is_announced: index != 1 && stage != Stage::Opening,
         is_imported: false,
         close_address: None,
+        memo: String::new(),
         agreed_close: None,
         uptime: picket_api::model::Uptime {
             watched: Duration::from_secs(90),

@@ -230,7 +230,9 @@ impl<'a> Classifier<'a> {
     }
 
     fn moved(&self, kind: Kind, value: Amount, txid: Txid, key: ChannelKey) -> Line {
-        Line { moved_msat: msat(value), ..self.line(kind, 0, txid, Some(key)) }
+        let mut line = Line { moved_msat: msat(value), ..self.line(kind, 0, txid, Some(key)) };
+        self.state.memo(key).inspect(|memo| line.add_memo(memo));
+        line
     }
 
     fn paid(&self, kind: Kind, change_msat: i64, txid: Txid, output: &TxOut) -> Line {
@@ -341,6 +343,9 @@ impl<'a> Classifier<'a> {
             if is_past_sweep { Kind::Sweep } else { Kind::Deposit }
         };
 
+        if let Some(label) = self.state.label(txid) {
+            lines.iter_mut().for_each(|line| line.add_label(label));
+        }
         let mut stripped = tx.clone();
         stripped.input.iter_mut().for_each(|input| input.witness = Witness::new());
         let (raw, amount_sat) = (serialize(&stripped), (msat(received) - msat(sent)) / 1000);

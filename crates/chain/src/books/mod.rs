@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use bitcoin::hashes::Hash;
-use bitcoin::{Amount, OutPoint, Transaction, TxOut};
+use bitcoin::{Amount, OutPoint, Transaction, TxOut, Txid};
 use picket_channel::{ChannelKey, Height, Msat};
 use picket_history::clock::unix_ms;
 use picket_history::{Booking, Kind, Line};
@@ -101,6 +101,8 @@ pub struct Purse {
     pub coins: Vec<Coin>,
     /// Our transactions that have been broadcast, and are not confirmed.
     pub unconfirmed: Vec<picket_history::Transaction>,
+    /// The labels that those have.
+    pub labels: BTreeMap<Txid, String>,
     /// Our outputs of unconfirmed cooperative closes that a child of ours spends.
     pub raised_closes: Amount,
 }

@@ -298,6 +298,8 @@ impl Running {
         });
         // Of a channel's rival closes, only one can confirm.
         let raised_closes = BTreeMap::from_iter(raised).into_values().sum();
-        Some(Purse { height: state.tip()?.0, coins, unconfirmed, raised_closes })
+        let labelled = |txid: &_| Some((*txid, state.label(*txid)?.to_owned()));
+        let labels = state.live_attempts().filter_map(|(txid, _)| labelled(txid)).collect();
+        Some(Purse { height: state.tip()?.0, coins, unconfirmed, labels, raised_closes })
     }
 }

@@ -45,6 +45,7 @@ use crate::closes::{Closes, Review};
 use crate::filing::file_closes;
 use crate::follower::Follower;
 use crate::fundings::Fundings;
+use crate::labels::Subject;
 use crate::node::{Command, Journal};
 use crate::scan::Scanner;
 use crate::source::{Landmark, Source};
@@ -299,7 +300,8 @@ impl Running {
             .fundings
             .lacking(state.fundings.keys().copied())
             .into_iter()
-            .chain(undue.filter_map(|attempt| attempt.key));
+            .chain(undue.filter_map(|attempt| attempt.key))
+            .chain(state.channels_with_memos());
         let strays: HashSet<_> = kept.filter(|key| !self.fundings.contains(*key)).collect();
         drop(state);
         strays.into_iter().for_each(|key| self.forget(key));
@@ -392,6 +394,7 @@ impl Running {
             ToChain::Guard(channel) => self.closes.guard(*channel),
             ToChain::Withhold(key) => self.closes.withhold(key),
             ToChain::Release(key) => self.closes.release(key),
+            ToChain::Memo(key, text) => self.journal.label(Subject::Channel(key), &text),
             ToChain::Forget(key) => self.forget(key),
             ToChain::Fund { key, output, outlay, batch: Some(batch) } => {
                 self.join_batch(batch, key, output, &outlay);

@@ -98,7 +98,8 @@ impl Running {
     ) -> Result<(Attempt, Amount)> {
         let (rate, change) = (self.market.within_reason().normal, self.wallet.payout_script());
         let coins = self.wallet.coins().iter().filter(|coin| inputs.contains(&coin.outpoint));
-        Payment { key: None, outputs: &[], rate, change, tip }.sign(coins.collect())
+        Payment { spends_all: false, key: None, outputs: &[], rate, change, tip }
+            .sign(coins.collect())
     }
 
     /// The attempts that end with `block` because they can neither confirm nor be cancelled.

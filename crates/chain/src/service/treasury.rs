@@ -13,6 +13,7 @@ use tracing::error;
 use super::Running;
 use crate::bidder::{Allowance, Lineage, Payment};
 use crate::books::{outputs, total};
+use crate::labels::Subject;
 use crate::state::{Attempt, Record};
 use crate::{Balance, Estimate};
 
@@ -79,6 +80,7 @@ impl Running {
         let outpoints = outputs.iter().map(|it| OutPoint::new(txid, vout(it) as u32)).collect();
         let lineage = Lineage::of(&self.journal.state());
         let allowance = Allowance { fee, evictions: BTreeSet::new() };
+        self.journal.label(Subject::Transaction(txid), &outlay.label);
         lineage.log(&self.journal, &attempt, &BTreeSet::new(), &allowance)?;
         Ok(outpoints)
     }

@@ -38,6 +38,7 @@ mod tricks;
 mod twins;
 mod unconfirmed;
 mod wallet;
+mod withdrawals;
 mod world;
 mod zero_conf;
 

@@ -56,6 +56,7 @@ pub async fn take(Active { workers, chain, .. }: &Active) -> Snapshot {
         for channel in &mut snapshot.channels {
             channel.is_given_up = awaited_funding(&channel.terms, &channel.funding, channel.scid)
                 .is_some_and(|txid| chain.lacks_funding(channel.key, txid));
+            channel.memo = chain.memo(channel.key).unwrap_or_default().to_owned();
             if let Some(splices) = &mut channel.splices {
                 (splices.mined, splices.gained_on_chain) = chain.spliced(channel.key);
             }
@@ -169,6 +170,7 @@ fn channel(shard: &Shard, link: &Link) -> Channel {
         is_announced: link.is_announced(),
         is_imported: shard.settings().keys.is_imported(channel.key()),
         close_address,
+        memo: String::new(),
         agreed_close: agreed_close(channel),
         uptime: shard.uptime(channel),
         balances: channel.balances(),

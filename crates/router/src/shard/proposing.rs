@@ -48,6 +48,8 @@ pub struct OpenChoices {
     pub terms: ChosenTerms,
     /// Its fees from the start.
     pub fees: Option<Policy>,
+    /// What the books and the list of channels say of it.
+    pub memo: String,
     /// How the wallet pays for it.
     pub outlay: Outlay,
     /// Its capacity is the most that the wallet can spare, which is put in before a shard is asked.
@@ -193,7 +195,11 @@ impl Shard {
             Ok(opening) if trust.check(opening.on_trust(), env.limits).is_err() => {
                 self.end_proposal(key, "it would pass `channels.max_zero_conf_sat`")
             }
-            Ok(opening) => self.await_peer(peer, opening, effects),
+            Ok(opening) => {
+                let memo = Some(choices.memo).filter(|text| !text.is_empty());
+                self.turn.output.chain.extend(memo.map(|text| ToChain::Memo(key, text)));
+                self.await_peer(peer, opening, effects)
+            }
             Err(violation) => self.end_proposal(key, &violation.to_string()),
         }
     }

@@ -26,4 +26,5 @@ mod stage;
 mod strays;
 mod total_loss;
 mod towers;
+mod treasury;
 mod vault;

@@ -1,0 +1,118 @@
+//! Sweeps of the wallet, chosen coins, and labels.
+
+use std::collections::BTreeSet;
+
+use bitcoin::{Amount, FeeRate, OutPoint, ScriptBuf, Transaction, TxOut, Txid};
+use picket_chain::Payees;
+use picket_channel::ChannelKey;
+use picket_history::Kind;
+use picket_onchain::{Outlay, ToChain};
+
+use crate::world::{DEPOSIT, US, World, eventually};
+
+fn vault() -> ScriptBuf {
+    ScriptBuf::new().to_p2wsh()
+}
+
+fn exactly(sat: u64) -> Payees {
+    Payees::Each(vec![TxOut { value: Amount::from_sat(sat), script_pubkey: vault() }])
+}
+
+fn pay(world: &World, payees: Payees, coins: &[OutPoint]) -> Result<Txid, String> {
+    let rate = Some(FeeRate::from_sat_per_vb_u32(10));
+    let outlay = Outlay { coins: coins.iter().copied().collect(), ..Outlay::at(rate) };
+    world.hosts[US].service().pay_out(payees, outlay).map_err(|why| why.to_string())
+}
+
+/// Mines it, and checks that it pays the rate.
+fn mined(world: &mut World, txid: Txid) -> Transaction {
+    world.until("the payment", |world| world.chain.transaction(txid).unwrap().is_some());
+    world.block();
+    let found = world.chain.transaction(txid).unwrap().unwrap();
+    let rate = found.fee.to_sat() as f64 / found.tx.vsize() as f64;
+    assert!(found.height.is_some() && (10.0..10.3).contains(&rate), "{rate}");
+    found.tx
+}
+
+fn coins(world: &World) -> Vec<OutPoint> {
+    let mut coins = world.hosts[US].service().purse().unwrap().coins;
+    coins.sort_by_key(|coin| coin.output.value);
+    coins.iter().map(|coin| coin.outpoint).collect()
+}
+
+#[test]
+fn a_sweep_leaves_nothing_without_a_channel_and_just_the_reserve_with_one() {
+    for mut world in [World::new(false), World::open(false)] {
+        world.scatter(3, 200_000);
+        let reserve = world.hosts[US].service().reserve_with(0).unwrap();
+        let txid = pay(&world, Payees::Most(vault()), &[]).unwrap();
+        let is_done = |world: &World| {
+            let refusal = pay(world, Payees::Most(vault()), &[]).unwrap_err();
+            assert!(refusal.contains("nothing is left"), "{refusal}");
+        };
+        is_done(&world);
+        mined(&mut world, txid);
+        is_done(&world);
+        assert_eq!(world.hosts[US].wallet(), reserve);
+    }
+}
+
+#[test]
+fn chosen_coins_are_all_spent_and_no_others_and_only_once() {
+    let mut world = World::new(false);
+    world.scatter(3, 200_000);
+    let small = &coins(&world)[..3];
+    let refusal = pay(&world, exactly(400_000), &small[..2]).unwrap_err();
+    assert!(refusal.contains("the chosen coins come to"), "{refusal}");
+    for (payees, chosen, outputs) in
+        [(exactly(5_000), &small[..2], 2), (Payees::Most(vault()), &small[2..], 1)]
+    {
+        let txid = pay(&world, payees.clone(), chosen).unwrap();
+        let refusal = pay(&world, payees, chosen).unwrap_err();
+        assert!(refusal.contains("is not a free, confirmed coin"), "{refusal}");
+        let tx = mined(&mut world, txid);
+        let spent = BTreeSet::from_iter(tx.input.iter().map(|input| input.previous_output));
+        assert_eq!((spent, tx.output.len()), (chosen.iter().copied().collect(), outputs));
+    }
+}
+
+#[test]
+fn the_largest_channel_leaves_its_own_reserve_and_one_sat_more_is_refused() {
+    let mut world = World::new(false);
+    let (most, _) = world.hosts[US].service().largest_channel(Outlay::default()).unwrap();
+    let reserve = world.hosts[US].service().reserve_with(1).unwrap().to_sat();
+    assert!(reserve > 0 && (1..5_000).contains(&(DEPOSIT - reserve - most.to_sat())), "{most}");
+    let output = |value| TxOut { value, script_pubkey: vault() };
+    let refusal = world.ask_wallet(output(most + Amount::ONE_SAT)).unwrap_err();
+    assert!(refusal.contains("must keep"), "{refusal}");
+    world.ask_wallet(output(most)).unwrap();
+}
+
+#[test]
+fn a_label_reaches_the_books_through_a_takeover_and_a_reorganisation() {
+    let mut world = World::new(false);
+    let outlay = Outlay { label: "rent".into(), ..Outlay::default() };
+    let txid = world.hosts[US].service().pay_out(exactly(9_000), outlay).unwrap();
+    world.settle();
+    world.hosts[US].take_over_from_a_checkpoint();
+    world.block();
+    world.chain.reorg(1, Vec::new()).unwrap();
+    world.until("the payment", |world| world.chain.transaction(txid).unwrap().is_some());
+    world.block();
+    world.block();
+    let lines = world.hosts[US].books().lines.into_iter();
+    let paid = lines.filter(|line| line.kind == Kind::Withdrawal && line.change_msat < 0);
+    assert_eq!(Vec::from_iter(paid.map(|line| line.note.ends_with("; label: rent"))), [true; 2]);
+}
+
+#[test]
+fn a_successor_drops_the_memo_of_a_channel_that_never_opened() {
+    let (mut world, key) = (World::new(false), ChannelKey(77));
+    let has_memo =
+        |world: &World| world.hosts[US].service().with_state(|it| it.memo(key).is_some());
+    world.hosts[US].service().send(ToChain::Memo(key, "shop".into()));
+    world.settle();
+    assert!(has_memo(&world));
+    world.hosts[US].take_over();
+    eventually("the memo to go", || (!has_memo(&world)).then_some(()));
+}
