@@ -148,6 +148,7 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [api](api.md) | Committed answers that cost payments nothing |
 | [status-page](status-page.md) | Earnings, liquidity and failures on the page, behind a credential |
 | [seeing-closes](seeing-closes.md) | Alerts for a cheat and a forced close, and why balances need a token |
+| [treasury](treasury.md) | What an operator chooses of openings and withdrawals, and where labels are kept |
 | [spending-policy](spending-policy.md) | What a stolen admin token can take, and where that is checked |
 | [closes](closes.md) | Where the reason for a close is kept, and how a close or a sweep is raised by hand |
 | [macaroons](macaroons.md), [rest](rest.md), [streams](streams.md) | LND's credentials, its REST paths and its subscriptions |

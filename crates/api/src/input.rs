@@ -107,6 +107,7 @@ pub fn parse_opening(it: &picket::OpenRequest, instance: &Instance) -> Result<Op
         memo: parse_label(&it.memo)?,
         outlay: Outlay::default(),
         takes_most: it.most,
+        outlay_of_most: None,
     };
     Ok(OpenRequest { peer, address, proposal, choices, batch: None })
 }

@@ -188,6 +188,11 @@ impl Closes {
         self.cases.contains_key(&key) || self.set_aside.contains_key(&key)
     }
 
+    /// Where the channel's close by agreement pays us, if that need not be the wallet.
+    pub fn delivery_script(&self, key: ChannelKey) -> Option<&bitcoin::Script> {
+        self.cases.get(&key)?.enforcer.channel().delivery_script()
+    }
+
     pub fn enforcer(&mut self, key: ChannelKey) -> Option<&mut Enforcer> {
         self.cases.get_mut(&key).map(|case| &mut case.enforcer)
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::{Duration, Instant};
 
-use bitcoin::Amount;
+use bitcoin::{Amount, TxOut};
 use picket_channel::{ChannelKey, Height, ShortChannelId};
 use picket_format::Level;
 use picket_history::clock::unix_ms;
@@ -194,9 +194,14 @@ impl Running {
         let scid = state.closes.get(&key).and_then(|close| close.scid);
         let scid = scid.or(state.fundings.get(&key).copied()).map(|scid| scid.0);
         let reference = state.trails.get(&key).map(|trail| written(trail.txid));
+        let address = || {
+            let script_pubkey = self.closes.delivery_script(key)?.into();
+            Some(self.wallet.address_of(&TxOut { value: Amount::ZERO, script_pubkey })?.to_string())
+        };
         let line = |(kind, change_msat)| Line {
             scid,
             reference,
+            note: (kind == Kind::Withdrawal).then(address).flatten().unwrap_or_default(),
             ..Line::new(unix_ms(), kind, change_msat)
         };
         changes.filter(|(_, change_msat)| *change_msat != 0).map(line).map(Booking::Line).collect()

@@ -230,14 +230,16 @@ impl Running {
     }
 
     /// The reserve with `more` channels. Anybody can open one and never fund it, so only those
-    /// count that have confirmed or that the operator pays for.
+    /// count that have confirmed or that the operator pays for. One with nothing left to claim does not.
     pub(super) fn reserve(&self, more: usize) -> Amount {
         let state = self.journal.state();
         let ours = state.live_attempts().filter(|(_, it)| it.key.is_some() && it.bid.is_none());
         let handed = state.outside.live().filter(|(txid, _)| !state.attempts.contains_key(*txid));
         let handed = handed.map(|(_, it)| self.expected_of(it, &state));
         let opening: usize = ours.map(|(_, it)| it.channels()).chain(handed).sum();
-        let channels = state.fundings.len() + opening + more;
+        let settled =
+            state.closes.iter().filter(|(key, it)| it.is_resolved && state.is_funded(**key));
+        let channels = state.fundings.len() - settled.count() + opening + more;
         drop(state);
         let rate = reserve::rate(&self.market.rates);
         reserve::least(channels, rate).max(self.journal.node.htlc_fees(rate))

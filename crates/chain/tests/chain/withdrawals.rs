@@ -8,6 +8,7 @@ use picket_channel::ChannelKey;
 use picket_history::Kind;
 use picket_onchain::{Outlay, ToChain};
 
+use crate::host::KEY;
 use crate::world::{DEPOSIT, US, World, eventually};
 
 fn vault() -> ScriptBuf {
@@ -55,6 +56,20 @@ fn a_sweep_leaves_nothing_without_a_channel_and_just_the_reserve_with_one() {
         is_done(&world);
         assert_eq!(world.hosts[US].wallet(), reserve);
     }
+}
+
+#[test]
+fn a_closed_channel_needs_the_reserve_until_nothing_is_left_to_claim() {
+    let mut world = World::open(false);
+    world.hosts[US].force_close();
+    world.confirm(world.funding);
+    let reserve = |world: &World| world.hosts[US].service().reserve_with(0).unwrap();
+    while !world.hosts[US].closes()[&KEY].is_resolved {
+        assert!(reserve(&world) > Amount::ZERO || world.hosts[US].closes()[&KEY].is_resolved);
+        world.block();
+    }
+    assert!(world.hosts[US].service().with_state(|it| it.is_funded(KEY)));
+    assert_eq!(reserve(&world), Amount::ZERO);
 }
 
 #[test]

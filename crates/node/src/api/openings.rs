@@ -18,8 +18,9 @@ impl Ties {
             if choices.takes_most && !is_alone {
                 return Err(refused("a channel of the most that can be spared must open alone"));
             } else if choices.takes_most {
-                (proposal.capacity, choices.outlay) =
+                let (most, outlay) =
                     chain.largest_channel(choices.outlay.clone()).map_err(refused)?;
+                (proposal.capacity, choices.outlay_of_most) = (most, Some(outlay));
             }
         }
         Ok(())

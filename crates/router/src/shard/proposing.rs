@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bitcoin::secp256k1::PublicKey;
-use bitcoin::{OutPoint, Script, TxOut};
+use bitcoin::{Amount, OutPoint, Script, TxOut};
 use picket_channel::{
     ChannelId, ChannelKey, ChosenTerms, Effects, Msat, NodeId, Opening, PeerAddress, Proposal,
     Violation, curve,
@@ -23,6 +23,8 @@ use crate::Policy;
 pub(super) const PATIENCE: Duration = Duration::from_secs(30);
 /// Time to fetch a key from a safe. Most peers give up sooner.
 const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
+/// BOLT 2, for a peer without `option_support_large_channel`.
+const MAX_SMALL_CHANNEL: Amount = Amount::from_sat((1 << 24) - 1);
 /// All that a peer learns of the wallet, or of the spending policy.
 const UNFUNDED: &str = "the channel cannot be funded";
 
@@ -54,6 +56,8 @@ pub struct OpenChoices {
     pub outlay: Outlay,
     /// Its capacity is the most that the wallet can spare, which is put in before a shard is asked.
     pub takes_most: bool,
+    /// What pays just that, with every coin. A peer that takes less leaves the wallet its choice.
+    pub outlay_of_most: Option<Outlay>,
 }
 
 pub(super) type Proposals = BTreeMap<ChannelKey, Proposed>;
@@ -143,7 +147,9 @@ impl Shard {
             (Stage::Ended(_), _) => {}
             (_, Some(funding)) => self.set_stage(key, Stage::Ended(Ok(funding))),
             (Stage::Connecting, _) if self.session(peer).is_some() => {
-                self.propose(key, request.clone())
+                let request = self.fitted_to_peer(request.clone());
+                self.proposals.entry(key).and_modify(|it| it.request = request.clone());
+                self.propose(key, request)
             }
             (Stage::Connecting, _) if request.address.is_none() => {
                 self.end_proposal(key, "the peer is not connected; give its address");
@@ -160,6 +166,19 @@ impl Shard {
             _ if is_late => self.end_proposal(key, "the peer did not answer"),
             _ => {}
         }
+    }
+
+    /// Cuts a channel of the most that the wallet can spare to what its peer can take.
+    fn fitted_to_peer(&self, mut request: OpenRequest) -> OpenRequest {
+        let takes_large = self.peer_features(request.peer).is_some_and(|it| it.supports_wumbo());
+        match request.choices.outlay_of_most.take() {
+            Some(_) if !takes_large && request.proposal.capacity > MAX_SMALL_CHANNEL => {
+                request.proposal.capacity = MAX_SMALL_CHANNEL
+            }
+            Some(outlay) => request.choices.outlay = outlay,
+            None => {}
+        }
+        request
     }
 
     fn propose(&mut self, key: ChannelKey, request: OpenRequest) {

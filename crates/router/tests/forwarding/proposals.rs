@@ -8,7 +8,7 @@ use bitcoin::{OutPoint, Txid};
 use picket_channel::*;
 use picket_gossip::Announcement;
 use picket_onchain::Finding;
-use picket_router::{Connection, Now, OpenRequest, PeerProfile, Shard};
+use picket_router::{Connection, Now, OpenChoices, OpenRequest, PeerProfile, Shard};
 
 use crate::fixture::*;
 
@@ -270,3 +270,25 @@ fn the_address_given_for_a_connected_peer_is_kept_for_a_successor() {
 }
 
 also_with_lifted_limits!(the_address_given_for_a_connected_peer_is_kept_for_a_successor,);
+
+#[test]
+fn a_channel_of_the_most_is_cut_to_what_a_peer_without_large_channels_takes() {
+    for (takes_large, funding_sat) in [(true, 100_000_000), (false, (1 << 24) - 1)] {
+        let (mut node, peer) = (Fixture::new(), Keys::from_seed(&[200; 32]).node_id());
+        let shard = &mut node.shards[picket_router::Directory::new(2).shard_of_peer(&peer)];
+        let mut features = lightning::types::features::InitFeatures::empty();
+        features.set_static_remote_key_optional();
+        features.set_anchors_zero_fee_htlc_tx_optional();
+        if takes_large {
+            features.set_wumbo_optional();
+        }
+        answer(shard, |it| it.handle_connected(peer, Connection(99), LISTENING, true, features));
+        let proposal =
+            Proposal { capacity: bitcoin::Amount::ONE_BTC, push: Msat::ZERO, ..halved() };
+        let choices =
+            OpenChoices { outlay_of_most: Some(Default::default()), ..Default::default() };
+        shard.open(OpenRequest { peer, address: None, proposal, choices, batch: None });
+        let open: lightning::ln::msgs::OpenChannel = read(&answer(shard, |_| ())[0][2..]).unwrap();
+        assert_eq!(open.common_fields.funding_satoshis, funding_sat);
+    }
+}

@@ -82,6 +82,7 @@ fn an_openings_choices_outlast_a_takeover_and_the_peers_close_pays_the_address()
         stage.eventually("the withdrawal", || {
             (totals(stage, "").get("withdrawal") == Some(&-paid_msat)).then_some(())
         });
+        assert_eq!(notes(stage, "withdrawal"), [cold.to_string()]);
         stage.balance();
     });
 }
