@@ -213,6 +213,10 @@ Each of these [cannot be told](../../docs/internals/giving-way.md#what-no-judge-
 | [A close or a bump through a standby is refused as too late](patron-4.md) behind a slow line of other changes | Call the active |
 | [A host that was off when a token was revoked](stale-3.md) shows its status to that token, while it reaches neither the log nor a host that has it. The health port shows the same to anyone | Copy new token files to every host |
 | [`picket recover` does not say why it cannot dial a peer](setup-1.md) | Run it with `PICKET_LOG=debug`. With `ip_nonlocal_bind`, give `--listen` |
+| [A close by agreement stays in `--pending`](closed-list-names-an-undone-splice.md) if a restored store took it for a splice | Nothing |
+| [A peer's commitment cannot be raised by hand](../closes.md) before it confirms | Wait |
+| [A label cannot be changed](../treasury.md), and that of `PublishTransaction` is not kept | Nothing |
+| [An opening of `max` fails](../treasury.md) if the reserve grows while the peer answers. It spends nothing | Repeat it |
 | REST has no WebSockets or CORS | Use gRPC for `ChannelAcceptor` and `HtlcInterceptor` |
 | [`picket channels` fails in a full store](quota-6.md) | Take the channel's name from `channels.json`. `close` and `vouch` still work |
 | [An alert says that the store lacks a channel](teller-4.md), for an unused zero-conf one that confirmed after it was given up. That takes a takeover within an hour of giving it up, or an earlier release that did so | Wait an hour, or ask its peer to close it |
