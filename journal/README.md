@@ -103,6 +103,7 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [early-release](early-release.md) | Releasing a crashed lease before the kernel has closed the sockets |
 | [logged-streams](logged-streams.md) | Keeping busy connections: held ACKs, logged output, and notes |
 | [streams-with-real-peers](streams-with-real-peers.md) | Takeovers in mid-exchange with LND, Core Lightning and ldk-node, and what they found |
+| [finds-on-0.9.0](finds-on-0.9.0.md) | Earlier testers' scripts on 0.9.0, why some no longer apply, and its new features as an operator |
 | [packet-path](packet-path.md) | Packets share datagrams, and each direction of the tunnel gets a thread under load |
 | [ipv6](ipv6.md) | Peers over IPv6 get IPv4 stand-ins, so that one kind of socket is restored |
 | [floating-streams](floating-streams.md) | Holding ACKs at a floating address, with no relay |

@@ -133,6 +133,67 @@ What we got wrong at first:
   not tried.
 - **LND checked its lease once a minute** in the first race. Three times a term did not stop the loss in a freeze.
 
+### In sum, for 0.4.0
+
+LND 0.21.2 ran on etcd 3.6.14 with the settings of its guide, and Picket was release 0.4.0. Each run had an idle virtual
+machine with 8 AMD EPYC cores, but the machines' speeds differed by up to three times. The table gives the time until
+every peer had paid or been paid again, and the attempts that failed. Each cell has three faults or more, unless a lost
+payment ended the trial.
+
+| 48 channels | Picket | LND, lease of 10 s | LND, 15 s | LND, default of 90 s |
+|---|---|---|---|---|
+| Crash | 0.6 to 1.9 s; 0 to 2 | 22 to 28 s; 207 to 552 | 33 to 46 s; 368 to 666 | 91 to 116 s; 71 to 1,244 |
+| Host loss | 0.9 to 1.2 s; 0 | 31 to 48 s; 0 to 39 | 44 to 102 s; 6 to 185 | 84 to 131 s; 421 to 808 |
+| Freeze of 20 s | 1.4 to 3.2 s; 0 | 31 and 82 s. **Lost a payment** both times | 40 s. **Lost a payment** | 22 to 24 s; 0 |
+| Payments a second | 160 to 241 | 30 to 43 | 26 to 31 | 25 to 27 |
+| The hub's CPU for each | 3 to 6 ms | 91 to 121 ms | 124 to 146 ms | 154 to 163 ms |
+
+- After a crash or a host loss, Picket's outage is over ten times shorter. LND's grows with its channels and its
+  traffic, to six minutes after a minute at its highest rate.
+- Picket's rate is five times LND's when they take turns on one machine. The peers limit Picket's figure.
+- With a lease shorter than the freeze, LND's old leader woke and worked beside the new one. The payee was paid, and the
+  payer saw a failure.
+- Seven of LND's trials ended with an HTLC still pending, or hung. None of Picket's did.
+
+## The rival beside 0.9.0
+
+Picket was `1cd7d801`, with 48 channels to twelve LND nodes. LND's lease was 15 s. The machine was shared, with a load average of 75 to 170
+on 32 cores. Seconds until the first payment and until every peer was served, and the attempts that failed:
+
+| Hub | Crash | Host loss | Freeze of 20 s | Payments a second |
+|---|---|---|---|---|
+| Picket, with priority | 0.4/0.6, 1.2/4.1, 0.5/0.7; none | 0.7/1.1, 0.5/1.1, 0.5/1.0; none | 0.5/0.8, 0.6/1.1, 0.6/1.2; none | 261, 289, 289 |
+| LND, with priority, the four parts side by side | 25/26, 27/28, 28/29; 455, 281, 306 | 27/29, 33/34, 28/33; 7, 6, 22 | 28/29; 7, and a payer and its payee disagreed | 41, 36, 30 |
+| LND, with priority, the whole trial | 28/33; 178, and one payment stuck | | | |
+| LND, at ordinary priority | | 41/43, 37/39, 75/102; 11, 8, 9, and after the last a balance was off by 126 sat | 33/34; 3, and a payer and its payee disagreed | 13, 25, 15 |
+
+The page gives LND's best row. We did not trace its wrong outcomes this time, nor Picket's 4.1 s.
+
+## Takeovers before streams
+
+All eight peers paid each other, while busy connections were still reset.
+
+| | Floating address | With `resume_sessions` off | No floating address |
+|---|---|---|---|
+| Takeovers | 100 | 60 | 100, in five runs |
+| Payments | 6,852 | 4,588 | 6,711 |
+| Failed at the payer, for each takeover | 1.0 | 2.2 | 1.8 |
+| Longest until a peer paid or was paid again | 3.6 s | 3.1 s | 62 s |
+
+The machine was overloaded, with a load average of up to 140 on 32 cores. The network had no delay, and the times
+include the payers' own pauses of up to 0.8 s. At higher loads, the longest of 200 takeovers with a floating address was
+15 s.
+
+| | LND | Core Lightning | Eclair | ldk-node |
+|---|---|---|---|---|
+| Busy sessions resumed, of 152, not counting freezes | 117 | 129 | 123 | 135 |
+| Its own payments that failed in the 100 takeovers | 3 | 46 | 47 | 2 |
+
+## The move of 204 channels
+
+Its peers were four nodes each of LND, Core Lightning and ldk-node. `prove`, `try` and `undo` were killed 71 times. Picket forwarded
+through eight takeovers and closed 24 channels, and the recovery took the balances of all 173 that were left.
+
 ## lnprototest
 
 The suite predicts every signature, so it must know the node's keys. Ours come from a random number for each

@@ -60,6 +60,27 @@ Twice we took the second for a starved machine. Only the times of each payee's l
 
 On `2df84fc2`, `--trials streams --takeovers 100 --seed 31` passed beside other trials: no reconnection, none of 7,748 payments failed, and the longest took 3.8 s.
 
+The two runs of 100 faults in the table above had seeds 5 and 6. In the first, the median and the worst added wait were 0.4 and 1.4 s for a
+handover, 0.4 and 1.2 for a crash, 0.5 and 2.4 for two in a row, 0.7 and 1.9 for a freeze, 0.9 and 2.8 for a pause, 0.7 and 3.1 for a zone,
+and 1.8 and 3.0 for the zone with the entry.
+
+## For the release of 0.9.0
+
+These had priority on a machine with a load average of 70 to 140.
+
+On `1cd7d801`, `--trials streams --takeovers 200 --seed 901` passed: no reconnection, none of 16,427 payments failed, and the longest took 3.0 s.
+
+The trial `upgrade` did less than it was said to. It never went back. Its round of handovers left out the first host whenever that one was
+active, and it had no crash. And it excused every failed payment, whatever the cause. It now rolls three times, and excuses a failure only
+if the payer's own connection ended in that step.
+
+| Build, seed | Forward | Back | Forward again | The raise | Takeovers after it |
+|---|---|---|---|---|---|
+| `1cd7d801`, 1 | 1 of 818 failed | 2 of 882 | 4 of 912 | 0 of 736 | 0 of 594 |
+
+Picket failed no forward. So the aim that no payment fails in an upgrade is [missed](bugs/renewal-fails-payments.md) for payers that are
+Core Lightning or ldk-node. No payment of LND's failed.
+
 ## Not tried
 
 Eclair, onion messages, simple close amid these faults, lost packets, and input that crashes a host. The trials do not see whether
