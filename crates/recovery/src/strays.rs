@@ -112,29 +112,24 @@ impl<'a> Strays<'a> {
         self.sweeper.sweeps(tip, rate)
     }
 
-    /// The closes that are swept, and as deep at `tip` as those that the node lists as closed.
-    pub fn final_closes(&self, tip: Height) -> Vec<(ChannelKey, LateClose)> {
+    /// The channel's close, once it is swept and as deep at `tip` as those that the node lists as closed.
+    pub fn final_close(&self, key: ChannelKey, tip: Height) -> Option<LateClose> {
+        let (tx, ours) = self.sweeper.swept_close(key)?;
         let mined = |txid| self.found.iter().find(|(_, tx)| tx.compute_txid() == txid);
         let spends = |tx: &Transaction, at| tx.input.iter().any(|it| it.previous_output == at);
         let spender = |at: OutPoint| self.found.iter().find(|(_, tx)| spends(tx, at));
-        let late = |(key, tx, ours): (_, &Transaction, Vec<picket_onchain::Input>)| {
-            let (height, funding) =
-                (mined(tx.compute_txid())?.0, tx.input.first()?.previous_output);
-            let capacity =
-                mined(funding.txid).and_then(|(_, it)| it.output.get(funding.vout as usize));
-            let ours = BTreeMap::from_iter(ours.iter().map(|input| (input.outpoint, input)));
-            let (mut last, mut swept) = (height, Amount::ZERO);
-            for (input, (at, by)) in
-                ours.into_values().flat_map(|it| Some((it, spender(it.outpoint)?)))
-            {
-                last = last.max(*at);
-                swept += if input.is_rivalled_by(by) { Amount::ZERO } else { input.value };
-            }
-            let close =
-                LateClose { tx: tx.clone(), height, capacity: capacity.map(|it| it.value), swept };
-            is_buried(last, FORGET, tip).then_some((key, close))
-        };
-        self.sweeper.swept_closes().filter_map(late).collect()
+        let (height, funding) = (mined(tx.compute_txid())?.0, tx.input.first()?.previous_output);
+        let funded = mined(funding.txid).and_then(|(_, it)| it.output.get(funding.vout as usize));
+        let ours = BTreeMap::from_iter(ours.iter().map(|input| (input.outpoint, input)));
+        let (mut last, mut swept) = (height, Amount::ZERO);
+        for (input, (at, by)) in ours.into_values().flat_map(|it| Some((it, spender(it.outpoint)?)))
+        {
+            last = last.max(*at);
+            swept += if input.is_rivalled_by(by) { Amount::ZERO } else { input.value };
+        }
+        let close =
+            LateClose { tx: tx.clone(), height, capacity: funded.map(|it| it.value), swept };
+        is_buried(last, FORGET, tip).then_some(close)
     }
 
     /// The funding output and the peer of each channel that is [open](Held::open).

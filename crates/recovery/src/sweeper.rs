@@ -275,16 +275,14 @@ impl<'a> Sweeper<'a> {
         }
     }
 
-    /// Each close that has nothing left to sweep, with our balances on it.
-    pub fn swept_closes(&self) -> impl Iterator<Item = (ChannelKey, &Transaction, Vec<Input>)> {
-        self.closes.values().flatten().filter_map(|(key, tx)| {
-            let (terms, secrets) = (&self.list.channels[key].terms, self.keys.channel(*key));
-            let mut ours = self.delayed(*key, tx, tx);
-            ours.extend(Input::remote_balance(terms, &secrets, tx));
-            let is_left =
-                |it: &Input| self.balances.contains_key(&it.outpoint) && !self.is_dust(it);
-            (!ours.iter().any(is_left)).then_some((*key, tx, ours))
-        })
+    /// The channel's close and our balances on it, once none is left to sweep.
+    pub fn swept_close(&self, key: ChannelKey) -> Option<(&Transaction, Vec<Input>)> {
+        let (_, tx) = self.closes.values().flatten().find(|(of, _)| *of == key)?;
+        let (terms, secrets) = (&self.list.channels[&key].terms, self.keys.channel(key));
+        let mut ours = self.delayed(key, tx, tx);
+        ours.extend(Input::remote_balance(terms, &secrets, tx));
+        let is_left = |it: &Input| self.balances.contains_key(&it.outpoint) && !self.is_dust(it);
+        (!ours.iter().any(is_left)).then_some((tx, ours))
     }
 
     fn ripe(&self, tip: Height) -> impl Iterator<Item = &Input> {

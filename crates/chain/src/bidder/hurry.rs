@@ -51,11 +51,7 @@ impl Bidder<'_> {
         self.purse.protect(&out);
         let mut claims = self.batches(claims);
         claims.retain(|it| self.is_meant(it, hurried));
-        ensure!(
-            !claims.is_empty(),
-            "that is not an unconfirmed close or sweep with an output of ours that can be spent now, \
-             nor an opening or a withdrawal with change"
-        );
+        ensure!(!claims.is_empty(), self.why_none(hurried));
         claims.sort_by_cached_key(|it| Reverse(self.value_of(it)));
         let outcomes = claims.iter().map(|it| self.hurry_one(it, rate, &mut spare, guard));
         let (raised, refused): (Vec<_>, Vec<_>) = outcomes.partition(Result::is_ok);
@@ -67,6 +63,23 @@ impl Bidder<'_> {
                 "{count} of its {} transactions rose; for another, {why}",
                 claims.len()
             )),
+        }
+    }
+
+    fn why_none(&self, hurried: Hurried) -> String {
+        let state = self.journal.state();
+        let close = state.closes.iter().find(|(key, close)| {
+            hurried.channel == Some(**key) || close.confirmed.is_some_and(|it| it.0 == hurried.txid)
+        });
+        match close.and_then(|(_, it)| it.progress.matures).filter(|at| *at > self.height) {
+            Some(at) => {
+                format!("its close has confirmed, and the rest is locked until block {}", at.0)
+            }
+            None => {
+                "that is not an unconfirmed opening, withdrawal, close or sweep with an output \
+                     of ours to pay from"
+                    .into()
+            }
         }
     }
 

@@ -1,5 +1,7 @@
 //! Raises fees for the operator.
 
+use std::collections::HashSet;
+
 use anyhow::{Context, Result};
 use bitcoin::{BlockHash, FeeRate, Txid};
 
@@ -20,7 +22,7 @@ impl Running {
             has_trail != it.claim.parent.is_some()
         };
         let mut claims = Vec::from_iter(claims.into_iter().filter(is_agreed));
-        let has_child = Vec::from_iter(claims.iter().map(|it| it.key));
+        let has_child = HashSet::<_>::from_iter(claims.iter().map(|it| it.key));
         claims.extend(review.patient.drain(..).filter(|it| !has_child.contains(&it.key)));
         self.raisable = Some((tip, claims));
     }

@@ -59,7 +59,7 @@ fn a_forced_close_and_then_its_sweep_are_raised_by_their_channel() {
     world.block();
     assert!(world.is_mined(funding));
 
-    assert!(raise(&mut world, channel, 30).unwrap_err().contains("can be spent now"));
+    assert!(raise(&mut world, channel, 30).unwrap_err().contains("locked until block"));
     let ours = close.output.iter().map(|it| it.value.to_sat()).filter(|it| *it < CAPACITY / 2);
     let ours = World::output(&close, ours.max().unwrap());
     world.mine(world.channel(US).terms().local.delay.into());

@@ -70,8 +70,11 @@ fn follow(file: &mut File, list: &ChannelList, began: Option<Height>) -> Channel
                 .sweeps(height, chain.feerates()?.normal)
                 .into_iter()
                 .for_each(|it| chain.broadcast(it));
-            for (key, close) in strays.final_closes(height) {
-                chain.note_late_close(key, close);
+            for &key in file.spliced.keys() {
+                strays
+                    .final_close(key, height)
+                    .into_iter()
+                    .for_each(|it| chain.note_late_close(key, it));
             }
             Ok(())
         };

@@ -121,13 +121,13 @@ fn the_close_behind_a_lost_splice_is_final_once_its_sweep_is_deep() {
         strays.connect(Height(height), block.clone()).unwrap();
     };
     connect(&mut strays, 1, vec![funding, spliced]);
-    assert_eq!(strays.final_closes(Height(999)), []);
+    assert_eq!(strays.final_close(KEY, Height(999)), None);
     connect(&mut strays, 20, vec![tx.clone()]);
-    assert_eq!(strays.final_closes(Height(999)), []);
+    assert_eq!(strays.final_close(KEY, Height(999)), None);
     let sweeps = strays.sweeps(Height(50), CHEAP);
     connect(&mut strays, 51, sweeps);
-    assert_eq!(strays.final_closes(Height(149)), []);
+    assert_eq!(strays.final_close(KEY, Height(149)), None);
     let (height, capacity, swept) = (Height(20), Some(last.capacity), Amount::from_sat(500_000));
     let close = picket_chain::LateClose { tx, height, capacity, swept };
-    assert_eq!(strays.final_closes(Height(150)), [(KEY, close)]);
+    assert_eq!(strays.final_close(KEY, Height(150)), Some(close));
 }
