@@ -42,6 +42,7 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [doubt-as-one-state](doubt-as-one-state.md) | One enum, one table and one verdict for a channel in doubt, and what stays outside |
 | [planned-stop](planned-stop.md) | A receipt that lets all hosts stop with no channel in doubt |
 | [format-level](format-level.md) | One level for the cluster, so that an upgrade keeps both standbys and can be undone |
+| [old-levels](old-levels.md) | No instance runs below level 3, and one write brings stopped data there |
 | [stored-types](stored-types.md) | Stored types apart from live ones, tagged fields and golden bytes |
 | [log](log.md) † | One fenced write in flight |
 | [lease](lease.md) † | Short, adaptive, and not fooled by stalls |

@@ -128,10 +128,9 @@ pub fn checked_fees(
 }
 
 /// Payers that do not know inbound fees would fail at any that is not a discount.
-pub fn checked_inbound(fee: InboundFee, instance: &Instance) -> Result<InboundFee, String> {
+pub fn checked_inbound(fee: InboundFee) -> Result<InboundFee, String> {
     match fee {
-        (0, 0) => Ok(fee),
-        (..=0, -1_000_000..=0) => instance.require_level_2("an inbound fee").map(|()| fee),
+        (..=0, -1_000_000..=0) => Ok(fee),
         _ => {
             Err("an inbound fee is a discount: a base of 0 or less, and a rate from -1000000 to 0"
                 .into())

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::{OptionFuture, join_all};
 use picket_config::{Config, HostId, Machine, MemberId, Service};
-use picket_format::{ClusterLevel, Level};
+use picket_format::Level;
 use picket_log::{Counters, Offline, Role, Status};
 use picket_mesh::listener::Door;
 
@@ -61,14 +61,8 @@ pub struct Surveys {
 }
 
 impl Instance {
-    /// Says what to do if the cluster's format level does not allow `what`.
-    pub fn require_level_2(&self, what: &'static str) -> Result<(), String> {
-        let level = ClusterLevel::from(self.level());
-        level.require(Level::TWO, what).map_err(|refusal| refusal.to_string())
-    }
-
     pub fn level(&self) -> Level {
-        self.member.status().head.map_or(Level::ONE, |head| head.level)
+        self.member.status().head.map_or(Level::OLDEST_LIVE, |head| head.level)
     }
 
     pub fn active(&self) -> Result<&Active, tonic::Status> {

@@ -17,7 +17,6 @@ pub async fn propose(
     requests: Vec<(Ticket, OpenRequest)>,
     how: Proposing,
 ) -> Result<Vec<Result<TxOut, String>>, Status> {
-    instance.require_level_2("funding by PSBT").map_err(Status::failed_precondition)?;
     let (active, count) = (instance.active()?, requests.len());
     Ok(active
         .open_with(count, move |node, wanted| node.funder().propose(requests, how, wanted))

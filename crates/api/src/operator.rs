@@ -88,7 +88,6 @@ impl Operator for Operations {
         let id = planned_stop::parse(&stop)?;
         let head = self.0.member.status().head.filter(|head| head.holder.to_string() == holder);
         head.ok_or_else(|| Status::failed_precondition(planned_stop::OVERTAKEN))?;
-        self.0.require_level_2("a planned stop").map_err(Status::failed_precondition)?;
         let active = self.0.active()?;
         let permit = || active.change(|node| node.permit("stop the node".into()));
         active.stop_permitted.get_or_try_init(permit).await?;
@@ -228,7 +227,7 @@ impl Operator for Operations {
                 (request.inbound_base_msat, request.inbound_rate_ppm, channel.policy.inbound);
             let inbound = base
                 .or(rate)
-                .map(|_| checked_inbound((base.unwrap_or(old.0), rate.unwrap_or(old.1)), &self.0));
+                .map(|_| checked_inbound((base.unwrap_or(old.0), rate.unwrap_or(old.1))));
             let inbound = inbound.transpose().map_err(Status::invalid_argument)?;
             Ok(PolicyChange { key: channel.key, fees: fees.transpose()?, inbound, bounds })
         };
@@ -244,7 +243,6 @@ impl Operator for Operations {
     }
 
     async fn set_peer_limits(&self, request: Request<PeerLimits>) -> Answer<PeerLimitList> {
-        self.0.require_level_2("a limit on a peer").map_err(Status::failed_precondition)?;
         let chosen = self.choose(move |choices| choices.peer_limits.change(request.into_inner()));
         Ok(chosen.await?.peer_limits.list().into())
     }
@@ -298,12 +296,6 @@ impl Operator for Operations {
     async fn change_settings(&self, request: Request<SettingChanges>) -> Answer<SettingList> {
         let changes = request.into_inner().changes.into_iter();
         let changes: Vec<_> = changes.map(|change| (change.key, change.value)).collect();
-        if changes.iter().any(|(key, _)| key.starts_with("funds.")) {
-            self.0.require_level_2("a setting of `funds`").map_err(Status::failed_precondition)?;
-        }
-        if changes.iter().any(|(key, _)| key.starts_with("receive.")) {
-            self.0.require_level_2("receiving keysend").map_err(Status::failed_precondition)?;
-        }
         let config = self.0.config.clone();
         let change = move |choices: &mut Choices| {
             let checked = choices.settings().funds.copy_code;

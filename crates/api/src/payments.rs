@@ -165,11 +165,9 @@ impl From<PaymentError> for Status {
         let status = match refused {
             Refused::Invalid(_) => Status::invalid_argument,
             Refused::Exists | Refused::Paid | Refused::InFlight => Status::already_exists,
-            Refused::Mismatch
-            | Refused::GivenUp
-            | Refused::Gone
-            | Refused::BelowLevel(_)
-            | Refused::Policy(_) => Status::failed_precondition,
+            Refused::Mismatch | Refused::GivenUp | Refused::Gone | Refused::Policy(_) => {
+                Status::failed_precondition
+            }
             Refused::Unsure(_) => Status::unavailable,
             Refused::TooManyAttempts | Refused::NoRoom(_) | Refused::ShortOfRoom => {
                 Status::resource_exhausted

@@ -4,14 +4,13 @@
 use std::collections::BTreeMap;
 
 use picket_channel::ChannelKey;
-use picket_format::Level;
 use picket_history::{Archive, Entry, Error, History};
 
 use crate::fundings::Fundings;
 use crate::node::Journal;
 use crate::state::{Close, Record};
 
-/// Level 1 keeps every close, so a node that has just left it may have far more.
+/// Level 1 kept every close, so a node that has just left it may have far more.
 const CLOSES_PER_RECORD: usize = 1_000;
 
 /// Files the closes of channels that have been forgotten. A resolved channel is forgotten only once no
@@ -19,7 +18,7 @@ const CLOSES_PER_RECORD: usize = 1_000;
 pub(crate) fn file_closes(journal: &Journal, fundings: &Fundings) {
     let state = journal.state();
     // Opening the books names past transactions by these closes.
-    if !journal.allows(Level::TWO) || !state.books.is_open {
+    if !state.books.is_open {
         return;
     }
     let is_final = |(key, close): &(&ChannelKey, &Close)| {
@@ -47,17 +46,13 @@ impl Close {
 }
 
 /// The closes that have left the state. Read [`State::closes`](crate::State::closes) before taking
-/// `history` and `level`, so that one which moves meanwhile is not missed.
+/// `history`, so that one which moves meanwhile is not missed.
 pub fn final_closes(
     archive: &Archive,
     history: &History,
-    level: Level,
     is_wanted: impl Fn(ChannelKey) -> bool,
 ) -> Result<BTreeMap<ChannelKey, Close>, Error> {
     let mut closes = BTreeMap::new();
-    if level < Level::TWO {
-        return Ok(closes);
-    }
     archive.closes(history, |channel, close| {
         if is_wanted(ChannelKey(channel)) {
             closes.insert(ChannelKey(channel), Close::filed(close));

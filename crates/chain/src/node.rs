@@ -144,7 +144,7 @@ impl Journal {
 
     fn change(&self, record: Record, append: impl FnOnce(&[u8])) {
         let mut state = self.logged.as_ref().unwrap_or(&self.state).lock();
-        let bytes = record.encode(self.level.get());
+        let bytes = record.encode();
         append(&bytes);
         state.change(record);
         if self.logged.is_some() {
@@ -192,9 +192,9 @@ impl Handle {
     /// Appends an image of the state to the log, and returns its size in bytes.
     pub fn checkpoint(&self) -> u64 {
         let state = self.journal.state();
-        let records = state.checkpoint(self.journal.level.get());
-        records.iter().for_each(|record| self.journal.node.append(record));
-        records.iter().map(|record| record.len() as u64).sum()
+        let record = state.checkpoint();
+        self.journal.node.append(&record);
+        record.len() as u64
     }
 
     /// Whether any source has lately passed the test that [`probe`](crate::probe) makes.

@@ -189,7 +189,6 @@ fn of_other_closes(state: &State, sightings: &[(ChannelKey, Sighting)]) -> Vec<T
 mod tests {
     use bitcoin::constants::genesis_block;
     use bitcoin::{Network, ScriptBuf};
-    use picket_format::Level;
 
     use super::*;
     use crate::state::Record;
@@ -209,8 +208,8 @@ mod tests {
         block.txdata[0].output[0].script_pubkey = reward_to;
         let (height, fundings) = (Height(height), Fundings::default());
         let digest = Scanner::default().scan(&block, height, &state, &fundings, &wallet);
-        *log = state.checkpoint(Level::ONE);
-        log.push(Record::Connected(digest).encode(Level::ONE));
+        *log = vec![state.checkpoint()];
+        log.push(Record::Connected(digest).encode());
         load(log).0.coins().len()
     }
 
@@ -219,15 +218,15 @@ mod tests {
         let recent = [(Height(9), genesis_block(Network::Regtest).block_hash())].into();
         let state = State { recent, ..State::default() };
         let ours = Wallet::load(&SEED, Network::Regtest, &state).reveal().1.script_pubkey();
-        let log = &mut state.checkpoint(Level::ONE);
+        let log = &mut vec![state.checkpoint()];
         assert_eq!(connect(log, 10, ours.clone()), 0);
         assert_eq!(connect(log, 11, ScriptBuf::new()), 0);
         // The reward of block 12 is undone for good.
         assert_eq!(connect(log, 12, ours), 0);
-        log.push(Record::Disconnected.encode(Level::ONE));
+        log.push(Record::Disconnected.encode());
         assert_eq!(connect(log, 109, ScriptBuf::new()), 0);
         assert_eq!(connect(log, 110, ScriptBuf::new()), 1);
-        log.push(Record::Disconnected.encode(Level::ONE));
+        log.push(Record::Disconnected.encode());
         for height in 110..=113 {
             assert_eq!(connect(log, height, ScriptBuf::new()), 1);
         }

@@ -1,14 +1,14 @@
-//! The chain service's records as they are stored, at each format level.
+//! The chain service's records as they are stored.
 //!
 //! They are stored by position, so only a new last variant is safe. A state or a digest is a frozen
-//! base and tagged fields. Level 1 has no tagged fields, and puts their contents behind the record.
+//! base and tagged fields. Level 1's records, which are only read, have those contents behind them.
 
 use std::borrow::Cow::{self, Borrowed};
 use std::collections::{BTreeMap, VecDeque};
 
 use bitcoin::{Block, BlockHash, OutPoint, ScriptBuf, Transaction, Txid};
 use picket_channel::{ChannelKey, Height, ShortChannelId};
-use picket_format::{Frozen, Level, frozen};
+use picket_format::{Frozen, frozen};
 use picket_history::Line;
 use picket_onchain::{Feerates, Trail};
 use serde::de::DeserializeOwned;
@@ -125,12 +125,11 @@ fn bytes(value: &impl Serialize) -> Vec<u8> {
 }
 
 impl Live {
-    /// Its stored form at `level`. An image must be the first: later ones are checkpoints.
-    pub fn encode(&self, level: Level) -> Vec<u8> {
+    /// Its stored form.
+    pub fn encode(&self) -> Vec<u8> {
         bytes(&match self {
-            Live::Image(state) if level >= Level::TWO => state.image(),
-            Live::Image(state) => Record::Image(state.base()),
-            Live::Connected(digest) => return digest.encode(level),
+            Live::Image(state) => state.image(),
+            Live::Connected(digest) => digest.record(),
             Live::Disconnected => Record::Disconnected,
             Live::Attempted { attempt, replaces } => {
                 Record::Attempted { attempt: Borrowed(attempt), replaces: Borrowed(replaces) }
@@ -242,19 +241,12 @@ fn restore(base: State, fields: Vec<StateField>) -> Live {
 }
 
 impl live::Digest {
-    fn encode(&self, level: Level) -> Vec<u8> {
-        let base = Digest::of(self);
-        match &self.reward {
-            reward if level >= Level::TWO => {
-                let fields = [
-                    reward.clone().map(DigestField::Reward),
-                    self.lines.clone().map(DigestField::Lines),
-                ];
-                bytes(&Record::Digested(base, fields.into_iter().flatten().collect()))
-            }
-            Some(reward) => bytes(&(Record::Connected(base), reward)),
-            None => bytes(&Record::Connected(base)),
-        }
+    fn record(&self) -> Record<'static> {
+        let fields = [
+            self.reward.clone().map(DigestField::Reward),
+            self.lines.clone().map(DigestField::Lines),
+        ];
+        Record::Digested(Digest::of(self), fields.into_iter().flatten().collect())
     }
 }
 
@@ -291,17 +283,9 @@ impl live::State {
         Record::StateImage(self.base(), fields)
     }
 
-    /// The records from which a load can start.
-    pub(crate) fn checkpoint(&self, level: Level) -> Vec<Vec<u8>> {
-        if level >= Level::TWO {
-            return vec![bytes(&self.image())];
-        }
-        let mut image = bytes(&Record::Checkpoint(self.base(), self.awaited.clone()));
-        if !self.undone.is_empty() || !self.rewards.is_empty() {
-            image.extend(bytes(&(&self.undone, &self.rewards)));
-        }
-        let books = || Live::Books(Step::Image(self.books.clone())).encode(level);
-        [image].into_iter().chain(self.books.is_open.then(books)).collect()
+    /// The record from which a load can start.
+    pub(crate) fn checkpoint(&self) -> Vec<u8> {
+        bytes(&self.image())
     }
 }
 
@@ -318,8 +302,8 @@ mod tests {
         live::State { awaited, books, highest_undone, revived, undone, rewards, booked, ..base }
     }
 
-    fn after_checkpoint(mut state: live::State, level: Level) -> live::State {
-        full().checkpoint(level).iter().for_each(|record| state.apply(record).unwrap());
+    fn after(mut state: live::State, records: &[Vec<u8>]) -> live::State {
+        records.iter().for_each(|record| state.apply(record).unwrap());
         state
     }
 
@@ -329,38 +313,38 @@ mod tests {
     }
 
     #[test]
-    fn a_checkpoint_restores_all_that_its_level_holds_and_takes_nothing_from_a_standby() {
-        assert_eq!(after_checkpoint(live::State::default(), Level::TWO), full());
-        let (highest_undone, revived, booked, outside) = Default::default();
-        let held = live::State { highest_undone, revived, booked, outside, ..full() };
-        assert_eq!(after_checkpoint(live::State::default(), Level::ONE), held);
-        let standby =
-            live::State { booked: BTreeMap::new(), outside: Outside::default(), ..full() };
-        assert_eq!(after_checkpoint(standby.clone(), Level::ONE), standby);
+    fn a_checkpoint_restores_all() {
+        assert_eq!(after(live::State::default(), &[full().checkpoint()]), full());
     }
 
     #[test]
     fn a_checkpoint_keeps_the_labels() {
         let labels = Labels::from([(Subject::Channel(ChannelKey(7)), "shop".into())]);
         let mut loaded = live::State::default();
-        loaded.apply(&live::State { labels, ..full() }.checkpoint(Level::FOUR)[0]).unwrap();
+        loaded.apply(&live::State { labels, ..full() }.checkpoint()).unwrap();
         assert_eq!(loaded.memo(ChannelKey(7)), Some("shop"));
     }
 
     #[test]
-    fn a_checkpoint_of_level_1_has_the_records_that_0_6_0_expects() {
+    fn a_checkpoint_of_0_6_0_restores_all_that_it_holds_and_takes_nothing_from_a_standby() {
         let state = full();
         let image = (10_u8, state.base(), &state.awaited, &state.undone, &state.rewards);
-        let books = (12_u8, 0_u8, &state.books);
-        assert_eq!(state.checkpoint(Level::ONE), [bytes(&image), bytes(&books)]);
+        let records = [bytes(&image), bytes(&(12_u8, 0_u8, &state.books))];
+        let (highest_undone, revived, booked, outside) = Default::default();
+        let held = live::State { highest_undone, revived, booked, outside, ..full() };
+        assert_eq!(after(live::State::default(), &records), held);
+        let standby =
+            live::State { booked: BTreeMap::new(), outside: Outside::default(), ..full() };
+        assert_eq!(after(standby.clone(), &records), standby);
     }
 
     #[test]
-    fn a_digest_keeps_its_reward_at_either_level() {
-        let of_0_6_0 = bytes(&(1_u8, value::<(Digest, Transaction)>(&[])));
-        let read = |record: &[u8]| Live::decode(record, &live::State::default()).unwrap();
-        let at_level_2 = read(&of_0_6_0).encode(Level::TWO);
-        assert!(postcard::take_from_bytes::<Record>(&at_level_2).unwrap().1.is_empty());
-        assert_eq!(read(&at_level_2).encode(Level::ONE), of_0_6_0);
+    fn a_digest_of_0_6_0_keeps_its_reward() {
+        let (base, reward) = value::<(Digest, Transaction)>(&[]);
+        let read = Live::decode(&bytes(&(1_u8, &base, &reward)), &live::State::default()).unwrap();
+        assert_eq!(
+            read.encode(),
+            bytes(&Record::Digested(base, vec![DigestField::Reward(reward)]))
+        );
     }
 }

@@ -27,7 +27,7 @@ pub struct Env<'a> {
     pub max_onions: usize,
     /// Where a cooperative close pays us: a segwit script of the node's wallet.
     pub close_script: &'a Script,
-    /// What may be logged. Blinded paths and attribution data take level 2.
+    /// What may be logged.
     pub level: Level,
     /// The time, on which only the hold times that payers are told depend.
     pub unix_ms: u64,

@@ -12,7 +12,6 @@ use bitcoin::hashes::{Hash, sha256};
 use bitcoin::secp256k1::{PublicKey, SecretKey};
 use chacha20::ChaCha20;
 use chacha20::cipher::{KeyIvInit, StreamCipher};
-use picket_format::Level;
 use ring::hmac;
 use serde::{Deserialize, Serialize};
 
@@ -104,7 +103,6 @@ pub(crate) struct Peeled {
     pub route: Route,
     /// For the answer, if the onion was readable.
     pub secret: Option<SharedSecret>,
-    /// Only from format level 2. Below it a blinded HTLC is rejected with the failure that it must get.
     pub blinding: Option<Blinding>,
     /// The signals that go on with a forward.
     pub signals: Extras,
@@ -116,7 +114,6 @@ pub(crate) fn peel(
     ahead: Option<Agreement>,
     env: &Env,
 ) -> Peeled {
-    let may_blind = env.level >= Level::TWO;
     let unread = |fault| Peeled {
         route: Route::Reject(Failure::malformed(fault, &add.onion)),
         secret: None,
@@ -134,9 +131,9 @@ pub(crate) fn peel(
         None => authenticate(add, |key| SharedSecret(curve::shared_secret(key, &own_key))),
     };
     let (key, secret) = match (opened, &path_key) {
-        (Ok(opened), _) if may_blind || path_key.is_none() => opened,
+        (Ok(opened), _) => opened,
         (Err(fault), None) => return unread(fault),
-        _ => return unread(BadOnion::Blinding),
+        (Err(_), Some(_)) => return unread(BadOnion::Blinding),
     };
     let mut plain = [0; 2 * PAYLOADS_LENGTH];
     plain[..PAYLOADS_LENGTH].copy_from_slice(&add.onion.0[PAYLOADS]);
@@ -151,11 +148,11 @@ pub(crate) fn peel(
         let mut accepts_accountable = tlv::has(layer.payload, accountable::ACCEPTED_IN_PAYLOAD);
         let (scid, amount, expiry) = match &mut blinding {
             None if layer.is_last() => {
-                return receive(layer.payload, node_secret, add, env.height, env.level);
+                return receive(layer.payload, node_secret, add, env.height);
             }
             None => read_payload(layer.payload)?,
             // The node makes no blinded paths, so none ends here.
-            Some(_) if layer.is_last() || !may_blind => return None,
+            Some(_) if layer.is_last() => return None,
             Some(blinding) => {
                 let (relay, next_key) = unblind(layer.payload, path_key, node_secret)?;
                 let (amount, expiry) = relay.forward(add.amount, add.expiry)?;
@@ -176,8 +173,7 @@ pub(crate) fn peel(
     });
     let invalid =
         blinding.as_ref().map_or(FailureCode::InvalidOnionPayload.into(), Blinding::failure);
-    let (route, blinding) =
-        (route.unwrap_or(Route::Reject(invalid)), blinding.filter(|_| may_blind));
+    let route = route.unwrap_or(Route::Reject(invalid));
     Peeled { route, secret: Some(secret), blinding, signals }
 }
 
@@ -262,17 +258,11 @@ fn read_blinded_payload(stream: &[u8]) -> Option<(&[u8], Option<PublicKey>)> {
 }
 
 /// BOLT 4's checks of the final node, as far as they need no invoice.
-fn receive(
-    payload: &[u8],
-    node_secret: &SecretKey,
-    add: &AddHtlc,
-    tip: Height,
-    level: Level,
-) -> Option<Route> {
+fn receive(payload: &[u8], node_secret: &SecretKey, add: &AddHtlc, tip: Height) -> Option<Route> {
     let (mut meant, mut expiry, mut payment) = (None, None, None);
     let keysend = tlv::fields(payload).find(|(kind, _)| *kind == Path::KEYSEND);
     let keysend = (keysend.and_then(|(_, value)| value.try_into().ok()).map(Preimage))
-        .filter(|preimage| level >= Level::TWO && preimage.hash() == add.hash);
+        .filter(|preimage| preimage.hash() == add.hash);
     read_fields(payload, |kind, value| {
         match kind {
             2 => meant = Some(Msat(read_truncated(value)?)),

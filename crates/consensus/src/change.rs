@@ -38,7 +38,7 @@ pub enum Refusal {
     #[error("the store has no steady leader")]
     NoLeader,
     /// The store's level is too low.
-    #[error("changes of members need format level 2; run `picket upgrade finish`")]
+    #[error("changes of members need format level 2; run `picket upgrade stopped`")]
     Level,
     /// A seat is changing hands, or arbiters are leaving.
     #[error("another change of members is under way; `picket members` shows it")]

@@ -31,6 +31,8 @@ impl Level {
     pub const THREE: Self = Self::new(3).unwrap();
     /// What 0.9.0 adds.
     pub const FOUR: Self = Self::new(4).unwrap();
+    /// The lowest at which an instance runs. What was stored below it is still read.
+    pub const OLDEST_LIVE: Self = Self::THREE;
     /// The highest that this program reads, and the one at which a new cluster starts.
     pub const NEWEST: Self = Self::FOUR;
 
@@ -120,11 +122,11 @@ mod tests {
 
     #[test]
     fn a_feature_is_refused_with_the_command_to_run_until_the_level_rises_for_good() {
-        let level = ClusterLevel::from(Level::ONE);
-        let refusal = level.require(Level::TWO, "a planned stop").unwrap_err().to_string();
-        assert!(refusal.starts_with("a planned stop") && refusal.contains("picket upgrade finish"));
-        level.clone().raise_to(Level::TWO);
-        level.raise_to(Level::ONE);
-        assert_eq!(level.require(Level::TWO, "a planned stop"), Ok(()));
+        let level = ClusterLevel::from(Level::THREE);
+        let refusal = level.require(Level::FOUR, "a tower").unwrap_err().to_string();
+        assert!(refusal.starts_with("a tower") && refusal.contains("picket upgrade finish"));
+        level.clone().raise_to(Level::FOUR);
+        level.raise_to(Level::THREE);
+        assert_eq!(level.require(Level::FOUR, "a tower"), Ok(()));
     }
 }

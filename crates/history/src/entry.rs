@@ -44,7 +44,7 @@ pub enum Entry {
     Action(Action),
     /// It ended.
     Answer(Answer),
-    /// A segment was written off. It takes level 2, so log it with [`Loss::entries`].
+    /// A segment was written off.  From level 2.
     WrittenOff(Loss),
     /// A channel's close is final: its outputs are settled, and no reorganisation can undo that.
     /// Nothing else allows its retired HTLCs to be dropped. It takes level 2.

@@ -26,9 +26,6 @@ pub const ERA_SEGMENTS: u64 = 512;
 /// Runs take at most this many times the room of their segments, as each forward has three rows.
 const MOST_GROWTH: u64 = 4;
 
-/// What a forward's three rows are allowed beyond its entry.
-const GROWTH_BYTES_PER_FORWARD: u64 = 24;
-
 /// A step sorts so many rows at a time. All of its rows at once would take 40 MB.
 const SORTED_ROWS: usize = 1 << 14;
 
@@ -184,19 +181,6 @@ impl History {
 }
 
 impl Archive {
-    /// The room that converting `history` needs beyond what it has: its growth, and the largest merge.
-    pub fn conversion_bytes(&self, history: &History) -> u64 {
-        let segments = history.saved_segments() - history.folded();
-        let bytes = (segments - segments % FOLD_SEGMENTS) * SEGMENT_BYTES as u64;
-        // A host reads them all once it has started. Those that it has read stand for the rest.
-        let read = self.summaries.lock();
-        let forwards: u64 = read.values().map(|summary| summary.forwards).sum();
-        let forwards = forwards * (bytes / SEGMENT_BYTES as u64) / read.len().max(1) as u64;
-        let growth = bytes / 16 + forwards * GROWTH_BYTES_PER_FORWARD;
-        let era = (bytes + growth) / segments.max(ERA_SEGMENTS) * ERA_SEGMENTS;
-        growth + era + MOST_GROWTH * bytes.min(FOLD_SEGMENTS * SEGMENT_BYTES as u64)
-    }
-
     /// Does the step that is due, if any, and syncs its files. Nothing reads them until the log has
     /// adopted it.
     pub fn fold(&self, history: &History) -> Result<Option<Adopted>, Error> {

@@ -3,7 +3,6 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
-use picket_format::Level;
 use serde::{Deserialize, Serialize};
 
 use crate::archive::{Archive, Error};
@@ -51,11 +50,11 @@ pub struct WriteOff {
 }
 
 impl WriteOff {
-    /// What to log at `level`, in one record.
-    pub fn changes(&self, level: Level) -> Vec<Change> {
+    /// What to log, in one record.
+    pub fn changes(&self) -> Vec<Change> {
         let roots = Vec::from_iter(self.runs.iter().map(|run| run.root.hash));
         let of_runs = (!roots.is_empty()).then_some(Change::RunsWrittenOff(roots));
-        let entries = self.losses.iter().flat_map(|loss| loss.entries(level));
+        let entries = self.losses.iter().copied().map(Entry::WrittenOff);
         entries.map(Change::Add).chain(of_runs).collect()
     }
 
@@ -83,10 +82,7 @@ impl Archive {
         write_off.losses.splice(..0, of_runs);
 
         let mut after = Some(history.clone());
-        write_off
-            .changes(Level::TWO)
-            .into_iter()
-            .for_each(|change| History::apply(&mut after, change));
+        write_off.changes().into_iter().for_each(|change| History::apply(&mut after, change));
         let books = self.books(&after.unwrap_or_default(), Books::NO_LINES)?;
         let change_msat = owned_msat(&books) - books.total_msat();
         if let Some(last) = write_off.losses.last_mut() {

@@ -1,9 +1,7 @@
-//! The one entry whose stored form depends on the format level.
+//! The one entry that has two stored forms.
 //!
-//! Level 1 has no entry for a write-off, and logs the action that lists it. Segments are hashed, so
+//! Level 1 had no entry for a write-off, and logged the action that lists it. Segments are hashed, so
 //! such an entry keeps its form for ever, and is [upgraded](upgrade) each time that it is read.
-
-use picket_format::Level;
 
 use crate::{Action, Answer, Entry, Loss};
 
@@ -11,17 +9,8 @@ use crate::{Action, Answer, Entry, Loss};
 const CALL: &str = "SegmentWrittenOff";
 
 impl Loss {
-    /// What to log at `level`.
-    pub fn entries(&self, level: Level) -> Vec<Entry> {
-        if level >= Level::TWO {
-            return vec![Entry::WrittenOff(*self)];
-        }
-        let (action, answer) = self.action();
-        vec![Entry::Action(action), Entry::Answer(answer)]
-    }
-
-    /// How it is listed among what operators did. Level 1 stores this text.
-    pub(crate) fn action(&self) -> (Action, Answer) {
+    /// How it is listed among what operators did. Level 1 stored this text.
+    pub fn action(&self) -> (Action, Answer) {
         let Self { segment, unix_ms, change_msat, previous } = *self;
         let previous = previous.map(hex::encode).unwrap_or_default();
         let request = format!("segment={segment} change_msat={change_msat} previous={previous}");
@@ -54,13 +43,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_write_off_is_0_6_0s_action_at_level_1_and_reads_back_the_same_at_either() {
+    fn the_action_that_0_6_0_logged_reads_as_a_write_off() {
         let loss = Loss { segment: 3, unix_ms: 9, change_msat: -70, previous: Some([0xab; 32]) };
         let request = format!("segment=3 change_msat=-70 previous={}", "ab".repeat(32));
         let (token, call) = (String::new(), "SegmentWrittenOff".into());
         let action = Entry::Action(Action { id: 3, unix_ms: 9, token, call, request });
-        let answer = Entry::Answer(Answer { id: 3, unix_ms: 9, error: None });
-        assert_eq!(loss.entries(Level::ONE), [action.clone(), answer]);
-        assert_eq!(loss.entries(Level::TWO), [upgrade(action)]);
+        assert_eq!(upgrade(action), Entry::WrittenOff(loss));
     }
 }

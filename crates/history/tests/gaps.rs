@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::{fs, io};
 
-use picket_format::Level;
 use picket_history::{
     Action, Answer, Archive, Block, Booking, Change, Entry, Error, Forward, History, Kind, Line,
     Loss, OtherHosts, Own, OwnKind,
@@ -108,7 +107,11 @@ fn a_restored_file_that_cannot_be_read_is_named_and_still_counts_as_lost() {
 
 /// Each level has its own form, and one history can hold both.
 fn logged(loss: &Loss) -> Vec<Entry> {
-    loss.entries([Level::ONE, Level::TWO][loss.segment as usize % 2])
+    if loss.segment % 2 == 1 {
+        return vec![Entry::WrittenOff(*loss)];
+    }
+    let (action, answer) = loss.action();
+    vec![Entry::Action(action), Entry::Answer(answer)]
 }
 
 #[test]

@@ -31,6 +31,14 @@ pub enum Error {
     /// The store holds something that this version cannot read.
     #[error("cannot read {0} in the store; if a newer version wrote it, upgrade this host")]
     Unreadable(String),
+    /// The cluster is below the level from which this release runs.
+    #[error(
+        "the cluster is at format level {0}, and this release runs from level 3. If an older \
+         release still runs, go back to 0.8.0 here, and run `picket upgrade finish` on 0.8.0 \
+         first. If all hosts were stopped, start `picket-store` on each, and run `picket upgrade \
+         stopped`"
+    )]
+    OldLevel(picket_format::Level),
     /// The application refused a committed record.
     #[error("cannot apply a committed record: {0}")]
     Replica(BoxError),

@@ -61,7 +61,9 @@ pub use ids::{Epoch, HolderId, Position, Sequence};
 pub use log::{Checkpoint, Log};
 pub use options::{Options, OtherHost, StoreOptions};
 pub use protocol::{Extent, Mark, Observed};
-pub use runtime::{Handle, Member, Observer, Releaser, Replica, StartStep, clear_halts};
+pub use runtime::{
+    Handle, Member, Observer, Releaser, Replica, StartStep, clear_halts, raise_stopped,
+};
 pub use status::{Counters, Ended, Offline, Report, Role, Status};
 pub use time::Time;
 pub use timings::Timings;

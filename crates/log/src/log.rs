@@ -242,7 +242,7 @@ impl Log {
         self.with_queue(|queue| self.mark(queue, Extent::Whole))
     }
 
-    /// Whether this holder's latest checkpoint is finished, and the format level lets the next keep it.
+    /// Whether this holder's latest checkpoint is finished, so that the next can keep it.
     pub fn may_checkpoint_partly(&self) -> bool {
         self.0.queue.lock().may_be_partial()
     }
@@ -265,7 +265,7 @@ impl Log {
     }
 
     fn mark(&self, queue: &mut Queue, extent: Extent) -> Checkpoint {
-        let mark = Arc::new(queue.mark(extent, self.level().allows(Level::TWO)));
+        let mark = Arc::new(queue.mark(extent));
         queue.checkpoint = Arc::downgrade(&mark);
         Checkpoint(mark)
     }

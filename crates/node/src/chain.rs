@@ -22,7 +22,7 @@ use crate::workers::Workers;
 pub fn options(config: &Config) -> Result<picket_chain::Options> {
     Ok(picket_chain::Options {
         // The takeover finds out.
-        level: picket_format::Level::ONE.into(),
+        level: picket_format::Level::OLDEST_LIVE.into(),
         endpoints: config.chain.clone(),
         network: config.network.bitcoin(),
         seed: *config.seed()?.expose(),

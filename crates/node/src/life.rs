@@ -167,7 +167,7 @@ fn stop_on_signal(instance: &Instance, mut signals: Signals) {
 }
 
 fn is_lasting(error: &anyhow::Error) -> bool {
-    use picket_log::Error::{Options, OtherCluster, Replica, Unreadable, WrongSeed};
+    use picket_log::Error::{OldLevel, Options, OtherCluster, Replica, Unreadable, WrongSeed};
     error.is::<crate::folder::Foreign>()
         || error.is::<picket_format::BelowLevel>()
         || error.is::<WrongKeys>()
@@ -175,7 +175,7 @@ fn is_lasting(error: &anyhow::Error) -> bool {
         || matches!(error.downcast_ref(), Some(Replica(why)) if why.is::<shared::OtherNetwork>())
         || matches!(
             error.downcast_ref(),
-            Some(Options(_) | OtherCluster { .. } | WrongSeed | Unreadable(_))
+            Some(Options(_) | OtherCluster { .. } | WrongSeed | Unreadable(_) | OldLevel(_))
         )
 }
 

@@ -11,6 +11,7 @@ use nix::sys::prctl::set_pdeathsig;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use picket_config::{Config, HostId, Service, init};
+use picket_format::Level;
 use signal_hook::consts::{SIGCHLD, SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
@@ -33,7 +34,13 @@ pub fn run(args: Args) -> Result<()> {
     picket_migrate::migrate_all(&configs)?;
     let mut signals = Signals::new([SIGCHLD, SIGHUP, SIGINT, SIGTERM])?;
     let mut services = Vec::new();
+    // A new disk has level 1 too, until the first instance founds the log.
+    let is_old = |it| picket_store::level_on_disk(it).is_some_and(|it| it < Level::OLDEST_LIVE);
+    let is_old = configs.iter().any(is_old);
     for name in ["store", "node"] {
+        if name == "node" && is_old {
+            crate::upgrade::stopped::raise(&configs[0])?;
+        }
         for config in &configs {
             let log = config.path.with_file_name(format!("{name}.log"));
             services.push((start(config, name, &log)?, log));

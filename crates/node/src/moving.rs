@@ -6,7 +6,6 @@ use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use picket_channel::Height;
 use picket_config::{Config, Fees};
-use picket_format::Level;
 use picket_history::clock;
 use picket_onchain::ToChain;
 use picket_router::moving::{Arrival, Decision, Move, PaidHashes, Phase, Progress, Step};
@@ -108,7 +107,6 @@ impl MoveKeeper {
     /// Appends `decision` behind the items of `record`, and applies it.
     pub fn log(&self, journal: &Journal, mut record: Record, decision: Decision) {
         let mut logged = self.logged.lock();
-        let decision = decision.at(journal.log.level().get());
         for step in decision.steps {
             record.push(&Item::Move(step.clone()));
             logged.get_or_insert_default().apply(step);
@@ -118,13 +116,12 @@ impl MoveKeeper {
 
     /// Begins the move in a new cluster, or ends it by adding the channels to `state`.
     pub fn take_over(&self, journal: &Journal, state: &mut Replica) -> Result<()> {
-        let mut record = Record::at(journal.log.level().clone());
+        let mut record = Record::default();
         if !journal.log.memory_survived() {
             self.put_in_doubt();
         }
         match self.read(|it| it.adopt(state.own(), Fees::MIN_EXPIRY_DELTA, clock::unix_ms())) {
             None if self.is_expected => {
-                journal.log.level().require(Level::TWO, "moving in")?;
                 ensure!(
                     state.links().next().is_none() && state.own().counters == Default::default(),
                     WrongKeys(

@@ -1,14 +1,9 @@
 //! `picket seed`: sealing the seed, and checking the copy that is kept off the hosts.
 
 use std::path::PathBuf;
-use std::time::Duration;
 
-use anyhow::{Context, Result};
-use picket_config::{Config, ConfigArg, KeyArg, Network};
-use picket_format::{ClusterLevel, Level};
-use picket_log::Observer;
-
-const STORE_WITHIN: Duration = Duration::from_secs(10);
+use anyhow::Result;
+use picket_config::{ConfigArg, KeyArg};
 
 /// Seal the seed, or check the copy of it that you keep off the hosts
 #[derive(clap::Subcommand)]
@@ -51,7 +46,6 @@ pub fn run(command: Command) -> Result<()> {
         Command::Seal { config, recovery, old } => {
             let config = config.load()?;
             old.unseal(&config)?;
-            require_level(&config)?;
             let meanwhile = match config.is_sealed()? {
                 true => {
                     "The node does not ask for that again, and an older copy opens only with its own recovery key"
@@ -77,15 +71,4 @@ pub fn run(command: Command) -> Result<()> {
         }
     }
     Ok(())
-}
-
-/// 0.6.0 cannot read a sealed seed, and never ran on mainnet.
-fn require_level(config: &Config) -> Result<()> {
-    if config.network == Network::Mainnet || config.is_sealed()? {
-        return Ok(());
-    }
-    let observer = Observer::start(&picket_store::store_options(config)?, |_, _| ())?;
-    let unknown = "cannot tell the cluster's format level; run this while the cluster runs";
-    let head = observer.read_head(STORE_WITHIN).context(unknown)?.context(unknown)?;
-    Ok(ClusterLevel::from(head.level).require(Level::TWO, "a sealed seed")?)
 }

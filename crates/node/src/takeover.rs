@@ -63,7 +63,7 @@ impl Standing {
             // The log grows to several times the state before a checkpoint trims it.
             state_bytes: (config.store.quota_mb as usize / 8).max(16) << 20,
             // The takeover finds out.
-            level: Level::ONE.into(),
+            level: Level::OLDEST_LIVE.into(),
         });
         let owners = Arc::<OnceLock<Arc<Directory>>>::default();
         let directory = owners.clone();
@@ -72,7 +72,7 @@ impl Standing {
             node_secret: settings.keys.node_secret(),
             listen,
             proxy: config.node.tor_proxy,
-            features: picket_router::features(Level::ONE),
+            features: picket_router::features(Level::OLDEST_LIVE),
             chain_hash: settings.chain_hash,
             limits: picket_transport::Limits::default(),
             shard_of: Arc::new(move |peer| directory.wait().shard_of_peer(&(*peer).into())),

@@ -55,7 +55,7 @@ impl Worker {
             feed,
             gate,
             logged,
-            level: Level::ONE,
+            level: Level::OLDEST_LIVE,
             has_halted: false,
             now,
             last_turn,

@@ -7,7 +7,6 @@ use std::collections::BTreeSet;
 use std::mem;
 
 use picket_channel::ChannelKey;
-use picket_format::Level;
 use picket_sabotage::sabotaged;
 
 use crate::admission::CHANNEL_BYTES;
@@ -40,7 +39,7 @@ impl Directory {
     /// completed the checkpoint before.
     pub fn mark_partial<T>(&self, mark: impl FnOnce(&[u8]) -> T) -> T {
         let mut all = Vec::from_iter(self.changes.iter().map(|changes| changes.lock()));
-        let mut record = Record::at(Level::TWO.into());
+        let mut record = Record::default();
         record.push(&Item::Outdated(all.iter().flat_map(|it| &it.since_mark).copied().collect()));
         all.iter_mut().for_each(|it| it.outdated = Some(mem::take(&mut it.since_mark)));
         mark(record.bytes())

@@ -6,19 +6,6 @@
 use lightning::types::features::InitFeatures;
 use picket_format::Level;
 
-/// The features that came after level 1, each with its level.
-const LATER: &[(Level, SetFeature)] = &[
-    (Level::TWO, InitFeatures::set_onion_messages_optional),
-    (Level::TWO, InitFeatures::set_route_blinding_optional),
-    (Level::TWO, set_attribution_data_optional),
-    (Level::TWO, InitFeatures::set_zero_conf_optional),
-    (Level::FOUR, InitFeatures::set_simple_close_optional),
-    (Level::FOUR, InitFeatures::set_quiescence_optional),
-    (Level::FOUR, InitFeatures::set_splicing_production_optional),
-];
-
-type SetFeature = fn(&mut InitFeatures);
-
 /// Bit 37, for which LDK has no name.
 fn set_attribution_data_optional(features: &mut InitFeatures) {
     *features |= InitFeatures::from_le_bytes(vec![0, 0, 0, 0, 1 << 5]);
@@ -39,6 +26,14 @@ pub fn features(level: Level) -> InitFeatures {
     features.set_shutdown_any_segwit_optional();
     features.set_channel_type_required();
     features.set_scid_privacy_optional();
-    LATER.iter().filter(|(since, _)| *since <= level).for_each(|(_, set)| set(&mut features));
+    features.set_onion_messages_optional();
+    features.set_route_blinding_optional();
+    set_attribution_data_optional(&mut features);
+    features.set_zero_conf_optional();
+    if level >= Level::FOUR {
+        features.set_simple_close_optional();
+        features.set_quiescence_optional();
+        features.set_splicing_production_optional();
+    }
     features
 }

@@ -84,7 +84,6 @@ impl Item {
 #[cfg(test)]
 mod tests {
     use picket_channel::Keys;
-    use picket_format::Level;
 
     use super::*;
     use crate::{Record, State};
@@ -99,13 +98,11 @@ mod tests {
         peer.set_announced(&[name.clone(), private.clone(), forwarded.clone()]);
         peer.suggest(private.clone());
 
-        for level in [Level::ONE, Level::TWO] {
-            let (mut record, mut successor) = (Record::at(level.into()), State::default());
-            record.push(&peer.clone().item(id));
-            let items = Record::decode(record.bytes()).unwrap();
-            items.into_iter().for_each(|item| successor.apply(item));
-            let in_order = [&forwarded, &private, &name].map(Clone::clone);
-            assert_eq!(successor.peers()[&id].addresses(), in_order);
-        }
+        let (mut record, mut successor) = (Record::default(), State::default());
+        record.push(&peer.clone().item(id));
+        let items = Record::decode(record.bytes()).unwrap();
+        items.into_iter().for_each(|item| successor.apply(item));
+        let in_order = [&forwarded, &private, &name].map(Clone::clone);
+        assert_eq!(successor.peers()[&id].addresses(), in_order);
     }
 }

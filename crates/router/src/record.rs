@@ -1,7 +1,6 @@
 //! A log record: a format version, then items that take effect together.
 
 use picket_channel::{ChannelKey, Event, HtlcId, Msat, NodeId, Source};
-use picket_format::{ClusterLevel, Level};
 use picket_gossip::{PeerUpdate, Update};
 
 use crate::{Bounds, InboundFee, Link, Peer, Policy, Replays, stored};
@@ -121,31 +120,21 @@ pub enum RecordError {
     Malformed(#[from] postcard::Error),
 }
 
-/// A record being written. The default is for level 1, which every host reads.
+/// A record being written.
 #[derive(Debug, Default)]
 pub struct Record {
     bytes: Vec<u8>,
-    level: Option<ClusterLevel>,
     changed: Vec<ChannelKey>,
     /// Whether it closes a channel.
     pub(crate) closes: bool,
 }
 
 impl Record {
-    /// An empty record, whose items take the form of the cluster's `level` as they are added.
-    pub fn at(level: ClusterLevel) -> Self {
-        Self { level: Some(level), ..Self::default() }
-    }
-
     /// A record of one item.
     pub fn of(item: &Item) -> Self {
         let mut record = Self::default();
         record.push(item);
         record
-    }
-
-    fn level(&self) -> Level {
-        self.level.as_ref().map_or(Level::ONE, ClusterLevel::get)
     }
 
     /// Makes this a record to log even if it gets no item.
@@ -161,13 +150,13 @@ impl Record {
         self.begin();
         self.changed.extend(item.channel().filter(|key| self.changed.last() != Some(key)));
         self.closes |= matches!(item, Item::Channel(_, Event::Closed(_)));
-        stored::write(item, self.level(), &mut self.bytes);
+        stored::write(item, &mut self.bytes);
     }
 
     /// Adds a checkpoint's [`Item::Link`], without the old policies that are no longer honoured at `unix_s`.
     pub fn push_link(&mut self, link: &Link, unix_s: u32) {
         self.begin();
-        stored::write_link(link, unix_s, self.level(), &mut self.bytes);
+        stored::write_link(link, unix_s, &mut self.bytes);
     }
 
     /// What goes into the log. Empty if there is nothing to log.
@@ -182,7 +171,7 @@ impl Record {
 
     /// Returns the record so far, and begins the next.
     pub(crate) fn take(&mut self) -> Self {
-        std::mem::replace(self, Self { level: self.level.clone(), ..Self::default() })
+        std::mem::take(self)
     }
 
     /// The items of a record from the log.

@@ -21,7 +21,9 @@ mod space;
 
 pub use command::{Args, run};
 pub use deposits::Deposits;
-pub use disk::{Salvage, check_cluster, disks_set_aside, found, init, is_founded, salvage};
+pub use disk::{
+    Salvage, check_cluster, disks_set_aside, found, init, is_founded, level_on_disk, salvage,
+};
 pub use log_access::store_options;
 pub use mesh::{
     Wish, ask_for_change, can_dial, clock_of, ensure_linked, hand_over_segment, report_at,

@@ -18,7 +18,7 @@ pub fn check<T: Serialize + DeserializeOwned>(golden: &str) {
     assert!(
         changed.is_empty(),
         "a stored type has changed, so stored data would be misread; undo that, and see \
-         docs/reference/stored-formats.md\nwas:\n{}\nis:\n{}\n",
+         docs/internals/stored-formats.md\nwas:\n{}\nis:\n{}\n",
         changed.join("\n"),
         missing.join("\n")
     );

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use picket_format::Level;
 use picket_log::protocol::{Reader, Txn};
 use picket_log::{Cause, Epoch, Head, Log, Observed, Sequence, keys};
 
@@ -65,19 +64,17 @@ impl<A: App> Audit<A> {
         checkpoint
     }
 
-    /// A write leaves its holder. At level 1 it must follow a head that has committed.
-    pub fn sent(&mut self, txn: &Txn, schedule: &mut Schedule) -> Result<(), Violation> {
+    /// A write leaves its holder.
+    pub fn sent(&mut self, txn: &Txn, schedule: &mut Schedule) {
         let expected = txn.expected_head.as_deref().and_then(Head::parse);
-        let Some((expected, stored)) = expected.zip(self.head.as_ref()) else { return Ok(()) };
+        let Some((expected, stored)) = expected.zip(self.head.as_ref()) else { return };
         let tenure = self.epochs.get_mut(&expected.epoch).expect("a holder's epoch was committed");
         for batch in txn.puts.iter().filter_map(|(key, _)| keys::sequence_of(key)) {
             tenure.sent_after.entry(batch).or_insert(stored.sequence);
         }
         if expected.is_after(stored) {
             schedule.coverage.note("writes sent before the last had committed");
-            return (stored.level >= Level::TWO).then_some(()).ok_or(Violation::Overlapped);
         }
-        Ok(())
     }
 
     /// The log must be each holder's appends, in order, up to some point.

@@ -91,7 +91,7 @@ pub enum Violation {
     UsedOldStore,
     /// An epoch began without doubt, although only disks spoke for the store.
     Undoubted,
-    /// A write was sent before the last had committed, at level 1 or past a barrier.
+    /// A write was sent past a barrier before the last had committed.
     Overlapped,
     /// An epoch began although the cluster was stopped.
     RanWhileStopped,

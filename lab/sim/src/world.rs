@@ -407,7 +407,11 @@ impl<A: App> World<A> {
             other_hosts: HOSTS - 1,
             timings: Timings::with_lease(ms([500, 300, 500, 200][self.seed as usize % 4])),
             batch_bytes: self.batch_bytes,
-            first_level: if self.upgrade_ends.is_zero() { Level::NEWEST } else { Level::ONE },
+            first_level: if self.upgrade_ends.is_zero() {
+                Level::NEWEST
+            } else {
+                Level::OLDEST_LIVE
+            },
             unix_ms: || 0,
         };
         host.process = Some(Process::new(id, config, host.disk.clone()));
@@ -530,7 +534,7 @@ impl<A: App> World<A> {
         let (id, leaves) = (process.id, host.mute_until.max(self.schedule.now));
         for call in process.advance() {
             if let (Request::Write(txn), Some(_)) = (&call.request, process.active()) {
-                self.audit.sent(txn, &mut self.schedule)?;
+                self.audit.sent(txn, &mut self.schedule);
             }
             let arrives = leaves + (self.schedule.soon(0..=2) - self.schedule.now);
             let event = match call {

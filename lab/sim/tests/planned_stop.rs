@@ -127,7 +127,7 @@ impl Place {
         });
         Head {
             epoch: Epoch(self.epoch.into()),
-            level: picket_format::Level::TWO,
+            level: picket_format::Level::THREE,
             host: "a".into(),
             holder: picket_log::HolderId([0; 8]),
             sequence: Default::default(),

@@ -32,8 +32,7 @@ fn output_released_before_its_commit_is_seen() {
 }
 
 #[test]
-fn writes_that_overlap_at_level_one_or_past_a_barrier_are_seen() {
-    assert_caught("overlap_at_level_one", "counters", "Overlapped");
+fn writes_that_overlap_past_a_barrier_are_seen() {
     assert_caught("no_barrier", "counters", "Overlapped");
 }
 

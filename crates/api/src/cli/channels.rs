@@ -278,9 +278,6 @@ impl Open {
             psbt,
             skip_absent,
         } = self;
-        if zero_conf {
-            session.require_level_2("a zero-conf channel").await?;
-        }
         if choices != Choices::default() || channels.iter().any(|it| it == MOST) {
             session.require_level(Level::FOUR, "an opening with such a choice").await?;
         }

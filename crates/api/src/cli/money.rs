@@ -116,9 +116,6 @@ impl Fees {
             return list_fees(session, printer).await;
         }
         let Self { channels, all, change } = self;
-        if [change.inbound_base_msat, change.inbound_rate_ppm].iter().flatten().any(|it| *it != 0) {
-            session.require_level_2("an inbound fee").await?;
-        }
         let request = FeesRequest {
             channels,
             all,

@@ -132,12 +132,7 @@ impl Session {
         }
     }
 
-    /// For a field that an active of an earlier release would ignore. None can run at level 2.
-    pub async fn require_level_2(&mut self, what: &'static str) -> Result<()> {
-        self.require_level(Level::TWO, what).await
-    }
-
-    /// The same for any `level`.
+    /// For a field that an active of an earlier release would ignore. None can run at `level`.
     pub async fn require_level(&mut self, level: Level, what: &'static str) -> Result<()> {
         let hosts = self.operator.status(Empty {}).await?.into_inner().hosts;
         let highest = hosts.iter().map(|it| it.format_level).max().unwrap_or_default();

@@ -31,9 +31,8 @@ pub async fn update(
     };
     let min = request.min_htlc_msat_specified.then_some(Msat(request.min_htlc_msat));
     let max = (request.max_htlc_msat != 0).then_some(Msat(request.max_htlc_msat));
-    let inbound = request
-        .inbound_fee
-        .map(|fee| checked_inbound((fee.base_fee_msat, fee.fee_rate_ppm), instance));
+    let inbound =
+        request.inbound_fee.map(|fee| checked_inbound((fee.base_fee_msat, fee.fee_rate_ppm)));
 
     let (mut changes, mut failed_updates) = (Vec::new(), Vec::new());
     for (funding, channel) in targets {

@@ -23,7 +23,6 @@ pub async fn bake(
     instance: &Instance,
     request: Request<BakeMacaroonRequest>,
 ) -> Result<BakeMacaroonResponse, Status> {
-    instance.require_level_2("a macaroon").map_err(Status::failed_precondition)?;
     let baker = request.extensions().get::<Holder>().expect("each call has been admitted").clone();
     let mut request = request.into_inner();
     if request.valid_for_s > 0 {

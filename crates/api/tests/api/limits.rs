@@ -3,9 +3,6 @@
 use std::sync::Arc;
 
 use futures_util::stream::unfold;
-use picket_api::model::Stage;
-use picket_api::proto::picket::FeesRequest;
-use picket_api::proto::picket::operator_client::OperatorClient;
 use picket_api::proto::routerrpc::router_client::RouterClient;
 use picket_api::proto::routerrpc::{
     CircuitKey, ForwardHtlcInterceptResponse as Answer, ResolveHoldForwardAction as Action,
@@ -32,24 +29,6 @@ fn a_peers_own_limits_go_over_the_default_until_they_are_reset() {
     }
     cluster.json(&format!("limits {peer} --reset"));
     assert_eq!(cluster.json("limits"), json!([rows[0]]));
-}
-
-#[test]
-fn level_1_takes_no_limit_and_no_inbound_fee() {
-    let cluster = Cluster::start(&[Stage::Active]);
-    cluster.world.lock().level = Some(picket_format::Level::ONE);
-    let refuse =
-        |command| assert!(cluster.picket(command).unwrap_err().contains("picket upgrade finish"));
-    let open = format!("open {} 1000000 --zero-conf", node_id(1));
-    ["fees --all --inbound-rate-ppm -5", &open].into_iter().for_each(refuse);
-    // An active of an earlier release would have ignored those flags.
-    assert!(cluster.world.lock().accounts.entries.is_empty());
-    refuse("limits default --stop");
-    let mut operator = OperatorClient::new(cluster.connect(0, cluster.admin_token()));
-    let request = FeesRequest { all: true, inbound_rate_ppm: Some(-5), ..Default::default() };
-    assert!(
-        cluster.wait(operator.set_fees(request)).unwrap_err().message().contains("upgrade finish")
-    );
 }
 
 #[test]

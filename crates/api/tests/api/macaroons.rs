@@ -277,14 +277,6 @@ fn a_revoked_id_is_never_given_out_again_so_a_repeated_revocation_harms_nobody()
 }
 
 #[test]
-fn nothing_is_baked_at_level_1() {
-    let cluster = Cluster::start(&[]);
-    cluster.world.lock().level = Some(picket_format::Level::ONE);
-    assert!(named(&cluster, "a admin").unwrap_err().contains("picket upgrade finish"));
-    assert!(!serde_json::to_string(&cluster.world.lock().choices).unwrap().contains("root_keys"));
-}
-
-#[test]
 fn the_state_is_told_without_a_macaroon_and_without_asking_the_node() {
     use tonic::transport::{Certificate, ClientTlsConfig, Endpoint};
     let cluster = Cluster::start(&[]);

@@ -8,15 +8,6 @@ use picket_log::{Cause, Offline, Stop, StopId};
 use crate::fixture::*;
 
 #[test]
-fn a_stop_below_level_2_is_refused_and_leaves_no_receipt() {
-    let (cluster, folder) = (Cluster::start(&[]), tempfile::tempdir().unwrap());
-    cluster.world.lock().level = Some(picket_format::Level::ONE);
-    let error = cluster.picket(&format!("stop --receipt {}/receipt", folder.path().display()));
-    assert!(error.unwrap_err().contains("picket upgrade finish"));
-    assert_eq!((cluster.world.lock().stop, folder.path().read_dir().unwrap().count()), (None, 0));
-}
-
-#[test]
 fn a_receipt_that_the_node_has_run_past_serves_neither_a_stop_nor_a_start_and_is_deleted() {
     for (command, complaint) in [("stop", "a takeover came first"), ("start", "is void")] {
         let (cluster, folder) = (Cluster::start(&[]), tempfile::tempdir().unwrap());

@@ -3,9 +3,8 @@
 use std::collections::{BTreeSet, HashMap};
 
 use anyhow::{Context, Result, ensure};
-use bitcoin::{Amount, BlockHash, TxOut, Txid};
+use bitcoin::{BlockHash, TxOut, Txid};
 use picket_channel::{Channel, ChannelKey, Height};
-use picket_format::Level;
 use picket_onchain::ToChain;
 use picket_onchain::deadlines::{FINAL, is_buried};
 
@@ -60,7 +59,7 @@ impl Running {
         let is_open = |key: &ChannelKey| state.closes.contains_key(key) && !self.closes.has(*key);
         let open = Vec::from_iter(state.displaced.keys().copied().filter(is_open));
         drop(state);
-        if !open.is_empty() && self.journal.allows(Level::TWO) {
+        if !open.is_empty() {
             self.journal.record(Record::Filed(open));
         }
     }
@@ -68,14 +67,10 @@ impl Running {
     /// Ends the close of a channel whose move is undone. What is unclaimed is LND's to claim.
     pub(super) fn give_back(&mut self, key: ChannelKey) {
         // A shard drops a closed channel only once it is resolved.
-        let close = self.journal.state().closes.get(&key).cloned();
-        let Some(mut close) = close.filter(|it| !it.is_resolved) else { return };
-        if self.journal.allows(Level::TWO) {
+        let is_unresolved = self.journal.state().closes.get(&key).is_some_and(|it| !it.is_resolved);
+        if is_unresolved {
             // The history must not have it as final: a reorganisation can undo it, and the channel move again.
             self.journal.record(Record::Filed(vec![key]));
-        } else {
-            (close.progress.limbo, close.is_resolved) = (Amount::ZERO, true);
-            self.journal.record(Record::Progressed(key, close));
         }
     }
 }

@@ -54,7 +54,7 @@ impl Running {
         let block = (!is_idle).then(|| self.classified(|it| it.connect(&mut digest)));
         let is_open = self.journal.state().books.is_open;
         let block = block.filter(|block| is_open && !block.lines.is_empty());
-        if is_open && self.journal.allows(Level::TWO) {
+        if is_open {
             digest.lines = Some(block.as_ref().map_or(Vec::new(), |block| block.lines.clone()));
         }
         self.journal.book(Record::Connected(digest), Vec::from_iter(block.map(Booking::Connected)));

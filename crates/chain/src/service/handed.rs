@@ -4,7 +4,6 @@ use anyhow::{Context, Result, anyhow, ensure};
 use bitcoin::amount::CheckedSum;
 use bitcoin::{Amount, FeeRate, Transaction, TxOut, Txid};
 use picket_channel::Height;
-use picket_format::Level;
 use picket_onchain::deadlines::FUNDING;
 use picket_onchain::{Feerates, reserve};
 
@@ -103,7 +102,6 @@ fn check_relay(tx: &Transaction, fee: Amount, floor: FeeRate) -> Result<()> {
 
 impl Running {
     fn offer(&mut self, ticket: Ticket, offer: Offer) -> Result<()> {
-        ensure!(self.journal.allows(Level::TWO), "it needs `picket upgrade finish` first");
         let state = self.journal.state();
         match state.outside.offer(&ticket) {
             Some(known) => ensure!(known.key == offer.key, "that pending channel id is taken"),

@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use bitcoin::{Block, BlockHash, OutPoint, Txid};
 use picket_channel::Height;
-use picket_format::Level;
 use picket_history::Booking;
 use picket_history::clock::unix_ms;
 use picket_onchain::deadlines::REORG;
@@ -42,7 +41,7 @@ impl Running {
     /// Goes back to the last block that is known to be true, if most sources lack all that it remembers.
     pub(super) fn return_to_agreed_chain(&mut self) {
         let is_due = self.return_tried.is_none_or(|at| at.elapsed() >= TRY_EVERY);
-        if is_due && self.follower.strangers().is_complete() && self.journal.allows(Level::TWO) {
+        if is_due && self.follower.strangers().is_complete() {
             if let Err(why) = self.try_to_return() {
                 tracing::debug!("the node cannot return to the sources' chain: {why:#}");
             }

@@ -3,8 +3,6 @@
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use picket_format::Level;
-
 use super::Running;
 use crate::node::Command;
 use crate::state::{Record, spent_by};
@@ -20,7 +18,7 @@ impl Running {
         let is_due = self.look.as_ref().is_none_or(|(at, thread)| {
             at.elapsed() >= LOOK_EVERY && thread.as_ref().is_none_or(JoinHandle::is_finished)
         });
-        if !is_due || !self.journal.allows(Level::THREE) {
+        if !is_due {
             return;
         }
         let unseen = self.fundings.unseen_on_trust(&self.journal.state());

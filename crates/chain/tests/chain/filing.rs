@@ -2,8 +2,7 @@
 
 use picket_chain::{Close, final_closes};
 use picket_channel::ChannelKey;
-use picket_format::Level;
-use picket_history::{Archive, Booking, Change, Entry, Error, History, OtherHosts};
+use picket_history::{Archive, Change, Entry, Error, History, OtherHosts};
 use picket_onchain::deadlines::REORG;
 
 use crate::host::{Host, KEY};
@@ -57,27 +56,6 @@ fn half_a_million_closes_leave_the_image_as_it_was() {
     assert_eq!(host.closes().values().filter(|it| **it == close).count(), 500_000);
 }
 
-#[test]
-fn level_1_keeps_its_closes_and_leaves_reversals_to_the_reader() {
-    let mut world = World::new(false);
-    let host = &mut world.hosts[US];
-    host.crash();
-    host.ties.log.lock().clear();
-    host.ties.bookings.lock().clear();
-    (host.options.level, host.options.seed) = (Level::ONE.into(), [3; 32]);
-    host.take_over();
-    world.mine(1);
-    world.deposit(US, 50_000);
-    world.mine(1);
-    world.chain.reorg(1, Vec::new()).unwrap();
-    world.mine(0);
-    let host = &mut world.hosts[US];
-    assert!(matches!(host.ties.bookings.lock().last(), Some(Booking::Disconnected(..))));
-    log_final_closes(host, 1);
-    host.service().wait_for_review();
-    assert_eq!(host.service().with_state(|state| state.closes().len()), 1);
-}
-
 struct NoHosts;
 
 impl OtherHosts for NoHosts {
@@ -87,7 +65,7 @@ impl OtherHosts for NoHosts {
 }
 
 #[test]
-fn a_lost_segment_fails_the_list_of_closes_only_if_it_could_hold_one() {
+fn a_lost_segment_fails_the_list_of_closes_until_it_is_written_off() {
     let (folder, mut history) = (tempfile::tempdir().unwrap(), Some(History::default()));
     let archive = Archive::new(folder.path().into(), Box::new(NoHosts));
     let mut after = |changes: Vec<Change>| {
@@ -96,10 +74,9 @@ fn a_lost_segment_fails_the_list_of_closes_only_if_it_could_hold_one() {
     };
     let filler = Change::Add(Entry::RetiredHtlc { channel: 0, htlc: vec![0; 1 << 20] });
     let lost = after(vec![filler, Change::Saved(1)]);
-    assert!(final_closes(&archive, &lost, Level::ONE, |_| true).unwrap().is_empty());
-    assert!(matches!(final_closes(&archive, &lost, Level::TWO, |_| true), Err(Error::Lost(1))));
-    let written_off = after(archive.write_off(&lost, 0, |_| 0).unwrap().changes(Level::TWO));
-    assert!(final_closes(&archive, &written_off, Level::TWO, |_| true).unwrap().is_empty());
+    assert!(matches!(final_closes(&archive, &lost, |_| true), Err(Error::Lost(1))));
+    let written_off = after(archive.write_off(&lost, 0, |_| 0).unwrap().changes());
+    assert!(final_closes(&archive, &written_off, |_| true).unwrap().is_empty());
 }
 
 #[test]

@@ -345,15 +345,23 @@ fn a_successor_that_loads_a_later_checkpoint_ends_a_payment_whose_only_coin_is_g
     lose_the_only_coin(Host::take_over_from_a_checkpoint, false);
 }
 
-/// A record of 0.5.0 ends where it can first be read, so its checkpoint lacks the deposit.
+/// Leaves the checkpoint that 0.5.0 would have: the base and the first two fields, and so no deposit.
 fn upgrade(host: &mut Host) {
-    host.options.level = picket_format::Level::ONE.into();
+    host.crash();
+    let before = host.ties.log.lock().len();
     host.take_over_from_a_checkpoint();
     host.crash();
-    for record in host.ties.log.lock().iter_mut() {
+    let shortest = |parts: &[&[u8]]| {
+        let record = parts.concat();
         let is_whole = |end: &usize| picket_chain::State::default().apply(&record[..*end]).is_ok();
-        record.truncate((1..=record.len()).find(is_whole).unwrap());
-    }
+        record[..(1..=record.len()).find(is_whole).unwrap()].to_vec()
+    };
+    // The variants are `Image`, `Checkpoint` and `Books`. A count and a variant come before each field.
+    let image = host.ties.log.lock()[before].clone();
+    let base = shortest(&[&[0], &image[1..]]);
+    let checkpoint = shortest(&[&[10], &base[1..], &image[base.len() + 2..]]);
+    let books = shortest(&[&[12, 0], &image[checkpoint.len() + 3..]]);
+    host.ties.log.lock().splice(before.., [checkpoint, books]);
     host.take_over();
 }
 

@@ -3,7 +3,6 @@
 use std::ops::RangeInclusive;
 
 use bitcoin::{Amount, Script, ScriptBuf};
-use picket_format::Level;
 use serde::{Deserialize, Serialize};
 
 use super::{Channel, Closure, is_close_script};
@@ -73,10 +72,6 @@ impl Channel {
             rate.fee(MOST_WEIGHT) + self.terms.local.dust_limit > self.worth().floor()
         }) {
             return Err("at that fee rate the fee would take our whole balance");
-        } else if env.level < Level::TWO {
-            return Err(
-                "an address or a fee rate needs format level 2; see `picket upgrade finish`",
-            );
         }
         self.emit(Event::CloseTerms(CloseTerms { is_delivered, feerate }), effects);
         if has_begun {

@@ -28,14 +28,9 @@ impl Channel {
     pub fn handle(
         &mut self,
         env: &Env,
-        mut message: Message,
+        message: Message,
         effects: &mut Effects,
     ) -> Result<(), Violation> {
-        if let Message::RemoveHtlc { extras, .. } = &mut message
-            && env.level < Level::TWO
-        {
-            *extras = Extras::default();
-        }
         self.check_turn(&message)?;
         match message {
             Message::Warning(_) => {
@@ -312,7 +307,7 @@ impl Channel {
         let hold = match &blinding {
             // The true time would tell the payer how far off the payee is.
             Some(blinding) => blinding.is_introduction.then_some(Hold::For(0)),
-            None => secret.filter(|_| env.level >= Level::TWO).map(|_| Hold::Since(came_unix_ms)),
+            None => secret.map(|_| Hold::Since(came_unix_ms)),
         };
         notes.extend(blinding.map(|it| Event::Blinded(add.id, it.into())));
         notes.extend(hold.map(|it| Event::Held(add.id, it)));

@@ -27,14 +27,7 @@ fn read_layer(start: &[u8]) -> bool {
         signals: Default::default(),
     };
     let is_plain = read_payload(layer.payload).is_some()
-        | receive(
-            layer.payload,
-            &curve::secret([1; 32]),
-            &add,
-            Height(1_000),
-            picket_format::Level::NEWEST,
-        )
-        .is_some();
+        | receive(layer.payload, &curve::secret([1; 32]), &add, Height(1_000)).is_some();
     let blinded = read_blinded_payload(layer.payload);
     assert!(!(is_plain && (blinded.is_some() || layer.introduces())), "a payload has two meanings");
     is_plain || blinded.is_some()

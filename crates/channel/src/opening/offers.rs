@@ -3,7 +3,6 @@
 use bitcoin::Amount;
 use lightning::ln::msgs;
 use lightning::types::features::ChannelTypeFeatures;
-use picket_format::Level;
 
 use super::{ChosenTerms, FIRST, Opening, Progress, Proposal, Step};
 use crate::effects::require;
@@ -135,7 +134,7 @@ impl Opening {
         let is_approved = acceptance == Acceptance::ZeroConf;
         if self.zero_conf || is_approved {
             require!(
-                env.level >= Level::TWO && (is_approved || env.limits.trusts(self.peer)),
+                is_approved || env.limits.trusts(self.peer),
                 "this node takes a channel from you only if it waits for confirmation"
             );
             self.terms.minimum_depth = 0;
@@ -175,7 +174,6 @@ impl Opening {
         let mut opening = Opening::new(env, (key, peer), Side::Local, proposal, feerate)?;
         opening.take_terms(env, chosen)?;
         if proposal.zero_conf {
-            require!(env.level >= Level::TWO, "a zero-conf channel needs `picket upgrade finish`");
             opening.terms.minimum_depth = 0;
         }
         effects.messages.push(encode(&msgs::OpenChannel {

@@ -52,7 +52,7 @@ fn forward(secret: &Value, add: &mut AddHtlc) -> (Forwarded, Option<Blinding>) {
         peak_feerate: Feerate::FLOOR,
         max_onions: usize::MAX,
         close_script: bitcoin::Script::new(),
-        level: picket_format::Level::TWO,
+        level: picket_format::Level::THREE,
         unix_ms: 0,
         channel_with: &|_| None,
     };

@@ -6,7 +6,6 @@ use bitcoin::hashes::Hash;
 use bitcoin::{ScriptBuf, Transaction, WScriptHash};
 use lightning::ln::msgs::ClosingSigned;
 use picket_channel::*;
-use picket_format::Level;
 
 use crate::closing::{CLOSING_SIGNED, WARNING, our_close, start_close, their_close};
 use crate::network::{ACCEPTED, LINKS, Network, OPENED};
@@ -96,10 +95,7 @@ fn an_order_that_cannot_be_kept_is_refused_and_begins_nothing() {
     assert!(order(&mut network, OPENED, legacy).unwrap_err().contains("segwit"));
     let in_other_units = to_vault(u32::MAX);
     assert!(order(&mut network, OPENED, in_other_units).unwrap_err().contains("whole balance"));
-    network.hub.settings.level = Level::ONE;
-    assert!(order(&mut network, OPENED, to_vault(300)).unwrap_err().contains("level 2"));
     assert!(!network.channel(OPENED).is_shutting_down());
-    network.hub.settings.level = Level::TWO;
 
     order(&mut network, OPENED, to_vault(300)).unwrap();
     order(&mut network, OPENED, to_vault(300)).unwrap();

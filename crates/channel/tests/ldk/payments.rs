@@ -1,7 +1,6 @@
 //! Payments, the limits on them, and the failures that their payers see.
 
 use picket_channel::*;
-use picket_format::Level;
 
 use crate::hub::image;
 use crate::network::{ACCEPTED, LINKS, Network, OPENED, Setup, Status};
@@ -234,20 +233,18 @@ fn the_payer_verifies_the_nodes_hold_time_and_the_payees_behind_it() {
 fn a_forward_and_an_idle_channel_stay_within_their_budgets() {
     const FORWARDS: usize = 100;
     // The next peer's attribution data is logged on both channels.
-    for (level, budget) in [(Level::ONE, 2_800), (Level::TWO, 2_800 + 2 * 920)] {
-        let mut network = Network::new();
-        network.hub.settings.level = level;
-        for turn in 0..FORWARDS {
-            network.pay(turn % 2, AMOUNT);
-            network.deliver_all();
-            network.answer(turn % 4 < 2);
-            network.deliver_all();
-        }
-        let logged = network.hub.ends.iter().map(|end| end.logged).sum::<usize>() / FORWARDS;
-        let (stored, resident) = (image(network.channel(ACCEPTED)).len(), size_of::<Channel>());
-        println!(
-            "{logged} B logged a forward; an idle channel: {stored} B stored, {resident} B inline"
-        );
-        assert!((1_366..budget).contains(&logged) && stored < 1_000 && resident < 1_400);
+    let budget = 2_800 + 2 * 920;
+    let mut network = Network::new();
+    for turn in 0..FORWARDS {
+        network.pay(turn % 2, AMOUNT);
+        network.deliver_all();
+        network.answer(turn % 4 < 2);
+        network.deliver_all();
     }
+    let logged = network.hub.ends.iter().map(|end| end.logged).sum::<usize>() / FORWARDS;
+    let (stored, resident) = (image(network.channel(ACCEPTED)).len(), size_of::<Channel>());
+    println!(
+        "{logged} B logged a forward; an idle channel: {stored} B stored, {resident} B inline"
+    );
+    assert!((1_366..budget).contains(&logged) && stored < 1_000 && resident < 1_400);
 }

@@ -60,10 +60,7 @@ impl Host {
 
     fn write_off_all(&mut self, owned_msat: i64) -> WriteOff {
         let write_off = self.archive.write_off(&self.history, 9_000, |_| owned_msat).unwrap();
-        write_off
-            .changes(picket_format::Level::TWO)
-            .into_iter()
-            .for_each(|change| self.apply(change));
+        write_off.changes().into_iter().for_each(|change| self.apply(change));
         write_off
     }
 

@@ -159,7 +159,7 @@ fn after_the_manifests_write_off(also_lost: Option<TableId>, has_spare: bool) ->
     host.restart();
     assert!(matches!(host.payment(1), Err(Error::Gap(_))));
     let write_off = host.archive.write_off(&host.history, 9000, |_| 0).unwrap();
-    write_off.changes(picket_format::Level::TWO).into_iter().for_each(|change| host.apply(change));
+    write_off.changes().into_iter().for_each(|change| host.apply(change));
     host
 }
 

@@ -67,7 +67,7 @@ impl Head {
     /// Whether this head was written after `other`, given that both are of one history.
     pub fn is_after(&self, other: &Self) -> bool {
         let rank =
-            |head: &Self| (head.epoch, head.sequence, head.renewed_ms, head.released.is_some());
+            |it: &Self| (it.epoch, it.sequence, it.renewed_ms, it.released.is_some(), it.level);
         rank(self) > rank(other)
     }
 

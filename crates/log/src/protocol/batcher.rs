@@ -193,7 +193,7 @@ mod tests {
         fn serve(&mut self, images: usize) {
             let (mut queue, mut batcher) = self.take_over();
             if queue.needs_checkpoint() {
-                let mark = queue.mark(Extent::Whole, true);
+                let mark = queue.mark(Extent::Whole);
                 (0..images).for_each(|_| self.append(&mut queue, &mut batcher));
                 if images == IMAGES {
                     queue.finish(mark, (IMAGES * RECORD_BYTES) as u64);
@@ -217,7 +217,7 @@ mod tests {
             };
             for (number, extent) in (0..).zip([Whole, Partial, Partial, Partial, Partial, last]) {
                 store.append(&mut queue, &mut batcher);
-                let mark = queue.mark(extent, true);
+                let mark = queue.mark(extent);
                 queue.push(Packed::Short(&[number]));
                 queue.finish(mark, 1);
                 store.commit(&mut queue, &mut batcher);

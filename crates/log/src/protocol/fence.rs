@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use picket_format::Level;
 use picket_kv::Guard;
 use picket_sabotage::sabotaged;
 
@@ -92,6 +93,13 @@ impl Txn {
         let released = Some(Release { cause: Cause::Crash, to: None, stop: None });
         (head.holder == dead && head.released.is_none())
             .then(|| Self::swap(Some(head), &Head { released, ..head.clone() }, Vec::new()))
+    }
+
+    /// Raises `head` to the oldest live level, if it is below that, and changes nothing else. It makes
+    /// no witness: an instance that has joined at `head` has ended.
+    pub(crate) fn raise_stopped(head: &Head) -> Option<Self> {
+        let next = Head { level: Level::OLDEST_LIVE, ..head.clone() };
+        (head.level < next.level).then(|| Self::swap(Some(head), &next, Vec::new()))
     }
 
     /// The same, as the store takes it.

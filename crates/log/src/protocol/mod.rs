@@ -41,7 +41,7 @@ pub(crate) use self::description::Description;
 pub use self::fence::Txn;
 pub use self::holder::Holder;
 pub use self::marks::{Mark, Remembered, continues};
-use self::pipeline::depth;
+use self::pipeline::DEPTH;
 pub use self::proof::Proof;
 pub use self::reader::Reader;
 pub use self::room::Room;

@@ -8,7 +8,6 @@
 
 use std::collections::VecDeque;
 
-use picket_format::Level;
 use picket_sabotage::sabotaged;
 
 use super::hedge::{HedgedWrite, Outcome};
@@ -16,10 +15,8 @@ use super::lease::Term;
 use super::{Answer, CallId, Outbox};
 use crate::{Head, Time};
 
-/// The most writes that a holder has in flight, once a head of this level has committed.
-pub(super) fn depth(level: Level) -> usize {
-    if level >= Level::TWO || sabotaged("overlap_at_level_one") { 32 } else { 1 }
-}
+/// The most writes that a holder has in flight.
+pub(super) const DEPTH: usize = 32;
 
 pub(super) struct InFlight {
     pub write: HedgedWrite,

@@ -217,11 +217,10 @@ impl Queue {
         series?.due(self.tail(), partial_bytes, whole_bytes)
     }
 
-    /// A later checkpoint may keep this one only if it `is_keepable`.
-    pub fn mark(&mut self, extent: Extent, is_keepable: bool) -> Position {
+    pub fn mark(&mut self, extent: Extent) -> Position {
         let mark = self.tail();
         match extent {
-            Extent::Whole => self.series = is_keepable.then(|| Series::new(mark)),
+            Extent::Whole => self.series = Some(Series::new(mark)),
             Extent::Partial => assert!(self.may_be_partial(), "there is no checkpoint to keep"),
         }
         self.marks.pop_back_if(|(last, _)| *last == mark);

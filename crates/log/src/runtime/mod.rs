@@ -12,5 +12,5 @@ mod store_state;
 
 pub use self::member::{Handle, Member, Replica};
 pub use self::observer::Observer;
-pub use self::release::{Releaser, clear_halts};
+pub use self::release::{Releaser, clear_halts, raise_stopped};
 pub use self::start::StartStep;

@@ -1,7 +1,8 @@
-//! Writes from outside an instance: releasing a dead child's lease, and clearing a halt.
+//! Writes from outside an instance: releasing a dead child's lease, clearing a halt, and raising an old log.
 
 use std::time::Duration;
 
+use picket_format::Level;
 use picket_kv::{Client, Request};
 use tokio::runtime::Runtime;
 
@@ -78,6 +79,20 @@ pub fn clear_halts(store: &StoreOptions) -> Result<Vec<Halt>, Error> {
             cleared = log.standing_halts().cloned().collect();
             write(&clients, Txn::fenced(log.head.as_ref(), puts), OPERATOR_PATIENCE).await?;
         }
+    })
+}
+
+/// Raises a log whose head is still `head` to the oldest level at which an instance runs. Says whether
+/// the log is now at that level or above. Use it outside any Tokio runtime.
+pub fn raise_stopped(store: &StoreOptions, head: &Head) -> Result<bool, Error> {
+    let Some(txn) = Txn::raise_stopped(head) else { return Ok(true) };
+    let (runtime, clients) = connect(store)?;
+    Ok(match runtime.block_on(write(&clients, txn, OPERATOR_PATIENCE))? {
+        // Another copy of this write may have been first.
+        Answer::Refused { head } => {
+            head.as_deref().and_then(Head::parse).is_some_and(|it| it.level >= Level::OLDEST_LIVE)
+        }
+        _ => true,
     })
 }
 

@@ -75,7 +75,7 @@ impl Accounts for Ties {
             return Err(refused("no segment of the history is lost on all three hosts"));
         }
         let journal = &self.active().journal;
-        journal.change_history_at_once(write_off.changes(journal.log.level().get()));
+        journal.change_history_at_once(write_off.changes());
         self.committed(async { write_off })
     }
 

@@ -149,10 +149,8 @@ impl Node for Ties {
             let keys = chain.closes().keys().copied().filter(|key| is_wanted(*key));
             Vec::from_iter(keys.filter_map(|key| Some((key, chain.told_close(key)?))))
         });
-        let level = self.active().journal.log.level().get();
-        let mut closes = self.ledger(|archive, history| {
-            picket_chain::final_closes(archive, history, level, is_wanted)
-        })?;
+        let mut closes = self
+            .ledger(|archive, history| picket_chain::final_closes(archive, history, is_wanted))?;
         closes.extend(recent);
         Ok(closes)
     }
@@ -450,9 +448,6 @@ impl Node for Ties {
     }
 
     fn raise_level(&self) -> Result<(), Failure> {
-        if !self.active().journal.log.level().allows(picket_format::Level::TWO) {
-            crate::duties::folding::ensure_room_to_convert(&self.0).map_err(refused)?;
-        }
         self.active().journal.log.raise_level(picket_format::Level::NEWEST);
         self.insist()
     }

@@ -10,7 +10,7 @@ use crate::instance::Instance;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
-/// Returns only if the cluster has no `[entry]`, may not have one yet, or has lost the tunnel's device.
+/// Returns only if the cluster has no `[entry]`, may not have its IPv6 address yet, or has lost the tunnel's device.
 pub fn keep(instance: &Instance) -> Result<()> {
     let Some(tunnel) = &instance.entry.tunnel else { return Ok(()) };
     loop {

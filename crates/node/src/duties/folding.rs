@@ -8,8 +8,7 @@ use anyhow::{Result, ensure};
 use axum::extract::State;
 use axum::routing::get;
 use axum::{Json, Router};
-use picket_config::{Config, HostId};
-use picket_format::Level;
+use picket_config::Config;
 use picket_history::{Change, FoldReport, Grace, Progress};
 use tokio::task::block_in_place;
 
@@ -30,8 +29,7 @@ const REDO_AFTER: Duration = Duration::from_secs(600);
 pub fn routes() -> Router<Arc<Instance>> {
     type Shared = State<Arc<Instance>>;
     let report = async |State(node): Shared| Json(block_in_place(|| node.history.fold_report()));
-    let room = async |State(node): Shared| Json(block_in_place(|| room_bytes(&node.config)));
-    Router::new().route("/folding", get(report)).route("/folding/room", get(room))
+    Router::new().route("/folding", get(report))
 }
 
 pub fn start(instance: &Arc<Instance>) {
@@ -45,30 +43,6 @@ fn room_bytes(config: &Config) -> u64 {
 
 fn megabytes(bytes: u64) -> u64 {
     bytes.div_ceil(1_000_000)
-}
-
-/// Fails unless each host has the room to convert the history.
-pub fn ensure_room_to_convert(Instance { config, hosts, history, .. }: &Instance) -> Result<()> {
-    let others = config.host.others().into_iter().zip(hosts.ask_both("/folding/room"));
-    let rooms = others.chain([(config.host, Some(room_bytes(config)))]);
-    let short = shortages(history.archive.conversion_bytes(&history.snapshot()), rooms).join("; ");
-    ensure!(
-        short.is_empty(),
-        "the format level stays as it is, because converting the history takes room under \
-         `node/history`: {short}"
-    );
-    Ok(())
-}
-
-fn shortages(needed_bytes: u64, rooms: impl Iterator<Item = (HostId, Option<u64>)>) -> Vec<String> {
-    let shortage = |(host, room): (HostId, Option<u64>)| match megabytes(
-        needed_bytes.saturating_sub(room.unwrap_or(0)),
-    ) {
-        0 => None,
-        _ if room.is_none() => Some(format!("{host} does not say how much it has")),
-        lacking => Some(format!("{host} needs {lacking} MB more")),
-    };
-    rooms.filter_map(shortage).collect()
 }
 
 fn fold(instance: &Instance) {
@@ -146,9 +120,6 @@ fn sweep(instance: &Instance) -> Result<()> {
 
 fn adopt(instance: &Instance) {
     let (journal, historian) = (&instance.active.wait().journal, &instance.history);
-    while !journal.log.level().allows(Level::TWO) {
-        sleep(IDLE_FOR);
-    }
     if !historian.look(|history| history.is_folding()) {
         journal.change_history(Change::BeganFolding);
     }
@@ -187,17 +158,4 @@ fn reports(instance: &Instance) -> [Option<FoldReport>; 3] {
     let (own, asked) = (history.fold_report(), machines());
     let [second, third] = hosts.ask_both("/folding").map(|it| it.filter(|_| machines() == asked));
     [Some(own), second, third]
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn each_host_that_may_lack_the_room_to_convert_is_named() {
-        let rooms = || HostId::ALL.into_iter().zip([Some(9_000_000), Some(6_500_000), None]);
-        let expected = ["host-2 needs 3 MB more", "host-3 does not say how much it has"];
-        assert_eq!(shortages(9_000_000, rooms()), expected);
-        assert_eq!(shortages(0, rooms()), [""; 0]);
-    }
 }

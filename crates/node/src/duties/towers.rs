@@ -166,16 +166,15 @@ fn find_ended(instance: &Instance, active: &Active, link: &Link) -> JoinHandle<V
     let live = instance.runtime.block_on(active.workers.ask_each(keys)).concat();
     let mut gone = HashSet::<_>::from_iter(link.held().keys());
     live.iter().for_each(|key| _ = gone.remove(key));
-    let (historian, level) = (instance.history.clone(), active.journal.log.level().get());
+    let historian = instance.history.clone();
     thread::spawn(move || {
         if gone.is_empty() {
             return Vec::new();
         }
         let history = historian.snapshot();
         background::give_way();
-        let closes = picket_chain::final_closes(&historian.archive, &history, level, |it| {
-            gone.contains(&it)
-        });
+        let closes =
+            picket_chain::final_closes(&historian.archive, &history, |it| gone.contains(&it));
         // Other duties report a gap in the history.
         closes.unwrap_or_default().into_keys().map(News::Ended).collect()
     })

@@ -120,9 +120,8 @@ impl Entry {
     }
 }
 
-/// An older release could not take over behind the relays.
+/// Release 0.8.0 could not take over connections over IPv6.
 pub fn check_level(config: &Config, level: &ClusterLevel) -> Result<(), BelowLevel> {
-    level.require(Level::TWO, "`[entry]`")?;
     config.shared_address_v6().map_or(Ok(()), |_| level.require(Level::FOUR, "`entry.address_v6`"))
 }
 

@@ -2,6 +2,7 @@
 
 mod access;
 mod leftovers;
+pub mod stopped;
 
 use std::net::{TcpStream, ToSocketAddrs};
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -38,6 +39,11 @@ pub enum Step {
     /// It is refused until both services on every host run this release. Afterwards no host can go
     /// back to an older one.
     Finish(Common),
+    /// Bring a stopped cluster from format level 1 or 2 to level 3, from which this release runs
+    ///
+    /// Run it on one host, with this release's `picket-store` running on every machine, and no
+    /// `picket-node`. Afterwards no host can go back to a release before 0.8.0.
+    Stopped(ConfigArg),
 }
 
 #[derive(clap::Args)]
@@ -54,6 +60,12 @@ pub fn run(step: Step) -> Result<()> {
     match step {
         Step::Check(args) => check(args),
         Step::Finish(common) => cli::run(cli::Command::FinishUpgrade(common)),
+        Step::Stopped(config) => {
+            let level =
+                stopped::raise(&config.load()?)?.context("no instance has ever been active")?;
+            println!("The cluster is at format level {level}. Start `picket-node` on every host.");
+            Ok(())
+        }
     }
 }
 
@@ -85,11 +97,10 @@ fn check(args: Check) -> Result<()> {
     ensure!(risks.is_empty(), "this release would take no new channel:\n{}", risks.join("\n"));
     crate::fencing::check(&config).context("run this check as root; if you did, mend the host")?;
     picket_store::check_cluster(&config)?;
-    let members_read = check_others(&member)?;
+    check_others(&member)?;
     let (head, leftovers) = read_log(&config)?;
-    // A cluster that was upgraded while it was stopped runs no other release, and may restart.
     ensure!(
-        head.level >= Level::THREE || members_read >= Level::NEWEST,
+        head.level >= Level::OLDEST_LIVE,
         "the cluster is at format level {}, and a rolling upgrade starts from level 3; run `picket \
          upgrade finish` on 0.8.0 first",
         head.level
@@ -151,8 +162,7 @@ fn check_secrets(config: &Config) -> Result<()> {
 }
 
 /// A restart beside a member that is away or behind, or with no instance to take over, would stop the node.
-/// Returns the highest level that every member reads.
-fn check_others(config: &MemberConfig) -> Result<Level> {
+fn check_others(config: &MemberConfig) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let client = picket_mesh::Client::new(&config.tls()?);
     let reports = runtime.block_on(picket_store::reports(config, &client));
@@ -180,8 +190,6 @@ fn check_others(config: &MemberConfig) -> Result<Level> {
     let is_no_obstacle = |other: Host| {
         other.protects != Some(false) || ask(config.id).is_ok_and(|own| is_no_fitter(&own, &other))
     };
-    let levels = reports.iter().filter_map(|(_, it)| Some(it.as_ref().ok()?.reads_level));
-    let members_read = levels.min().unwrap_or_default();
     for (host, report) in reports.into_iter().filter(|(id, _)| *id != config.id) {
         let report =
             report.with_context(|| format!("bring back the store member of {host} first"))?;
@@ -206,7 +214,7 @@ fn check_others(config: &MemberConfig) -> Result<Level> {
             sleep(LOOK_EVERY);
         }
     }
-    Ok(members_read)
+    Ok(())
 }
 
 /// Then this host's restart takes nothing away, and may be the cure.

@@ -13,7 +13,6 @@ use std::collections::BTreeMap;
 use bitcoin::OutPoint;
 use bitcoin::hashes::{Hash, sha256};
 use picket_channel::{ChannelKey, CommitmentNumber, Msat};
-use picket_format::Level;
 use picket_history::Entry;
 
 pub use self::past::{Paid, PaidHashes, Past, Revoked};
@@ -42,14 +41,6 @@ pub struct Decision {
     pub steps: Vec<Step>,
     /// For the history.
     pub entries: Vec<Entry>,
-}
-
-impl Decision {
-    /// Leaves out the steps that `level` does not take. A move works without them.
-    pub fn at(mut self, level: Level) -> Self {
-        self.steps.retain(|step| step.level() <= level);
-        self
-    }
 }
 
 impl Move {

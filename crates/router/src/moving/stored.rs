@@ -2,7 +2,6 @@
 
 use bitcoin::OutPoint;
 use picket_channel::{Channel, ChannelKey, CommitmentNumber, Msat, PeerAddress};
-use picket_format::Level;
 use picket_gossip::{PeerUpdate, Update};
 use serde::{Deserialize, Serialize};
 
@@ -100,18 +99,4 @@ pub enum Step {
     NeverLive,
     /// A commitment that this channel's peer has revoked pays out so much, and the rest to miners.
     Payout(ChannelKey, Msat),
-}
-
-impl Step {
-    /// The lowest level that takes it.
-    pub(super) fn level(&self) -> Level {
-        match self {
-            Self::Progress(_)
-            | Self::Stage(_)
-            | Self::Revoked(..)
-            | Self::Paid(_)
-            | Self::Refuted(..) => Level::TWO,
-            Self::NeverLive | Self::Payout(..) => Level::THREE,
-        }
-    }
 }

@@ -51,9 +51,7 @@ pub enum Refused {
     /// Nor does it take any while it is nearly full.
     #[error("the store is short of room; `picket status` says whether in its quota or its disks")]
     ShortOfRoom,
-    /// An older release could not take it over.
-    #[error(transparent)]
-    BelowLevel(#[from] picket_format::BelowLevel),
+
     /// The spending policy has no room for it.
     #[error(transparent)]
     Policy(#[from] picket_spending::Refusal),

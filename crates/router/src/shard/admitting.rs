@@ -2,7 +2,6 @@
 
 use bitcoin::{Amount, FeeRate};
 use picket_channel::{Channel, ChannelKey, Route, Source};
-use picket_format::Level;
 use picket_onchain::exposure::Cover;
 use picket_onchain::reserve;
 
@@ -64,9 +63,7 @@ impl Shard {
     /// Logs the channel's new questions, for a successor to repeat. The tool gets them only once
     /// this turn has committed.
     pub(super) fn log_questions(&mut self, key: ChannelKey) {
-        if let Some(link) = self.state.link(key)
-            && self.settings.level.allows(Level::THREE)
-        {
+        if let Some(link) = self.state.link(key) {
             let new = self.admission.asked(key).filter(|htlc| !link.asked.contains(htlc));
             Vec::from_iter(new).into_iter().for_each(|htlc| self.change(Item::Asked(key, htlc)));
         }

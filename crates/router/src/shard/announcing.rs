@@ -34,10 +34,6 @@ const PARTING_S: u32 = 10 * 60;
 pub(super) struct Announcing {
     /// The level whose features our `node_announcement` has.
     level: Level,
-    /// Whether the last tick found a level at which release 0.7.0 can run.
-    was_old: bool,
-    /// When this instance saw that end.
-    upgraded_at: u32,
     /// Where the last tick's review stopped.
     reviewed: Option<ChannelKey>,
     /// Channels whose peer has our `announcement_signatures` on its present connection.
@@ -97,10 +93,6 @@ impl Shard {
     }
 
     pub(super) fn review_announcements(&mut self) {
-        let is_old = !self.settings.level.allows(Level::THREE);
-        if mem::replace(&mut self.announcing.was_old, is_old) && !is_old {
-            self.announcing.upgraded_at = self.gossip_time();
-        }
         let after = self.announcing.reviewed.map_or(Unbounded, Excluded);
         let links = self.state.links.range((after, Unbounded)).take(REVIEWED_PER_TICK);
         let keys: Vec<ChannelKey> = links.map(|(key, _)| *key).collect();
@@ -181,11 +173,7 @@ impl Shard {
         let is_set = self.now.passed_unix_ms > EARLIEST_MS;
         let is_far = |last: &Update| is_set && is_out_of_reach(last.timestamp, self.now.unix_s());
         let is_behind = || link.peer_update().is_some_and(|it| it.timestamp > next.timestamp);
-        // Release 0.7.0 left out an inbound fee of zero, so LND may still have one from before.
-        let upgraded_at = self.announcing.upgraded_at.min(next.timestamp);
-        let is_misread = |last: &Update| last.inbound == (0, 0) && last.timestamp < upgraded_at;
-        let last = link.update.as_ref().filter(|last| !is_misread(last));
-        next.succeeding(last.filter(|last| !is_far(last) || is_behind()))
+        next.succeeding(link.update.as_ref().filter(|last| !is_far(last) || is_behind()))
     }
 
     /// Whether the network is to hear of the channel, with this update of `ours`.

@@ -2,7 +2,6 @@
 //! A partial one leaves out the channels that have not [changed](crate::changes).
 
 use picket_channel::{ChannelKey, NodeId, PaymentHash};
-use picket_format::Level;
 
 use super::Shard;
 use crate::Item;
@@ -54,7 +53,7 @@ impl Shard {
                 if own.spent != Default::default() {
                     self.turn.record.push(&Item::Own(Change::Spent(own.spent.clone())));
                 }
-                if own.doubted().next().is_some() && self.settings.level.allows(Level::THREE) {
+                if own.doubted().next().is_some() {
                     self.turn.record.push(&Item::Own(Change::DoubtedUpTo(own.doubted_up_to)));
                 }
             } else if let Some(row) = self.checkpoint.replays.take()

@@ -178,7 +178,7 @@ impl Shard {
         let contact = |channels| Contact { channels, ..Contact::default() };
         let contacts = groups.into_iter().map(|(id, it)| (id, contact(it.channels))).collect();
         let scheduler = Scheduler::new(settings.backlog, directory.shards());
-        let record = Record::at(settings.level.clone());
+        let record = Record::default();
         let admission = Admission::new(id, directory.clone(), &settings);
         let mut shard = Self {
             id,

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use picket_channel::onion_message::peel;
 use picket_channel::{Next, NodeId};
-use picket_format::Level;
 
 use super::Shard;
 use crate::lanes::Lanes;
@@ -53,7 +52,7 @@ impl Ration {
 
 impl Shard {
     pub(super) fn take_onion_message(&mut self, peer: NodeId, body: &[u8]) {
-        if !self.settings.level.allows(Level::TWO) || self.has_backlog() {
+        if self.has_backlog() {
             return;
         }
         let (now, has_channel) = (self.now.online, self.has_real_channel(peer));

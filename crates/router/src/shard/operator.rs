@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use picket_channel::{Channel, ChannelKey, CloseOrder, NodeId, PeerAddress};
-use picket_format::Level;
 
 use super::Shard;
 use crate::doubt::Clearance;
@@ -27,7 +26,7 @@ pub struct PolicyChange {
     pub key: ChannelKey,
     /// Its own fees from now on.
     pub fees: Option<Policy>,
-    /// Its inbound fee. Only level 2 takes one.
+    /// Its inbound fee.
     pub inbound: Option<InboundFee>,
     /// What it may forward.
     pub bounds: Option<Bounds>,
@@ -115,7 +114,7 @@ impl Shard {
         if let Some(bounds) = bounds.filter(|bounds| link.bounds != *bounds) {
             self.change(Item::Bounds(key, bounds));
         }
-        if let Some(fee) = inbound.filter(|_| self.settings.level.allows(Level::TWO)) {
+        if let Some(fee) = inbound {
             self.change(Item::InboundFee(key, fee, self.now.unix_s()));
         }
         if let Some(policy) = policy {

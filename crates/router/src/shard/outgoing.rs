@@ -3,7 +3,6 @@
 use picket_channel::{
     Channel, ChannelKey, Extras, Failure, FailureCode, Outcome, Preimage, Source,
 };
-use picket_format::Level;
 use rand::seq::SliceRandom;
 
 use super::Shard;
@@ -124,12 +123,9 @@ impl Shard {
         self.refuse(key, refused);
     }
 
-    /// Has the peer's other channels take what this one cannot. At level 1 a successor in doubt may
-    /// look for a forward on the named channel alone.
+    /// Has the peer's other channels take what this one cannot.
     fn try_siblings(&mut self, key: ChannelKey, refused: &mut Vec<Refused>, fit: Fit) {
-        if !self.admission.wants_sibling(key, refused, fit)
-            || !self.settings.level.allows(Level::TWO)
-        {
+        if !self.admission.wants_sibling(key, refused, fit) {
             return;
         }
         let mut siblings =

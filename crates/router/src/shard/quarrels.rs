@@ -9,7 +9,6 @@
 use std::collections::BTreeMap;
 
 use picket_channel::{Channel, ChannelKey, CommitmentNumber, NodeId};
-use picket_format::Level;
 use serde::{Deserialize, Serialize};
 
 use super::Shard;
@@ -51,14 +50,18 @@ pub(super) struct SetAside {
 }
 
 impl Shard {
-    /// `None` unless the channel sits out its connection over a quarrel, and the level can say so.
+    /// `None` unless the channel sits out its connection over a quarrel.
     pub(super) fn set_aside(&self, key: ChannelKey) -> Option<SetAside> {
         let &Quarrel { has_refused, has_peer_failed, warned, ref owed_close, .. } =
             self.peers.stalls.quarrels.get(&key)?;
         let dead_ticks = self.peers.stalls.dead.get(&key).copied().unwrap_or_default();
         let is_parked = self.channel(key).is_some_and(|it| it.is_parked() && !it.is_closed());
-        (is_parked && owed_close.is_none() && self.settings.level.allows(Level::THREE))
-            .then_some(SetAside { dead_ticks, has_refused, has_peer_failed, warned })
+        (is_parked && owed_close.is_none()).then_some(SetAside {
+            dead_ticks,
+            has_refused,
+            has_peer_failed,
+            warned,
+        })
     }
 
     pub(super) fn keep_aside(&mut self, key: ChannelKey, before: SetAside) {

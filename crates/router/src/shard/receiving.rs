@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use picket_channel::{FailureCode, Msat, Outcome, PaymentHash, Source};
-use picket_format::Level;
 use picket_history::Entry;
 
 use super::Shard;
@@ -32,9 +31,6 @@ pub(super) struct Receiving {
 impl Shard {
     /// Opens an invoice on the [`HOME`](crate::own::HOME) shard, and gives it its index.
     pub fn add_invoice(&mut self, mut invoice: Invoice) -> Result<Invoice, Refused> {
-        if invoice.state == InvoiceState::OpenToHold {
-            self.settings.level.require(Level::TWO, "a hold invoice")?;
-        }
         let invoices = &self.state.own.invoices;
         if invoices.contains_key(&invoice.hash) {
             return Err(Refused::Exists);

@@ -9,7 +9,6 @@ use std::ops::Range;
 
 use lightning::types::features::InitFeatures;
 use picket_channel::{ChannelKey, NodeId};
-use picket_format::Level;
 use picket_sabotage::sabotaged;
 use serde::{Deserialize, Serialize};
 
@@ -100,10 +99,8 @@ impl Shard {
         };
         let is_at_rest = !contact.channels.is_empty() && contact.channels.values().all(&mut rests);
         let memo = Memo { gossip_filter: reader.filter() };
-        let is_catching_up = reader.is_catching_up() && self.settings.level.allows(Level::TWO);
-        postscripts.extend(is_catching_up.then_some(Postscript::CatchingUp));
-        let is_told = contact.channels.values().all(|key| !self.announcing.untold.contains(key))
-            && self.settings.level.allows(Level::THREE);
+        postscripts.extend(reader.is_catching_up().then_some(Postscript::CatchingUp));
+        let is_told = contact.channels.values().all(|key| !self.announcing.untold.contains(key));
         postscripts.extend(is_told.then_some(Postscript::Told));
         (is_at_rest || sabotaged("always_at_rest"))
             .then(|| memo.encode(postscripts).expect("writing to memory succeeds"))

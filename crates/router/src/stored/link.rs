@@ -1,12 +1,10 @@
 //! A channel's image: a frozen base, and tagged fields.
 //!
-//! Level 1 has no tagged fields. There the base is followed by other items that have the same effect.
-
-use std::mem::replace;
+//! Level 1's image, which is only read, is the base followed by other items that have the same effect.
 
 use picket_channel::stored::{Channel, ChannelField};
-use picket_channel::{ChannelKey, Extras, HtlcId, Msat, Outcome, Source};
-use picket_format::{Frozen, Level, frozen};
+use picket_channel::{Extras, HtlcId, Msat, Outcome, Source};
+use picket_format::{Frozen, frozen};
 use picket_gossip::{PeerUpdate, Update};
 use serde::{Deserialize, Serialize};
 
@@ -118,43 +116,8 @@ pub(super) fn restore(base: Link, fields: Vec<LinkField>) -> Box<crate::Link> {
 }
 
 /// Adds the image of `link` as of `unix_s` to `record`.
-pub(crate) fn write(link: &crate::Link, unix_s: u32, level: Level, record: &mut Vec<u8>) {
-    let (base, fields) = (Box::new(Link::of(link)), LinkField::all_of(link, unix_s));
-    if level >= Level::TWO {
-        Item::LinkImage(base, fields).write(record);
-    } else {
-        write_at_level_1(link.channel.key(), base, fields, record);
-    }
-}
-
-fn write_at_level_1(
-    key: ChannelKey,
-    mut base: Box<Link>,
-    fields: Vec<LinkField>,
-    record: &mut Vec<u8>,
-) {
-    let mut rest = Vec::new();
-    for field in fields {
-        match field {
-            LinkField::EarlierPolicies(earlier) => rest.extend(base.policies.rewind(key, earlier)),
-            LinkField::Bounds(bounds) => rest.push(Item::Bounds(key, bounds)),
-            LinkField::DoubtedBelow(id) => {
-                let bound = Source { channel: key, htlc: HtlcId(id) };
-                rest.push(Item::Acknowledged(Source::OWN, bound));
-            }
-            LinkField::Burn(burn) => rest.push(Item::Burn(key, burn)),
-            LinkField::Channel(_)
-            | LinkField::OutcomeExtras(..)
-            | LinkField::InboundFees(..)
-            | LinkField::Probation(_)
-            | LinkField::AsImported
-            | LinkField::Asked(_) => {
-                unreachable!("only later levels have these, and the level never falls")
-            }
-        }
-    }
-    Item::Link(base).write(record);
-    rest.iter().for_each(|item| item.write(record));
+pub(crate) fn write(link: &crate::Link, unix_s: u32, record: &mut Vec<u8>) {
+    Item::LinkImage(Box::new(Link::of(link)), LinkField::all_of(link, unix_s)).write(record);
 }
 
 /// Level 1's `bound` belongs to the last image among the `items` before it.
@@ -163,25 +126,6 @@ pub(super) fn restore_doubted_below(items: &mut [crate::Item], bound: Source) {
         if let crate::Item::Link(link) = item {
             return link.doubted_below = bound.htlc.0;
         }
-    }
-}
-
-impl Policies {
-    /// Goes back to the oldest of the `earlier` policies, and returns the changes since, in order.
-    fn rewind(
-        &mut self,
-        key: ChannelKey,
-        mut earlier: Vec<(Option<Policy>, u32)>,
-    ) -> Vec<Item<'static>> {
-        let mut changes = Vec::new();
-        while let (Some(current), Some(_)) = (self.current, self.previous)
-            && let Some((before, changed_unix_s)) = earlier.pop()
-        {
-            changes.insert(0, Item::Policy(key, current, self.changed_unix_s));
-            self.current = replace(&mut self.previous, before);
-            self.changed_unix_s = changed_unix_s;
-        }
-        changes
     }
 }
 
@@ -204,21 +148,17 @@ mod tests {
         crate::Link { bounds: BOUNDS, doubted_below: u64::MAX, burn: Msat(9), ..link }
     }
 
-    fn image(level: Level) -> Vec<u8> {
-        let mut record = Vec::new();
-        write(&link(), NOW + 5, level, &mut record);
-        record
+    fn assert_restores_the_link(image: &[u8]) {
+        let mut state = State::default();
+        crate::stored::read(image).unwrap().into_iter().for_each(|item| state.apply(item));
+        assert_eq!(format!("{:?}", state.links().next().unwrap()), format!("{:?}", link()));
     }
 
     #[test]
-    fn an_image_of_either_level_restores_the_whole_channel() {
-        for level in [Level::ONE, Level::TWO] {
-            let mut state = State::default();
-            let items = crate::stored::read(&image(level)).unwrap();
-            assert_eq!(items.len() == 1, level == Level::TWO);
-            items.into_iter().for_each(|item| state.apply(item));
-            assert_eq!(format!("{:?}", state.links().next().unwrap()), format!("{:?}", link()));
-        }
+    fn an_image_restores_the_whole_channel() {
+        let mut record = Vec::new();
+        write(&link(), NOW + 5, &mut record);
+        assert_restores_the_link(&record);
     }
 
     #[test]
@@ -233,7 +173,7 @@ mod tests {
     }
 
     #[test]
-    fn an_image_of_level_1_has_the_items_that_0_6_0_expects() {
+    fn so_do_the_items_that_0_6_0_wrote() {
         let (key, mut first) = (link().channel.key(), crate::Link::new(link().channel));
         first.policies.replace(policy(1), NOW + 1);
         let items = [
@@ -244,6 +184,6 @@ mod tests {
             Item::Acknowledged(Source::OWN, Source { channel: key, htlc: HtlcId(u64::MAX) }),
             Item::Burn(key, Msat(9)),
         ];
-        assert_eq!(image(Level::ONE), postcard::to_stdvec(&items).unwrap());
+        assert_restores_the_link(&postcard::to_stdvec(&items).unwrap());
     }
 }

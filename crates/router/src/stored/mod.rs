@@ -8,7 +8,6 @@ mod peer;
 use std::borrow::Cow::{self, Borrowed};
 
 use picket_channel::{ChannelKey, Event, HtlcId, Msat, NodeId, Source};
-use picket_format::Level;
 use picket_gossip::{PeerUpdate, Update};
 use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
@@ -64,11 +63,11 @@ impl Item<'_> {
     }
 }
 
-/// Adds `item` to `record`, in the form that it has at `level`.
-pub(crate) fn write(item: &Live, level: Level, record: &mut Vec<u8>) {
+/// Adds `item` to `record`.
+pub(crate) fn write(item: &Live, record: &mut Vec<u8>) {
     let stored = match item {
-        Live::Link(link) => return write_link(link, link.policies.changed_unix_s, level, record),
-        Live::Peer(id, Some(peer)) => peer::item(*id, peer, level),
+        Live::Link(link) => return write_link(link, link.policies.changed_unix_s, record),
+        Live::Peer(id, Some(peer)) => peer::item(*id, peer),
         Live::Peer(id, None) => Item::Peer(*id, None),
         Live::Channel(key, event) => Item::Channel(*key, Borrowed(event)),
         Live::Acknowledged(key, source) => Item::Acknowledged(*key, *source),

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use picket_channel::{NodeId, PeerAddress};
-use picket_format::{Frozen, Level, frozen};
+use picket_format::{Frozen, frozen};
 use serde::{Deserialize, Serialize};
 
 use super::Item;
@@ -38,13 +38,9 @@ impl Reach {
     }
 }
 
-pub(super) fn item(id: NodeId, peer: &crate::Peer, level: Level) -> Item<'static> {
+pub(super) fn item(id: NodeId, peer: &crate::Peer) -> Item<'static> {
     let reach = Reach { worked: peer.worked.clone(), names: peer.names.clone() };
-    if level >= Level::TWO {
-        Item::PeerImage(id, Peer::of(peer), reach.fields())
-    } else {
-        Item::ReachedPeer(id, Peer::of(peer), reach)
-    }
+    Item::PeerImage(id, Peer::of(peer), reach.fields())
 }
 
 pub(super) fn restore(base: Peer, fields: Vec<PeerField>) -> crate::Peer {

@@ -81,7 +81,7 @@ fn it_follows_a_path_key_and_needs_no_feature_of_the_peers() {
     assert_eq!((&fields[..2], &fields[35..]), (&[0, 33][..], SET));
 
     let mut node = Fixture::new();
-    node.peers[RECEIVER].features = picket_router::features(Level::ONE);
+    node.peers[RECEIVER].features = lightning::types::features::InitFeatures::empty();
     take_over_and_reconnect(&mut node);
     node.settle();
     assert_eq!(passed_on(offered(node, SET, &[])), SET);

@@ -35,13 +35,13 @@ fn hold_times(node: &Fixture) -> [u32; 2] {
 
 #[test]
 fn a_takeover_after_any_step_changes_no_byte_of_them() {
-    let mut undisturbed = two_payments(Level::TWO, 272);
+    let mut undisturbed = two_payments(Level::THREE, 272);
     undisturbed.settle();
     let sent = heard_extras(&undisturbed);
     assert_eq!([sent[0].len(), sent[1].len()], [FIELD_LENGTH + 4 + 272, FIELD_LENGTH]);
     for is_trimmed in [false, true] {
         for steps in 0.. {
-            let mut node = two_payments(Level::TWO, 272);
+            let mut node = two_payments(Level::THREE, 272);
             if !(0..steps).all(|_| node.step()) {
                 assert!(steps > 30);
                 break;
@@ -106,7 +106,7 @@ fn a_blinded_path_shows_no_time_and_a_later_hop_sends_only_the_payload() {
 
 #[test]
 fn the_longest_payload_passes_but_an_absent_payer_is_kept_only_one() {
-    let mut node = two_payments(Level::TWO, 32_768);
+    let mut node = two_payments(Level::THREE, 32_768);
     (2..10).for_each(|half| node.pay(Payment::new(2 * half)));
     for peer in [RECEIVER, PAYER] {
         node.hang_up(peer);
@@ -134,14 +134,4 @@ fn an_unknown_field_or_one_of_the_wrong_length_is_neither_logged_nor_passed_on()
         (heard_extras(&node).concat(), node.items().iter().filter(is_kept).count())
     };
     assert_eq!(run(Extras::new([(1, &[7; 919][..]), (9, &[7; 2])])), run(Extras::default()));
-}
-
-#[test]
-fn at_level_1_none_is_logged_or_passed_on() {
-    let mut node = two_payments(Level::ONE, 272);
-    node.settle();
-    assert_each_ended_once(&node);
-    let is_new = |it: &Item| matches!(it, Item::Channel(_, Event::Extras(..) | Event::Held(..)));
-    assert!(!node.items().iter().any(is_new));
-    assert_eq!(heard_extras(&node), [[0; 0]; 2]);
 }

@@ -10,7 +10,7 @@ use picket_format::Level;
 use picket_history::Reason;
 use picket_onchain::Finding;
 use picket_paths::{BLINDED_FAILURE, BlindedPayment, Place};
-use picket_router::{Item, Policy, PolicyChange, Ruling};
+use picket_router::{Policy, PolicyChange, Ruling};
 
 use crate::fixture::*;
 use crate::siblings::{received, with_an_empty_channel};
@@ -167,7 +167,7 @@ fn only_an_introduction_nodes_failure_waits_and_for_a_random_time() {
 
 #[test]
 fn a_sibling_takes_it_with_its_path_key_and_a_discount_does_not_change_its_amount() {
-    let (mut node, _) = with_an_empty_channel(Level::TWO);
+    let (mut node, _) = with_an_empty_channel(Level::THREE);
     inbound_fees::set(&mut node, (-500, 0));
     node.pay_blinded(&node.blinded(2, Place::Introduction));
     node.settle();
@@ -206,17 +206,4 @@ fn one_that_a_lost_state_may_have_forwarded_is_held_and_collected() {
     }
     node.wait(1);
     assert_eq!(node.peers[PAYER].outcomes, paid());
-}
-
-#[test]
-fn at_level_1_it_is_failed_in_the_same_way_and_nothing_new_is_logged() {
-    let mut node = Fixture::configured(|it| it.level = Level::ONE.into());
-    for place in PLACES {
-        let payment = node.blinded(2, place);
-        node.pay_blinded(&payment);
-        node.wait(1);
-        assert_hidden(&node, &payment.htlc());
-    }
-    let is_new = |it: &Item| matches!(it, Item::Channel(_, Event::Blinded(..) | Event::Held(..)));
-    assert!(!node.items().iter().any(is_new));
 }

@@ -255,7 +255,9 @@ fn a_doubt_of_0_5_0_withholds_only_the_closes_of_the_last_batch() {
 fn a_close_that_stands_is_not_withheld_after_a_checkpoint_of_0_5_0() {
     let (state, [key, _]) = after_a_doubt_of_0_5_0();
     let whole = Record::of(&Item::Link(state.link(key).unwrap().clone().into()));
-    let mut image = Record::of(&Record::decode(whole.bytes()).unwrap()[0]).bytes().to_vec();
+    // That release's variant has the base alone.
+    let mut image = [&[1, 2], &whole.bytes()[2..]].concat();
+    image.truncate((2..image.len()).find(|end| Record::decode(&image[..*end]).is_ok()).unwrap());
     let in_doubt = image.last_mut().unwrap();
     *in_doubt = 1;
     let mut successor = State::default();

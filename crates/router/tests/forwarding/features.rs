@@ -6,23 +6,23 @@ use picket_format::{ClusterLevel, Level};
 
 use crate::fixture::*;
 
-/// 0.6.0 resumes only a session that was offered exactly its own features.
+/// 0.8.0 resumes no session that was offered more than its own features.
 #[test]
-fn level_1_has_the_features_of_0_6_0() {
-    let flags = [0xa1, 0x51, 0x8a, 0x08, 0x00, 0x90];
-    assert_eq!(picket_router::features(Level::ONE).le_flags(), flags);
+fn level_3_has_the_features_of_0_8_0() {
+    let flags = [0xa1, 0x51, 0x8a, 0x0a, 0xa0, 0x90, 0x08];
+    assert_eq!(picket_router::features(Level::THREE).le_flags(), flags);
 }
 
 #[test]
 fn the_node_announces_itself_again_when_the_level_rises() {
-    let level = ClusterLevel::from(Level::ONE);
+    let level = ClusterLevel::from(Level::THREE);
     let mut node = crate::announcing::announced_at(level.clone());
-    level.raise_to(Level::TWO);
+    level.raise_to(Level::FOUR);
     node.wait(5);
     let all = node.heard(PAYER, 257).into_iter().map(|it| read::<NodeAnnouncement>(it).unwrap());
     let [before, after] = Vec::from_iter(all.map(|it| it.contents)).try_into().unwrap();
     assert!(before.timestamp < after.timestamp);
-    assert_eq!([before, after].map(|it| it.features.supports_onion_messages()), [false, true]);
+    assert_eq!([before, after].map(|it| it.features.supports_simple_close()), [false, true]);
 }
 
 #[test]

@@ -1,7 +1,6 @@
 //! Hold invoices. Each payment has two parts, which come on channels of different shards.
 
 use picket_channel::{Height, Outcome, Preimage};
-use picket_format::Level;
 use picket_history::{Booking, Change, Entry, Kind};
 use picket_onchain::Finding;
 use picket_router::own::{HOME, Invoice, InvoiceState, NewInvoice, Refused, Status};
@@ -313,13 +312,6 @@ fn the_preimage_may_be_bought_with_a_payment_of_the_same_hash() {
     node.settle();
     assert_eq!(balances(&node), [START + HALF, START - HALF]);
     assert!(node.ended().iter().all(|entry| !entry.is_circular));
-}
-
-#[test]
-fn a_hold_invoice_needs_level_2() {
-    let mut node = Fixture::configured(|settings| settings.level = Level::ONE.into());
-    assert!(add(&mut node).unwrap_err().to_string().contains("picket upgrade finish"));
-    assert_book_is_empty(&node);
 }
 
 #[test]

@@ -80,26 +80,3 @@ fn no_discount_lets_more_leave_than_came_in() {
     node.settle();
     assert_eq!(node.refusals(), [FailureCode::FeeInsufficient(total - Msat(1))]);
 }
-
-/// Release 0.7.0 logged the same update, but sent it without the fee of zero.
-#[test]
-fn finishing_the_upgrade_renews_once_each_update_that_may_have_ended_a_discount() {
-    use picket_format::{ClusterLevel, Level};
-    let level = ClusterLevel::from(Level::TWO);
-    let mut node = Fixture::configured(|it| it.level = level.clone());
-    [(-9_000, 0), (0, 0)].into_iter().for_each(|fee| set(&mut node, fee));
-    node.wait(700);
-    node.checkpoint();
-    let mut renewals = |level_now| {
-        crate::take_over_and_reconnect(&mut node);
-        let items = node.items().len();
-        node.wait(10);
-        level.raise_to(level_now);
-        node.wait(10);
-        let (key, later) = (node.key(PAYER), node.items().into_iter().skip(items));
-        later
-            .filter(|item| matches!(item, picket_router::Item::Update(of, _) if *of == key))
-            .count()
-    };
-    assert_eq!([Level::TWO, Level::THREE, Level::THREE].map(&mut renewals), [0, 1, 0]);
-}

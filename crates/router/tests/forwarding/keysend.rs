@@ -1,7 +1,6 @@
 //! Payments with no invoice.
 
 use picket_channel::{Height, Hop, Outcome, Path, Preimage, Sealed};
-use picket_format::Level;
 use picket_router::own::{HOME, NewInvoice};
 
 use crate::fixture::*;
@@ -71,12 +70,9 @@ fn a_takeover_after_any_step_receives_a_keysend_once() {
 }
 
 #[test]
-fn a_keysend_needs_the_setting_and_level_2() {
-    for (accepts, level) in [(false, Level::TWO), (true, Level::ONE)] {
-        let mut node =
-            Fixture::configured(|it| (it.accepts_keysend, it.level) = (accepts, level.into()));
-        assert_eq!(refusal(&mut node, |_| ()), INVALID_PAYLOAD);
-    }
+fn a_keysend_needs_the_setting() {
+    let mut node = Fixture::configured(|it| it.accepts_keysend = false);
+    assert_eq!(refusal(&mut node, |_| ()), INVALID_PAYLOAD);
 }
 
 #[test]

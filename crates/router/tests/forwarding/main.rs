@@ -21,7 +21,6 @@ mod inbound_fees;
 mod interceptor;
 mod keysend;
 mod known_bugs;
-mod levels;
 mod lost_rulings;
 mod moving;
 mod news;

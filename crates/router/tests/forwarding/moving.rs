@@ -4,7 +4,6 @@ use picket_channel::{
     Channel, CommitmentNumber, Direction, Height, Message, Msat, Outcome, Preimage, RetiredHtlc,
     decode, encode,
 };
-use picket_format::Level;
 use picket_history::{Booking, Entry};
 use picket_router::moving::*;
 use picket_router::own::{self, Order};
@@ -14,7 +13,6 @@ use crate::doubt::restart_in_doubt;
 use crate::fixture::*;
 use crate::waiting::limits;
 
-const LEVELS: [Level; 2] = [Level::TWO, Level::NEWEST];
 const REESTABLISH: u16 = 136;
 const ATTEMPT: Attempt = Attempt { id: [1; 16], digest: [2; 32], keys: [3; 32] };
 const MARKED: Mark = Mark::Marked { attempt: ATTEMPT.id, digest: ATTEMPT.digest };
@@ -110,28 +108,28 @@ fn used() -> Fixture {
 }
 
 /// Returns what the adoption adds to the history.
-fn go_live(node: &mut Fixture, arrivals: &[Arrival], level: Level) -> Vec<Entry> {
+fn go_live(node: &mut Fixture, arrivals: &[Arrival]) -> Vec<Entry> {
     let mut logged = Logged::proved(arrivals);
-    logged.ask(|it| Ok(it.begin_trial(MARKED)?.at(level))).unwrap();
-    commit(node, logged, level)
+    logged.ask(|it| it.begin_trial(MARKED)).unwrap();
+    commit(node, logged)
 }
 
-fn commit(node: &mut Fixture, mut logged: Logged, level: Level) -> Vec<Entry> {
+fn commit(node: &mut Fixture, mut logged: Logged) -> Vec<Entry> {
     logged.ask(Move::commit).unwrap();
     assert!(logged.0.adopt(State::default().own(), 40, 0).is_none());
     logged.ask(|it| it.finish(FINAL)).unwrap();
     let (items, decision) = logged.0.adopt(State::default().own(), 40, 0).unwrap();
-    let mut record = Record::at(level.into());
+    let mut record = Record::default();
     items.iter().for_each(|item| record.push(item));
     node.log = vec![record.bytes().to_vec()];
     node.take_over();
     decision.entries
 }
 
-fn moved_in(level: Level) -> Fixture {
+fn moved_in() -> Fixture {
     let mut node = used();
     let arrivals = export(&node);
-    go_live(&mut node, &arrivals, level);
+    go_live(&mut node, &arrivals);
     [PAYER, RECEIVER].into_iter().for_each(|peer| node.connect(peer));
     node.settle();
     node
@@ -283,46 +281,42 @@ fn the_trial_hears_each_peer_and_sends_nothing() {
 
 #[test]
 fn adopted_channels_keep_their_fees_and_balances_and_forward_once_their_peers_agree() {
-    for level in LEVELS {
-        let mut node = used();
-        let fees = Policy { base_msat: 7, rate_ppm: 8, expiry_delta: 18 };
-        let change = PolicyChange::new(node.key(RECEIVER), Some(fees), None);
-        node.turn(RECEIVER, |it| it.set_terms(PolicyChange { inbound: Some((-1, -2)), ..change }));
-        let arrivals = export(&node);
-        let opening = |entry| match entry {
-            Entry::Booking(Booking::Line(line)) => line.change_msat,
-            other => panic!("{other:?}"),
-        };
-        let booked: i64 = go_live(&mut node, &arrivals, level).into_iter().map(opening).sum();
-        assert_eq!(booked as u64, Msat::from(CAPACITY).0 + Payment::new(2).fee.0);
+    let mut node = used();
+    let fees = Policy { base_msat: 7, rate_ppm: 8, expiry_delta: 18 };
+    let change = PolicyChange::new(node.key(RECEIVER), Some(fees), None);
+    node.turn(RECEIVER, |it| it.set_terms(PolicyChange { inbound: Some((-1, -2)), ..change }));
+    let arrivals = export(&node);
+    let opening = |entry| match entry {
+        Entry::Booking(Booking::Line(line)) => line.change_msat,
+        other => panic!("{other:?}"),
+    };
+    let booked: i64 = go_live(&mut node, &arrivals).into_iter().map(opening).sum();
+    assert_eq!(booked as u64, Msat::from(CAPACITY).0 + Payment::new(2).fee.0);
 
-        let adopted = link(&node, RECEIVER);
-        assert_eq!(adopted.policy(), Some(Policy { expiry_delta: 40, ..fees }));
-        assert_eq!(adopted.inbound_fee(), (-1, -2));
-        assert!(adopted.is_in_doubt() && adopted.is_on_probation());
-        [PAYER, RECEIVER].into_iter().for_each(|peer| node.connect(peer));
-        node.wait(2);
-        forward(&mut node, 4);
-        let announced = link(&node, RECEIVER).update().unwrap();
-        assert!(announced.timestamp > arrivals[RECEIVER].update.unwrap().timestamp);
-    }
+    let adopted = link(&node, RECEIVER);
+    assert_eq!(adopted.policy(), Some(Policy { expiry_delta: 40, ..fees }));
+    assert_eq!(adopted.inbound_fee(), (-1, -2));
+    assert!(adopted.is_in_doubt() && adopted.is_on_probation());
+    [PAYER, RECEIVER].into_iter().for_each(|peer| node.connect(peer));
+    node.wait(2);
+    forward(&mut node, 4);
+    let announced = link(&node, RECEIVER).update().unwrap();
+    assert!(announced.timestamp > arrivals[RECEIVER].update.unwrap().timestamp);
 }
 
 #[test]
 fn an_adopted_channel_is_named_only_to_a_peer_that_has_agreed() {
-    for level in LEVELS {
-        let mut node = used();
-        let arrivals = export(&node);
-        go_live(&mut node, &arrivals, level);
-        node.connect(PAYER);
-        let Ok(Message::Reestablish(mut ahead)) = decode(&node.take_raw(PAYER)) else { panic!() };
-        ahead.next_local_commitment_number += 1;
-        node.peers[PAYER].heard.clear();
-        node.send_raw(PAYER, encode(&*ahead));
-        node.wait(100);
-        assert!(node.heard(PAYER, REESTABLISH).is_empty());
-        assert!(link(&node, PAYER).is_in_doubt());
-    }
+    let mut node = used();
+    let arrivals = export(&node);
+    go_live(&mut node, &arrivals);
+    node.connect(PAYER);
+    let Ok(Message::Reestablish(mut ahead)) = decode(&node.take_raw(PAYER)) else { panic!() };
+    ahead.next_local_commitment_number += 1;
+    node.peers[PAYER].heard.clear();
+    node.send_raw(PAYER, encode(&*ahead));
+    node.wait(100);
+    assert!(node.heard(PAYER, REESTABLISH).is_empty());
+    assert!(link(&node, PAYER).is_in_doubt());
 }
 
 /// The payer's channel is exported one payment too early.
@@ -346,7 +340,7 @@ fn halts(node: &mut Fixture) -> bool {
 #[test]
 fn a_channel_that_came_old_halts_nothing_and_is_its_peers_to_close() {
     let (mut node, arrivals) = with_an_old_export();
-    go_live(&mut node, &arrivals, Level::NEWEST);
+    go_live(&mut node, &arrivals);
     node.checkpoint();
     assert!(!halts(&mut node) && !halts(&mut node));
     let key = node.key(PAYER);
@@ -359,7 +353,7 @@ fn a_channel_that_came_old_halts_nothing_and_is_its_peers_to_close() {
 fn its_peer_gets_the_old_state_on_one_connection_and_a_bare_error_on_the_next() {
     const ERROR: u16 = 17;
     let (mut node, arrivals) = with_an_old_export();
-    go_live(&mut node, &arrivals, Level::NEWEST);
+    go_live(&mut node, &arrivals);
     let mut answers = Vec::new();
     for _ in 0..4 {
         node.connect(PAYER);
@@ -381,36 +375,36 @@ fn its_peer_gets_the_old_state_on_one_connection_and_a_bare_error_on_the_next() 
 
 #[test]
 fn a_store_that_lost_any_of_a_moved_channels_payments_halts_at_every_proof() {
-    for level in LEVELS {
-        for kept in 0..2 {
-            let mut node = used();
-            let arrivals = export(&node);
-            go_live(&mut node, &arrivals, level);
-            let mut records = vec![node.log.len()];
-            [PAYER, RECEIVER].into_iter().for_each(|peer| node.connect(peer));
-            node.settle();
-            forward(&mut node, 4);
-            records.push(node.log.len());
-            forward(&mut node, 6);
-            node.log.truncate(records[kept]);
-            restart_in_doubt(&mut node);
-            assert!(halts(&mut node) && halts(&mut node) && !node.channel(PAYER).is_closed());
-        }
+    for kept in 0..2 {
+        let mut node = used();
+        let arrivals = export(&node);
+        go_live(&mut node, &arrivals);
+        let mut records = vec![node.log.len()];
+        [PAYER, RECEIVER].into_iter().for_each(|peer| node.connect(peer));
+        node.settle();
+        forward(&mut node, 4);
+        records.push(node.log.len());
+        forward(&mut node, 6);
+        node.log.truncate(records[kept]);
+        restart_in_doubt(&mut node);
+        assert!(halts(&mut node) && halts(&mut node) && !node.channel(PAYER).is_closed());
     }
 }
 
 #[test]
 fn so_does_one_that_may_have_been_live_before_this_adoption() {
-    for (mark, is_doubted, level) in
-        [(FINAL, false, Level::THREE), (MARKED, true, Level::THREE), (MARKED, false, Level::TWO)]
+    for (mark, is_doubted, is_of_0_7_0) in
+        [(FINAL, false, false), (MARKED, true, false), (MARKED, false, true)]
     {
         let (mut node, arrivals) = with_an_old_export();
         let mut logged = Logged::proved(&arrivals);
-        logged.ask(|it| Ok(it.begin_trial(mark)?.at(level))).unwrap();
+        let mut decision = logged.0.begin_trial(mark).unwrap();
+        decision.steps.retain(|step| !is_of_0_7_0 || !matches!(step, Step::NeverLive));
+        logged.ask(|_| Ok(decision)).unwrap();
         if is_doubted {
             logged.0.put_in_doubt();
         }
-        commit(&mut node, logged, level);
+        commit(&mut node, logged);
         assert!(halts(&mut node) && halts(&mut node));
     }
 }
@@ -419,23 +413,23 @@ fn so_does_one_that_may_have_been_live_before_this_adoption() {
 #[should_panic(expected = "known bug mover-4")]
 fn a_channel_that_came_old_halts_nothing_after_a_power_loss() {
     let (mut node, arrivals) = with_an_old_export();
-    go_live(&mut node, &arrivals, Level::NEWEST);
+    go_live(&mut node, &arrivals);
     restart_in_doubt(&mut node);
     assert!(!halts(&mut node), "known bug mover-4");
 }
 
 /// The limits that refuse a large payment of a moved channel's peer.
-fn limits_after_a_move(level: Level, least_payout: Option<Msat>) -> Vec<Limit> {
+fn limits_after_a_move(least_payout: Option<Msat>) -> Vec<Limit> {
     let mut node = used();
     let (arrivals, mut logged) = (export(&node), Logged::default());
     for Arrival { channel, .. } in &arrivals {
         let mut past = revoked(channel, None);
         past.revoked[0].least_payout = least_payout;
-        logged.ask(|it| Ok(it.remember(past, &PaidHashes::default())?.at(level))).unwrap();
+        logged.ask(|it| it.remember(past, &PaidHashes::default())).unwrap();
     }
     logged.prove(&arrivals).unwrap();
     logged.ask(|it| it.begin_trial(MARKED)).unwrap();
-    commit(&mut node, logged, level);
+    commit(&mut node, logged);
     [PAYER, RECEIVER].into_iter().for_each(|peer| node.connect(peer));
     node.settle();
     forward(&mut node, 4);
@@ -447,22 +441,20 @@ fn limits_after_a_move(level: Level, least_payout: Option<Msat>) -> Vec<Limit> {
 
 #[test]
 fn a_peer_cannot_pay_away_what_a_commitment_from_before_the_move_would_burn() {
-    for (level, refused) in [(Level::THREE, &[Limit::Burn][..]), (Level::TWO, &[])] {
-        assert_eq!(limits_after_a_move(level, Some(Msat(600_000_000))), refused);
-    }
+    assert_eq!(limits_after_a_move(Some(Msat(600_000_000))), [Limit::Burn]);
 }
 
 #[test]
 #[should_panic(expected = "known bug listed-28")]
 fn nor_can_it_if_lnd_kept_no_amounts() {
-    assert_eq!(limits_after_a_move(Level::THREE, None), [Limit::Burn], "known bug listed-28");
+    assert_eq!(limits_after_a_move(None), [Limit::Burn], "known bug listed-28");
 }
 
 const FIRST: u64 = 16_000_000 << 40;
 
 /// The id of our update for the channel of `node` with the receiver, whose alias the old LND gave
 /// to another channel.
-fn id_beside_a_taken_alias(mut node: Fixture, level: Level) -> Option<u64> {
+fn id_beside_a_taken_alias(mut node: Fixture) -> Option<u64> {
     let [mut arrival, _] = export(&Fixture::new());
     let [own, lnds] =
         [arrival.channel.alias().0, FIRST].map(|it| postcard::to_stdvec(&it).unwrap());
@@ -472,7 +464,7 @@ fn id_beside_a_taken_alias(mut node: Fixture, level: Level) -> Option<u64> {
     arrival.channel = postcard::from_bytes(&stored).unwrap();
 
     let [_, wallets] = export(&node);
-    go_live(&mut node, &[arrival, wallets], level);
+    go_live(&mut node, &[arrival, wallets]);
     node.connect(RECEIVER);
     node.settle();
     let ready = lightning::ln::msgs::ChannelReady {
@@ -488,26 +480,22 @@ fn id_beside_a_taken_alias(mut node: Fixture, level: Level) -> Option<u64> {
 
 #[test]
 fn a_peer_whose_alias_names_a_moved_channel_is_told_our_fees_under_the_real_id() {
-    for level in LEVELS {
-        let mut node = Fixture::without_channels([usual_limits(), usual_limits()], |_| ());
-        node.open_as_usual(PAYER);
-        node.open_alias_only(RECEIVER);
-        assert_eq!(id_beside_a_taken_alias(node, level), Some(scid(RECEIVER).0));
-    }
+    let mut node = Fixture::without_channels([usual_limits(), usual_limits()], |_| ());
+    node.open_as_usual(PAYER);
+    node.open_alias_only(RECEIVER);
+    assert_eq!(id_beside_a_taken_alias(node), Some(scid(RECEIVER).0));
 }
 
 #[test]
 fn a_private_zero_conf_channel_gets_them_under_that_alias_since_lnd_takes_no_other() {
-    for level in LEVELS {
-        assert_eq!(id_beside_a_taken_alias(crate::zero_conf::unconfirmed(), level), Some(FIRST));
-    }
+    assert_eq!(id_beside_a_taken_alias(crate::zero_conf::unconfirmed()), Some(FIRST));
 }
 
 #[test]
 #[should_panic(expected = "known bug mover-2")]
 fn no_peer_at_all_gets_an_update_under_a_moved_channels_alias() {
     assert_ne!(
-        id_beside_a_taken_alias(crate::zero_conf::unconfirmed(), Level::NEWEST),
+        id_beside_a_taken_alias(crate::zero_conf::unconfirmed()),
         Some(FIRST),
         "known bug mover-2"
     );
@@ -524,28 +512,26 @@ fn skip_a_number(node: &mut Fixture) {
 
 #[test]
 fn a_broken_rule_closes_nothing_until_a_payment_has_gone_each_way() {
-    for level in LEVELS {
-        let mut node = moved_in(level);
-        skip_a_number(&mut node);
-        assert!(!node.channel(PAYER).is_closed() && !node.is_connected(PAYER));
-        node.connect(PAYER);
-        node.settle();
-        assert!(link(&node, PAYER).is_on_probation());
+    let mut node = moved_in();
+    skip_a_number(&mut node);
+    assert!(!node.channel(PAYER).is_closed() && !node.is_connected(PAYER));
+    node.connect(PAYER);
+    node.settle();
+    assert!(link(&node, PAYER).is_on_probation());
 
-        let mut back = crate::own::to_receiver(&node, Msat(1_000_000));
-        (back.hops[0].node, back.hops[0].scid) = (node.channel(PAYER).peer(), scid(PAYER));
-        node.send(Payment::new(8).preimage.hash(), &back).unwrap();
-        node.settle();
-        assert!(!link(&node, PAYER).is_on_probation());
-        skip_a_number(&mut node);
-        assert!(node.channel(PAYER).is_closed());
-    }
+    let mut back = crate::own::to_receiver(&node, Msat(1_000_000));
+    (back.hops[0].node, back.hops[0].scid) = (node.channel(PAYER).peer(), scid(PAYER));
+    node.send(Payment::new(8).preimage.hash(), &back).unwrap();
+    node.settle();
+    assert!(!link(&node, PAYER).is_on_probation());
+    skip_a_number(&mut node);
+    assert!(node.channel(PAYER).is_closed());
 }
 
 #[test]
 #[should_panic(expected = "known bug listed-33")]
 fn an_onion_from_before_the_move_is_not_forwarded_again() {
-    let mut node = moved_in(Level::NEWEST);
+    let mut node = moved_in();
     node.replay();
     node.settle();
     assert_eq!(node.peers[RECEIVER].received.len(), 1, "known bug listed-33");
@@ -553,12 +539,10 @@ fn an_onion_from_before_the_move_is_not_forwarded_again() {
 
 #[test]
 fn an_htlc_is_enforced_during_probation() {
-    for level in LEVELS {
-        let mut node = moved_in(level);
-        node.peers[RECEIVER].holds = true;
-        node.pay(Payment::new(4));
-        node.settle();
-        node.turn(RECEIVER, |shard| shard.set_chain(view(TIP.plus(110), true)));
-        assert!(node.channel(RECEIVER).is_closed());
-    }
+    let mut node = moved_in();
+    node.peers[RECEIVER].holds = true;
+    node.pay(Payment::new(4));
+    node.settle();
+    node.turn(RECEIVER, |shard| shard.set_chain(view(TIP.plus(110), true)));
+    assert!(node.channel(RECEIVER).is_closed());
 }

@@ -54,13 +54,6 @@ fn a_message_is_passed_on_at_once_and_logs_nothing() {
 }
 
 #[test]
-fn none_is_passed_on_at_level_1() {
-    let mut node = Fixture::configured(|settings| settings.level = Level::ONE.into());
-    let message = message(&node, None);
-    assert_eq!(passed(&mut node, vec![message], 2), 0);
-}
-
-#[test]
 fn a_channel_names_the_next_peer_only_by_an_alias_or_an_announced_id() {
     for (mut node, is_public) in [(Fixture::new(), 0), (crate::announcing::announced(), 1)] {
         let names = [node.channel(RECEIVER).alias(), scid(RECEIVER), scid(TWIN)];

@@ -6,7 +6,6 @@ use bitcoin::constants::ChainHash;
 use lightning::ln::msgs::{GossipTimestampFilter, QueryChannelRange, ReplyChannelRange};
 use lightning::types::features::NodeFeatures;
 use picket_channel::{Height, NodeId, ShortChannelId, encode, read};
-use picket_format::Level;
 use picket_gossip::{Cursor, Edition, IDS_PER_REPLY, Order, Page, Profile};
 
 use crate::announcing::announced;
@@ -60,12 +59,8 @@ fn pages_are_ordered_one_at_a_time_at_a_fixed_pace_and_not_for_a_peer_that_does_
 
 #[test]
 fn a_resumed_subscriber_is_sent_old_gossip_only_if_it_had_not_caught_up() {
-    for (level, next, is_owed) in [
-        (Level::TWO, Some(Cursor::START), true),
-        (Level::TWO, None, false),
-        (Level::ONE, Some(Cursor::START), false),
-    ] {
-        let mut node = Fixture::configured(|settings| settings.level = level.into());
+    for (next, is_owed) in [(Some(Cursor::START), true), (None, false)] {
+        let mut node = Fixture::new();
         subscribe(&mut node);
         let order = publish(&mut node).try_recv().unwrap();
         fill(&mut node, order, next);

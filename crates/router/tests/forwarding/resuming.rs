@@ -69,7 +69,6 @@ fn a_channel_that_is_set_aside_stays_so_on_a_resumed_connection_for_as_long_as_i
         });
         assert_eq!(before, after);
     }
-    assert!(!with_a_channel_set_aside(2, picket_format::Level::TWO).take_over_resuming()[RECEIVER]);
 }
 
 /// LND reads only 6 to 23 of them a second.
@@ -182,7 +181,7 @@ fn is_told_again(level: Level, after_s: u64) -> bool {
 #[test]
 fn a_resumed_session_is_sent_our_update_only_if_it_may_lack_it() {
     assert!(!is_told_again(Level::THREE, 10));
-    assert!(is_told_again(Level::THREE, 0) && is_told_again(Level::TWO, 10));
+    assert!(is_told_again(Level::THREE, 0));
 }
 
 #[test]

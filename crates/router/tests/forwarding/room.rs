@@ -139,7 +139,7 @@ fn one_peer_leaves_a_tenth_of_the_loans_to_others() {
 
 #[test]
 fn the_one_sibling_with_the_balance_is_found_among_many() {
-    let (mut node, _) = with_an_empty_channel(Level::TWO);
+    let (mut node, _) = with_an_empty_channel(Level::THREE);
     (0..70).for_each(|number| _ = node.open_sibling(sibling(number), empty()));
     for half in 0..12 {
         node.pay(payment(half, 5_000));
@@ -153,7 +153,7 @@ fn a_forward_outlives_the_sibling_that_it_waits_for() {
     let ends_use: [fn(&mut Shard, ChannelKey); 3] =
         [Shard::close, disable, |shard, key| shard.handle_finding(key, Finding::Spent)];
     for end_use in ends_use {
-        let (mut node, twin) = with_an_empty_channel(Level::TWO);
+        let (mut node, twin) = with_an_empty_channel(Level::THREE);
         hold(&mut node.peers[RECEIVER]);
         let spare = node.open_sibling(sibling(0), halved());
         node.turn(RECEIVER, |shard| disable(shard, spare));
@@ -172,7 +172,7 @@ fn a_forward_outlives_the_sibling_that_it_waits_for() {
 #[test]
 fn a_forward_waits_for_a_sibling_that_is_reestablished_late_but_not_for_ever() {
     for (late_s, expected) in [(30, (1, vec![])), (60, (0, vec![Reason::NoBalance]))] {
-        let (mut node, _) = with_an_empty_channel(Level::TWO);
+        let (mut node, _) = with_an_empty_channel(Level::THREE);
         node.take_over();
         node.connect(PAYER);
         node.pay(Payment::new(2));

@@ -3,9 +3,8 @@
 use std::sync::mpsc::Receiver;
 
 use picket_channel::*;
-use picket_format::Level;
 use picket_onchain::View;
-use picket_router::{Intercepted, Limit, PeerLimits, Ruling};
+use picket_router::{Intercepted, Item, Limit, PeerLimits, Record, Ruling};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -197,13 +196,18 @@ fn after_a_close_a_successor_asks_again_only_if_the_htlc_has_an_output() {
 }
 
 /// The tool was asked about ten HTLCs of 300 sat, and a successor has room for so much dust.
-fn taken_over_with_room_for(dust_sat: u64, level: Level) -> (Fixture, Receiver<Intercepted>) {
+/// A log of 0.7.0 has no questions.
+fn taken_over_with_room_for(dust_sat: u64, is_logged: bool) -> (Fixture, Receiver<Intercepted>) {
     let mut node = needing_tool();
-    node.reconfigure(|it| it.level = level.into());
     take_over_and_reconnect(&mut node);
     let questions = seat_tool(&mut node);
     (0..10).for_each(|half| node.pay(payment(half, 300)));
     node.wait(2);
+    for bytes in node.log.iter_mut().filter(|_| !is_logged) {
+        let (mut record, items) = (Record::default(), Record::decode(bytes).unwrap());
+        items.iter().filter(|it| !matches!(it, Item::Asked(..))).for_each(|it| record.push(it));
+        *bytes = record.bytes().into();
+    }
     node.reconfigure(|it| it.limits.max_dust_sat = Some(2 * dust_sat));
     take_over_and_reconnect(&mut node);
     node.wait(30);
@@ -212,28 +216,28 @@ fn taken_over_with_room_for(dust_sat: u64, level: Level) -> (Fixture, Receiver<I
 
 #[test]
 fn a_successor_with_less_room_asks_again_as_room_comes_free() {
-    let (mut node, _) = taken_over_with_room_for(1_000, Level::TWO);
+    let (mut node, _) = taken_over_with_room_for(1_000, false);
     let questions = seat_tool(&mut node);
     assert_eq!((settle_all(&mut node, &questions), collected(&node)), (10, 10));
 }
 
 #[test]
 fn a_successor_with_no_room_takes_the_settlement_of_an_earlier_question() {
-    let (mut node, earlier) = taken_over_with_room_for(100, Level::TWO);
+    let (mut node, earlier) = taken_over_with_room_for(100, false);
     assert_eq!(seat_tool(&mut node).try_iter().count(), 0);
     assert_eq!((settle_all(&mut node, &earlier), collected(&node)), (10, 10));
 }
 
 #[test]
 fn without_one_it_fails_the_forward_after_the_longest_wait() {
-    let (mut node, _) = taken_over_with_room_for(100, Level::TWO);
+    let (mut node, _) = taken_over_with_room_for(100, false);
     node.wait(65);
     assert_eq!(limits(&node), [Limit::IncomingDust; 10]);
 }
 
 #[test]
 fn a_successor_with_no_room_repeats_an_earlier_question() {
-    let (mut node, _) = taken_over_with_room_for(100, Level::THREE);
+    let (mut node, _) = taken_over_with_room_for(100, true);
     assert_eq!(seat_tool(&mut node).try_iter().count(), 10);
     node.checkpoint();
     take_over_and_reconnect(&mut node);
@@ -243,7 +247,7 @@ fn a_successor_with_no_room_repeats_an_earlier_question() {
 
 #[test]
 fn takeovers_let_no_more_past_the_limits_than_was_asked_about() {
-    let (mut node, _) = taken_over_with_room_for(1_000, Level::THREE);
+    let (mut node, _) = taken_over_with_room_for(1_000, true);
     (10..15).for_each(|half| node.pay(payment(half, 300)));
     for _ in 0..3 {
         node.wait(2);

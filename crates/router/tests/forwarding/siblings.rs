@@ -35,7 +35,7 @@ fn paid() -> [Outcome; 1] {
 #[test]
 fn a_sibling_carries_it_once_whenever_a_takeover_comes_and_the_ledger_says_so() {
     for steps in 0.. {
-        let (mut node, _) = with_an_empty_channel(Level::TWO);
+        let (mut node, _) = with_an_empty_channel(Level::THREE);
         node.pay(Payment::new(2));
         let is_over = !(0..steps).all(|_| node.step());
         take_over_and_reconnect(&mut node);
@@ -50,7 +50,7 @@ fn a_sibling_carries_it_once_whenever_a_takeover_comes_and_the_ledger_says_so() 
 
 #[test]
 fn a_forward_waits_for_a_sibling_that_is_reestablished_a_moment_later() {
-    let (mut node, _) = with_an_empty_channel(Level::TWO);
+    let (mut node, _) = with_an_empty_channel(Level::THREE);
     node.hang_up(RECEIVER);
     node.pay(Payment::new(2));
     node.settle();
@@ -72,7 +72,7 @@ fn a_sibling_carries_only_what_meets_its_own_policy() {
         (Policy { rate_ppm: 1, ..POLICY }, false, usual, true),
         (POLICY, true, usual, false),
     ] {
-        let (mut node, twin) = with_an_empty_channel(Level::TWO);
+        let (mut node, twin) = with_an_empty_channel(Level::THREE);
         let bounds = Some(Bounds { is_disabled, ..Bounds::default() });
         node.turn(RECEIVER, |shard| shard.set_terms(PolicyChange::new(twin, Some(policy), bounds)));
         node.wait(601);
@@ -81,14 +81,6 @@ fn a_sibling_carries_only_what_meets_its_own_policy() {
         let expected = if is_carried { (1, vec![]) } else { (0, vec![Reason::NoBalance]) };
         assert_eq!(ends(&node), expected, "{policy:?}");
     }
-}
-
-#[test]
-fn at_level_1_only_the_named_channel_is_used() {
-    let (mut node, _) = with_an_empty_channel(Level::ONE);
-    node.pay(Payment::new(2));
-    node.settle();
-    assert_eq!(limits(&node), [Limit::Balance]);
 }
 
 #[test]
@@ -106,7 +98,7 @@ fn those_that_find_no_slot_move_at_once() {
 #[test]
 fn a_burst_waits_for_the_sibling_that_has_the_balance_and_a_jam_there_is_named() {
     for (holds, paid, refused) in [(false, 30, 0), (true, 0, 3)] {
-        let (mut node, _) = with_an_empty_channel(Level::TWO);
+        let (mut node, _) = with_an_empty_channel(Level::THREE);
         node.peers[RECEIVER].as_twin(|twin| twin.holds = holds);
         node.hang_up(RECEIVER);
         (0..30).for_each(|half| node.pay(payment(half, 1_000)));
@@ -119,7 +111,7 @@ fn a_burst_waits_for_the_sibling_that_has_the_balance_and_a_jam_there_is_named()
 
 /// The forward is accepted and not offered. All channels but the sibling are out of doubt.
 fn with_the_sibling_in_doubt() -> (Fixture, ChannelKey) {
-    let (mut node, twin) = with_an_empty_channel(Level::TWO);
+    let (mut node, twin) = with_an_empty_channel(Level::THREE);
     node.hang_up(RECEIVER);
     node.pay(Payment::new(2));
     node.settle();
@@ -153,7 +145,7 @@ fn a_forward_that_a_lost_state_may_have_given_a_sibling_is_held_and_collected() 
 
 #[test]
 fn a_forward_that_a_closed_sibling_holds_is_failed_before_it_costs_the_incoming_channel() {
-    let (mut node, twin) = with_an_empty_channel(Level::TWO);
+    let (mut node, twin) = with_an_empty_channel(Level::THREE);
     node.peers[RECEIVER].as_twin(|twin| twin.holds = true);
     node.pay(Payment::new(2));
     node.settle();

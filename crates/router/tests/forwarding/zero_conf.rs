@@ -31,7 +31,7 @@ fn trusting(channels: u64, level: Level) -> Fixture {
 }
 
 pub fn unconfirmed() -> Fixture {
-    let mut node = trusting(2, Level::TWO);
+    let mut node = trusting(2, Level::THREE);
     [PAYER, RECEIVER].into_iter().for_each(|peer| node.open_by_peer(peer, at_once()));
     node
 }
@@ -64,12 +64,11 @@ fn offer(node: &mut Fixture, peer: usize, proposal: Proposal) -> Result<u32, Str
 }
 
 #[test]
-fn only_a_listed_peer_that_asks_is_trusted_and_only_at_level_2() {
-    assert_eq!(offer(&mut trusting(1, Level::TWO), PAYER, at_once()), Ok(0));
-    assert_eq!(offer(&mut trusting(1, Level::TWO), PAYER, halved()), Ok(6));
-    for mut node in [without_channels(|_| ()), trusting(1, Level::ONE)] {
-        assert!(offer(&mut node, PAYER, at_once()).unwrap_err().contains("waits for confirmation"));
-    }
+fn only_a_listed_peer_that_asks_is_trusted() {
+    assert_eq!(offer(&mut trusting(1, Level::THREE), PAYER, at_once()), Ok(0));
+    assert_eq!(offer(&mut trusting(1, Level::THREE), PAYER, halved()), Ok(6));
+    let mut node = without_channels(|_| ());
+    assert!(offer(&mut node, PAYER, at_once()).unwrap_err().contains("waits for confirmation"));
 }
 
 #[test]
@@ -111,7 +110,7 @@ fn a_tool_must_say_zero_conf_and_cannot_pass_the_bound() {
 
 #[test]
 fn the_bound_holds_over_shards_and_takeovers_until_the_funding_confirms() {
-    let mut node = trusting(1, Level::TWO);
+    let mut node = trusting(1, Level::THREE);
     node.open_by_peer(PAYER, at_once());
     for _ in 0..2 {
         assert!(offer(&mut node, RECEIVER, at_once()).unwrap_err().contains("would hold more"));
@@ -127,7 +126,7 @@ fn the_bound_holds_over_shards_and_takeovers_until_the_funding_confirms() {
 
 #[test]
 fn of_two_accepted_channels_only_the_one_that_fits_is_signed() {
-    let mut node = trusting(1, Level::TWO);
+    let mut node = trusting(1, Level::THREE);
     node.offer_channel(RECEIVER, at_once());
     send_next(&mut node, RECEIVER);
     assert!(node.step());
@@ -142,7 +141,7 @@ fn of_two_accepted_channels_only_the_one_that_fits_is_signed() {
 #[test]
 fn a_close_frees_the_bound_only_if_the_channel_carried_nothing() {
     for is_used in [false, true] {
-        let mut node = trusting(1, Level::TWO);
+        let mut node = trusting(1, Level::THREE);
         node.open_by_peer(PAYER, at_once());
         if is_used {
             node.pay(Payment::new(2));
@@ -161,7 +160,7 @@ fn a_close_frees_the_bound_only_if_the_channel_carried_nothing() {
 fn a_takeover_at_any_step_after_the_signature_leaves_a_channel_that_works() {
     let mut tried = 0;
     for (resumes, steps) in [false, true].into_iter().flat_map(|it| (0..20).map(move |n| (it, n))) {
-        let mut node = trusting(2, Level::TWO);
+        let mut node = trusting(2, Level::THREE);
         node.open_by_peer(PAYER, at_once());
         node.offer_channel(RECEIVER, at_once());
         while node.peers[RECEIVER].channel.is_none() {
@@ -248,7 +247,7 @@ fn a_lost_funding_closes_its_channel_but_not_one_whose_state_may_be_old() {
 #[test]
 fn the_peer_is_told_our_fees_by_its_alias_until_a_public_channel_confirms() {
     for public in [false, true] {
-        let mut node = trusting(1, Level::TWO);
+        let mut node = trusting(1, Level::THREE);
         node.open_by_peer(PAYER, Proposal { public, ..at_once() });
         let named = |node: &Fixture| {
             let last = read::<ChannelUpdate>(node.heard(PAYER, 258).last().unwrap()).unwrap();
@@ -263,7 +262,7 @@ fn the_peer_is_told_our_fees_by_its_alias_until_a_public_channel_confirms() {
 
 #[test]
 fn a_peer_that_sees_the_confirmation_first_has_its_announcement_signatures_kept() {
-    let (mut node, mut theirs) = (trusting(1, Level::TWO), Vec::new());
+    let (mut node, mut theirs) = (trusting(1, Level::THREE), Vec::new());
     node.open_by_peer(PAYER, Proposal { public: true, ..at_once() });
     node.as_peer(PAYER, |channel, env, effects| {
         channel.funding_confirmed(env, scid(PAYER), effects);
@@ -290,12 +289,11 @@ fn a_channel_that_the_node_opens_forwards_at_once() {
 }
 
 #[test]
-fn the_node_proposes_none_at_level_1_past_the_bound_or_in_a_batch() {
+fn the_node_proposes_none_past_the_bound_or_in_a_batch() {
     let batch = picket_onchain::Batch { key: ChannelKey(9), channels: 2 };
     for (mut node, batch, reason) in [
-        (trusting(1, Level::ONE), None, "picket upgrade finish"),
-        (trusting(0, Level::TWO), None, "max_zero_conf_sat"),
-        (trusting(1, Level::TWO), Some(batch), "alone"),
+        (trusting(0, Level::THREE), None, "max_zero_conf_sat"),
+        (trusting(1, Level::THREE), Some(batch), "alone"),
     ] {
         node.open_as_usual(PAYER);
         let (peer, proposal) = (node.channel(PAYER).peer(), at_once());
@@ -315,7 +313,7 @@ fn the_node_proposes_none_at_level_1_past_the_bound_or_in_a_batch() {
 /// The peer could pass such an update on, and so disable the other channel for the whole network.
 #[test]
 fn no_update_is_signed_under_a_peers_alias_that_is_another_channels_id() {
-    let mut node = trusting(1, Level::TWO);
+    let mut node = trusting(1, Level::THREE);
     node.open_as_usual(PAYER);
     node.open_by_peer(RECEIVER, at_once());
     let ready = lightning::ln::msgs::ChannelReady {
@@ -334,7 +332,7 @@ fn no_update_is_signed_under_a_peers_alias_that_is_another_channels_id() {
 
 #[test]
 fn a_channel_that_has_closed_frees_the_bound_once_its_funding_confirms() {
-    let mut node = trusting(1, Level::TWO);
+    let mut node = trusting(1, Level::THREE);
     node.open_by_peer(PAYER, at_once());
     node.pay(Payment::new(2));
     node.settle();

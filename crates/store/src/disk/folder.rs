@@ -71,6 +71,11 @@ pub fn check_cluster(config: impl Into<MemberConfig>) -> Result<()> {
     if config.members().iter().any(is_of) { Ok(()) } else { Folder::of(config).check_owner() }
 }
 
+/// The format level of this host's disk, if it has one that can be read.
+pub fn level_on_disk(config: impl Into<MemberConfig>) -> Option<picket_format::Level> {
+    Some(image::open(&Folder::of(&config.into())).ok()??.0)
+}
+
 /// Whether this host's disk was founded, or was since built from the others.
 pub fn is_founded(config: impl Into<MemberConfig>) -> bool {
     Folder::of(&config.into()).image().exists()

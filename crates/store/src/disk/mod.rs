@@ -34,7 +34,7 @@ use parking_lot::Mutex;
 use picket_consensus::{Damage, Entry, Image, LogId, Stored, Write, level_in};
 use picket_format::{ClusterLevel, Level};
 
-pub use self::folder::{Folder, check_cluster, found, init, is_founded};
+pub use self::folder::{Folder, check_cluster, found, init, is_founded, level_on_disk};
 use self::image::Pace;
 use self::loading::{Tail, Unread};
 use self::log::{KINDS, Log};

@@ -99,7 +99,7 @@ fn issuing(out: &str) -> String {
 async fn each_mistake_and_each_risk_is_refused_before_anything_is_written() {
     let mut cluster = Cluster::running().await;
     let (flags, [taken, spare, other]) = (issuing("new"), [1, 4, 5].map(|it| cluster.spare(it)));
-    cluster.refuses(&format!("replace host-2 {spare} {flags}"), "picket upgrade finish");
+    cluster.refuses(&format!("replace host-2 {spare} {flags}"), "picket upgrade stopped");
     cluster.commit(FIRST, put(LEVEL_KEY, "2")).await;
     for (line, reason) in [
         (format!("replace host-2 {taken} {flags}"), "each machine needs its own"),

@@ -37,6 +37,7 @@ pub struct Past {
     /// As the hosts get it.
     pub heritage: Heritage,
     pub(crate) end_unix_ms: u64,
+    is_folded: bool,
 }
 
 struct Alone;
@@ -55,15 +56,16 @@ pub fn archive(folder: &Path) -> Archive {
 impl Age {
     /// Writes it to a new `folder`, on the disk that the hosts will use.
     pub fn build(self, folder: &Path) -> Result<Past> {
-        let past = self.begin(folder, Level::NEWEST)?;
+        let past = self.begin(folder, true)?;
         let mut life = Life::new(self, past.end_unix_ms);
         past.live(|_| life.next())
     }
 
-    /// The same at any level. It is lengthened, so that twenty more forwards seal the last segment of a fold.
-    pub fn build_to_a_fold(self, folder: &Path, level: Level) -> Result<Past> {
-        ensure!(level >= Level::TWO || self.closed_channels == 0, "level 1 files no closes");
-        let past = self.begin(folder, level)?;
+    /// The same, lengthened so that twenty more forwards seal the last segment of a fold. Unless it
+    /// `is_folded`, it is as level 1 left it.
+    pub fn build_to_a_fold(self, folder: &Path, is_folded: bool) -> Result<Past> {
+        ensure!(is_folded || self.closed_channels == 0, "level 1 files no closes");
+        let past = self.begin(folder, is_folded)?;
         let mut life = Life::new(self, past.end_unix_ms);
         let more = Life::new(Self { attempts: 1_000_000, closed_channels: 0 }, past.end_unix_ms);
         let mut failures = more.filter(|entry| !matches!(entry, Entry::Forward(_)));
@@ -77,10 +79,10 @@ impl Age {
 
     /// A past of just these entries.
     pub fn of(mut entries: impl Iterator<Item = Entry>, folder: &Path) -> Result<Past> {
-        Self::default().begin(folder, Level::NEWEST)?.live(|_| entries.next())
+        Self::default().begin(folder, true)?.live(|_| entries.next())
     }
 
-    fn begin(self, folder: &Path, level: Level) -> Result<Past> {
+    fn begin(self, folder: &Path, is_folded: bool) -> Result<Past> {
         ensure!(!folder.exists(), "{} is in the way of [age]; remove it", folder.display());
         std::fs::create_dir_all(folder)?;
         let bytes = self.attempts * BYTES_PER_ATTEMPT + self.closed_channels * BYTES_PER_CLOSE;
@@ -92,9 +94,9 @@ impl Age {
             folder.display(),
             free_bytes >> 20
         );
-        let heritage = Heritage { folder: folder.into(), record: Vec::new(), level };
+        let heritage = Heritage { folder: folder.into(), record: Vec::new(), level: Level::NEWEST };
         let end_unix_ms = picket_history::clock::own_unix_ms();
-        Ok(Past { history: History::default(), heritage, end_unix_ms })
+        Ok(Past { history: History::default(), heritage, end_unix_ms, is_folded })
     }
 }
 
@@ -102,7 +104,7 @@ impl Past {
     /// Adds entries until there are no more.
     fn live(mut self, mut next: impl FnMut(&History) -> Option<Entry>) -> Result<Self> {
         let archive = archive(&self.heritage.folder);
-        if self.heritage.level >= Level::TWO {
+        if self.is_folded {
             self.history = archive.fold_in_bulk(ERA_SEGMENTS, next)?;
             self.apply(Change::Based(self.history.folded()));
         } else {

@@ -3,7 +3,6 @@
 use std::fs;
 
 use picket_config::MemberConfig;
-use picket_format::Level;
 use picket_lab::Age;
 use picket_testbed::{Action, Layout, MemberId, Target, isolated};
 
@@ -13,7 +12,7 @@ use crate::*;
 fn start_five() -> (Scenario, [PathBuf; 2]) {
     let scratch = tempfile::tempdir().unwrap();
     let age = Age { attempts: 130_000, closed_channels: 10 };
-    let past = age.build_to_a_fold(&scratch.path().join("past"), Level::TWO).unwrap();
+    let past = age.build_to_a_fold(&scratch.path().join("past"), true).unwrap();
     let scenario = start(past, Layout { has_arbiters: true, ..Layout::default() });
     let vaults = MemberId::ARBITERS.map(|arbiter| {
         let config = MemberConfig::load(&scenario.testbed.config_path(arbiter)).unwrap();

@@ -4,7 +4,6 @@ use std::fs;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use picket_format::Level;
 use picket_history::run::TableId;
 use picket_lab::{Age, Scenario};
 use picket_testbed::{Action, Host, Layout, Target, isolated};
@@ -40,15 +39,19 @@ fn a_host_that_was_wiped_after_the_conversion_punishes_older_htlcs_through_power
     isolated(|| {
         let scratch = tempfile::tempdir().unwrap();
         let age = Age { attempts: 400_000, closed_channels: 0 };
-        let past = age.build_to_a_fold(&scratch.path().join("past"), Level::ONE).unwrap();
+        let past = age.build_to_a_fold(&scratch.path().join("past"), false).unwrap();
         let segment = past.history.tip().number + 1;
+        // No host can convert while a file has the name of the runs' folder.
+        fs::write(past.heritage.folder.join("runs"), []).unwrap();
         let scenario = &start(past, Layout { bits_per_s: Some(60e6), ..Layout::default() });
         seal_a_segment(scenario);
         let file = |host| history(scenario, host).join(format!("{segment:010}.segment"));
         let is_saved = || Host::ALL.into_iter().all(|host| file(host).exists()).then_some(());
         scenario.eventually("the cheaters' segment", is_saved);
 
-        scenario.eventually("level 2", || scenario.ask(Host::ALL[0], "upgrade finish").ok());
+        for host in Host::ALL {
+            fs::remove_file(history(scenario, host).join("runs")).unwrap();
+        }
         (0..3).for_each(|step| cut_power_in_step(scenario, step));
         await_metric(scenario, "history_folded_segments", segment as f64);
         await_status(scenario, Host::ALL[0], "It is safe");

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use picket_format::Level;
 use picket_lab::Age;
 use picket_testbed::isolated;
 
@@ -49,7 +48,7 @@ fn any_file_may_be_an_old_copy_or_lose_its_end_or_have_a_flipped_bit() {
     isolated(|| {
         let scratch = tempfile::tempdir().unwrap();
         let age = Age { attempts: 130_000, closed_channels: 10 };
-        let past = age.build_to_a_fold(&scratch.path().join("past"), Level::TWO).unwrap();
+        let past = age.build_to_a_fold(&scratch.path().join("past"), true).unwrap();
         let scenario = &start(past, Layout::default());
         let host = scenario.testbed.active().others()[0];
         let old = files_of(scenario, host);

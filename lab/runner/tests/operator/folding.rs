@@ -6,7 +6,6 @@ use std::process::Command;
 use std::sync::mpsc;
 
 use picket_config::Config;
-use picket_format::Level;
 use picket_history::{Change, Entry};
 use picket_lab::{Age, Scenario, Setup};
 use picket_log::{Observed, Observer};
@@ -46,25 +45,31 @@ fn record_that_writes_off_runs(scenario: &Scenario, write_off: impl FnOnce()) ->
 }
 
 #[test]
-fn conversion_is_refused_for_a_small_disk_and_folding_goes_on_once_all_is_written_off() {
+fn conversion_waits_for_room_on_a_small_disk_and_folding_goes_on_once_all_is_written_off() {
     isolated(|| {
         let scratch = tempfile::tempdir().unwrap();
         let age = Age { attempts: 180_000, ..Age::default() };
-        let past = age.build_to_a_fold(&scratch.path().join("past"), Level::ONE).unwrap();
+        let past = age.build_to_a_fold(&scratch.path().join("past"), false).unwrap();
         assert_eq!(past.history.tip().number, 15);
+        // No host can convert while a file has the name of the runs' folder.
+        fs::write(past.heritage.folder.join("runs"), []).unwrap();
         let scenario =
             &Scenario::start(Setup { heritage: Some(past.heritage), ..Setup::with_peers(2) });
         let ask = |line| scenario.ask(scenario.testbed.active(), line);
 
         let small = scenario.testbed.active().others()[0];
         mount(&history(scenario, small), "size=12m");
-        let is_named =
-            |refusal: &String| refusal.contains(&format!("`node/history`: {small} needs"));
-        scenario.eventually("the refusal", || {
-            Some(ask("upgrade finish").unwrap_err()).filter(is_named)
+        scenario.eventually("the shortage", || {
+            let status = scenario.testbed.command(small, &["status"]).output().unwrap().stdout;
+            String::from_utf8(status)
+                .unwrap()
+                .contains("fold its history: its disk needs")
+                .then_some(())
         });
         mount(&history(scenario, small), "remount,size=100m");
-        scenario.eventually("level 2", || ask("upgrade finish").ok());
+        for host in small.others() {
+            fs::remove_file(history(scenario, host).join("runs")).unwrap();
+        }
         await_folded(scenario, 8.0);
 
         let folders = Host::ALL.map(|host| history(scenario, host));

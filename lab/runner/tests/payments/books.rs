@@ -73,18 +73,9 @@ fn invoice_dated_ahead(seconds: u64) -> String {
 }
 
 #[test]
-fn after_a_write_off_the_books_add_up_and_nothing_is_paid_twice() {
-    write_off_a_paid_hash(Level::ONE);
-}
-
-#[test]
-fn after_a_write_off_at_level_2_only_the_hashes_that_were_paid_are_refused() {
-    write_off_a_paid_hash(Level::TWO);
-}
-
-fn write_off_a_paid_hash(level: Level) {
+fn after_a_write_off_the_books_add_up_and_only_the_hashes_that_were_paid_are_refused() {
     let setup = || {
-        let folder = tempfile::tempdir().unwrap().keep();
+        let (folder, level) = (tempfile::tempdir().unwrap().keep(), Level::THREE);
         let record = Record::of(&Item::History(History::default().image())).bytes().into();
         Setup { heritage: Some(Heritage { folder, record, level }), ..Setup::with_peers(1) }
     };
@@ -119,14 +110,10 @@ fn write_off_a_paid_hash(level: Level) {
         };
         let refusal = runtime.block_on(client.search(invoice_dated_ahead(2 * 86_400))).unwrap_err();
         assert!(refusal.message().contains("clock"), "{refusal}");
-        let mut refused = vec![pay(old).map(drop), again, choose(paid.preimage)];
-        // One that is dated after the write-off may be as old, if its payee's clock is fast.
+        let refused = [pay(old).map(drop), again, choose(paid.preimage)];
         let unpaid =
             [runtime.block_on(client.search(invoice_dated_ahead(30))), choose(vec![7; 32])];
-        match level {
-            Level::ONE => refused.extend(unpaid),
-            _ => unpaid.into_iter().for_each(Result::unwrap),
-        }
+        unpaid.into_iter().for_each(Result::unwrap);
         for refusal in refused.into_iter().map(Result::unwrap_err) {
             assert!(refusal.message().contains("written off"), "{refusal}");
         }

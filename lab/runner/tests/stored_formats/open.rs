@@ -15,6 +15,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
 use crate::rolling::LAST;
+use crate::trouble::with_store;
 use crate::{BLOCKS, RECORDED, Recorded, Rows, ask, ask_text, conversion, fixture, level_2, run};
 
 #[test]
@@ -114,25 +115,45 @@ fn a_rolling_upgrade_waits_for_the_finish_on_the_last_release() {
 }
 
 #[test]
-fn an_entry_is_refused_until_the_upgrade_is_finished() {
+fn below_level_3_no_instance_runs_and_only_a_stopped_cluster_is_raised() {
     isolated(|| {
-        let cluster = Unpacked::new("0.6.0-aged");
-        let (folder, server) = (cluster.scratch.path(), cluster.serve_chain());
-        let mut local = cluster.start_and_compare(&server.client(), false);
-        let path = cluster.config(Host::ALL[0]).path;
-        let text = fs::read_to_string(&path).unwrap();
-        fs::write(path, text + "[entry]\nlayout = \"own\"\n").unwrap();
-        insist(folder, "the check's refusal", || {
-            let said = cluster.check_upgrade().unwrap_err();
-            said.contains("`[entry]` needs format level 2").then_some(()).ok_or(said)
-        });
+        let cluster = Unpacked::new("0.7.0-aged");
+        let (folder, chain) = (cluster.scratch.path(), cluster.serve_chain());
+        let store = picket_store::store_options(&cluster.config(Host::ALL[0])).unwrap();
+        let observer = picket_log::Observer::start(&store, |_, _| ()).unwrap();
+        let head = || observer.read_head(Scenario::PATIENCE).unwrap().unwrap();
+        let assert_refused = |line, words| {
+            let said = cluster.run(line).unwrap_err();
+            assert!(said.contains(words), "{said}");
+        };
+        let is_active = || cluster.run_with(LAST, "channels");
+
+        let local = cluster.start(LAST);
+        insist(folder, "the last release", is_active);
+        assert_refused("upgrade stopped", "runs an older release");
         crash(local);
-        local = cluster.start("picket");
-        insist(folder, "the instance's refusal", || {
-            let log = fs::read_to_string(folder.join("host-1/node.log")).unwrap();
-            log.contains("`[entry]` needs format level 2").then_some(()).ok_or(String::new())
+        with_store(&cluster, || {
+            let before = head();
+            assert_refused("node", "run `picket upgrade finish` on 0.8.0 first");
+            assert_eq!(head(), before);
+
+            let nodes = Host::ALL.map(|host| {
+                let mut node = Command::new(executable(LAST).unwrap());
+                node.args(["node", "--config"]).arg(cluster.config(host).path).spawn().unwrap()
+            });
+            insist(folder, "the last release again", is_active);
+            assert_refused("upgrade stopped", "the cluster runs");
+            nodes.into_iter().for_each(crash);
+
+            // A write of the killed active may still land.
+            insist(folder, "the raise", || cluster.run("upgrade stopped"));
+            let raised = head();
+            assert_eq!(raised.level, picket_format::Level::THREE);
+            cluster.run("upgrade stopped").unwrap();
+            assert_eq!(head(), raised);
         });
-        local.kill().and_then(|()| local.wait()).unwrap();
+        drop(chain);
+        cluster.opens_whole();
     });
 }
 
@@ -144,7 +165,6 @@ fn opens_whole(name: &str) {
 pub struct Unpacked {
     scratch: TempDir,
     recorded: Recorded,
-    is_at_level_1: bool,
 }
 
 impl Unpacked {
@@ -154,8 +174,7 @@ impl Unpacked {
         run(Command::new("tar").arg("-xf").arg(fixture(name)).arg("-C").arg(folder));
         let recorded = serde_json::from_slice(&fs::read(folder.join(RECORDED)).unwrap()).unwrap();
         Host::ALL.into_iter().for_each(|host| prepare(folder, host, &recorded));
-        let is_at_level_1 = name.split('.').map_while(|it| it.parse::<u8>().ok()).lt([0, 7]);
-        Self { scratch, recorded, is_at_level_1 }
+        Self { scratch, recorded }
     }
 
     pub fn config(&self, host: Host) -> Config {
@@ -179,17 +198,6 @@ impl Unpacked {
             crash(local);
             fault();
             local = self.start_and_compare(&chain, false);
-        }
-        let of_level_2 = [
-            "seed seal --recovery recovery.pub",
-            "settings set funds.ceiling_sat=1",
-            "settings set receive.keysend=true",
-        ];
-        for line in of_level_2.into_iter().filter(|_| self.is_at_level_1) {
-            insist(folder, "a refusal below level 2", || {
-                let said = self.run(line).unwrap_err();
-                said.contains("picket upgrade finish").then_some(()).ok_or(said)
-            });
         }
         insist(folder, "the raise", || ask_text(folder, "upgrade finish").map(drop));
         kill_process(Pid::from_child(&local), Signal::TERM).unwrap();

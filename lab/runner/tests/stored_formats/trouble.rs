@@ -6,7 +6,6 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use bitcoin::OutPoint;
-use picket_format::Level;
 use picket_lab::{Scenario, executable};
 use picket_log::{Observed, Observer};
 use picket_peers::{Direction, Message, PeerIndex, Presence, Verdict};
@@ -20,8 +19,6 @@ use crate::{age, ask, first_segment, life};
 
 const IN_DOUBT: usize = 3;
 const HELD_BACK: usize = 4;
-/// The first bytes of `Acknowledged`, `Policy`, `Burn` and `Bounds`.
-const REST_OF_AN_IMAGE: [u8; 4] = [1, 3, 16, 19];
 
 /// The funding outputs of the two channels.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -93,16 +90,14 @@ impl Trouble {
 
         // That channel has not changed since its image, which has all that level 1 has no field for.
         let link = state.links().find(|link| link.is_in_doubt()).unwrap();
-        let [mut raised, mut again] = [Level::TWO, Level::ONE].map(|it| Record::at(it.into()));
-        raised.push(&Item::Link(link.clone().into()));
-        again.push(&Record::decode(raised.bytes()).unwrap()[0]);
-        let image = &again.bytes()[1..];
-        let next = records.iter().find_map(|record| {
-            let at = record.windows(image.len()).position(|window| window == image)?;
-            Some(record.get(at + image.len()))
-        });
-        let next = next.expect("level 1 has the same bytes");
-        assert!(next.is_none_or(|it| !REST_OF_AN_IMAGE.contains(it)), "item {next:?} was lost");
+        assert_eq!(link.policy().map(|it| it.rate_ppm), Some(73));
+        assert_eq!(link.bounds().max, Some(picket_channel::Msat(4_000_000_000)));
+        let shown = format!("{link:?}");
+        assert!(["rate_ppm: 71", "rate_ppm: 72"].iter().all(|it| shown.contains(it)), "{shown}");
+        assert!(!shown.contains("doubted_below: 0"), "{shown}");
+        let raised = Record::of(&Item::Link(link.clone().into()));
+        let [Item::Link(again)] = &Record::decode(raised.bytes()).unwrap()[..] else { panic!() };
+        assert_eq!(format!("{again:?}"), shown);
     }
 }
 

@@ -294,7 +294,7 @@ impl App for Payments {
             keys: Keys::from_seed(&schedule.rng.random()),
             limits: if schedule.lifts_limits { Limits::uniform() } else { Limits::default() },
             state_bytes: 256 << 20,
-            level: Level::ONE.into(),
+            level: Level::OLDEST_LIVE.into(),
             chain_hash: ChainHash::REGTEST,
             profile: Default::default(),
             policy: POLICY,
@@ -359,7 +359,7 @@ impl App for Payments {
     }
 
     fn summary(Replica { router: state, .. }: &Replica) -> Vec<u8> {
-        let (mut images, book) = (Record::at(Level::NEWEST.into()), state.own());
+        let (mut images, book) = (Record::default(), state.own());
         state.links().for_each(|link| images.push(&Item::Link(link.clone().into())));
         state.peers().iter().for_each(|(id, it)| images.push(&Item::Peer(*id, Some(it.clone()))));
         postcard::to_stdvec(&(images.bytes(), book.counters, &book.invoices, &book.payments))

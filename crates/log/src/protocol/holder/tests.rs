@@ -1,5 +1,5 @@
 use super::*;
-use crate::protocol::{Request, depth, standby};
+use crate::protocol::{DEPTH, Request, standby};
 use crate::{Position, keys};
 
 struct Rig {
@@ -73,7 +73,7 @@ fn heads(sent: &[Sent]) -> Vec<&Head> {
 fn writes_chain_up_to_the_depth_and_one_commit_releases_all_before_it() {
     let mut rig = Rig::new();
     let sent = rig.append(50);
-    assert_eq!(sent.len(), depth(picket_format::Level::TWO));
+    assert_eq!(sent.len(), DEPTH);
     assert!(sent.is_sorted_by(|one, next| one.2 == next.1));
     rig.answer(&sent[4], Answer::Committed);
     assert_eq!(rig.log.gate().committed(), Position(10));

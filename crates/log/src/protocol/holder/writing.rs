@@ -7,7 +7,7 @@ use crate::protocol::batcher::Sealed;
 use crate::protocol::health::SLOW_COMMIT;
 use crate::protocol::hedge::HedgedWrite;
 use crate::protocol::queue::Queue;
-use crate::protocol::{Room, TICK, Txn, depth};
+use crate::protocol::{DEPTH, Room, TICK, Txn};
 use crate::{GateState, Head, Offline, Time, keys};
 
 /// How long records that nobody hurries wait for company.
@@ -40,7 +40,7 @@ impl Holder {
     /// From when another write may be sent, unless it must wait for a commit.
     fn free_from(&self, now: Time) -> Option<Time> {
         let Some(oldest) = self.pipeline.oldest() else { return Some(now) };
-        let (depth, is_slow) = (depth(self.head().level), self.lease.is_store_slow());
+        let is_slow = self.lease.is_store_slow();
         let is_ordinary = self.doubt.is_none() && self.leaving.is_none() && self.retry_at.is_none();
         // A slow store is taken for a slow disk, which gains no more than a near one.
         let is_distant = self.lease.commit_time() >= NEAR_COMMIT && !is_slow;
@@ -52,12 +52,12 @@ impl Holder {
             let later = queue.waiting_bytes().saturating_sub(self.batch_size.limit_bytes(is_slow));
             queue.unstored_bytes() as usize - later <= self.batch_size.window_bytes(is_slow)
         };
-        let may_overlap = self.pipeline.len() < depth
+        let may_overlap = self.pipeline.len() < DEPTH
             && is_ordinary
             && (is_flowing || has_turned_slow)
             && self.log.with_queue(|it| !it.is_at_barrier() && fits(it));
         // Spread evenly, so that one burst does not take the whole depth.
-        let gap = self.lease.commit_time().min(SLOW_COMMIT) * 5 / 4 / depth as u32;
+        let gap = self.lease.commit_time().min(SLOW_COMMIT) * 5 / 4 / DEPTH as u32;
         may_overlap.then(|| self.last_sent + gap.max(SHORTEST_GAP))
     }
 

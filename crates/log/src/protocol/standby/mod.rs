@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use picket_format::Level;
 use picket_sabotage::sabotaged;
 
 use super::hedge::Outcome;
@@ -164,7 +165,15 @@ impl Standby {
             }
             self.remember();
         }
-        Ok(())
+        // Until a write has been answered, the head may be that of one member's old disk.
+        match self.old_level().filter(|_| self.joined_at.is_some()) {
+            Some(level) => Err(Error::OldLevel(level)),
+            None => Ok(()),
+        }
+    }
+
+    fn old_level(&self) -> Option<Level> {
+        self.newest.as_ref().map(|head| head.level).filter(|level| *level < Level::OLDEST_LIVE)
     }
 
     fn handle_probe(
@@ -407,7 +416,7 @@ pub(super) mod tests {
 
     fn head(renewed_ms: u64) -> String {
         let (holder, hash) = ("0".repeat(16), "A".repeat(22));
-        format!("v1 epoch=1 holder=a/{holder} seq=0 from=1 lease=200 at={renewed_ms} hash={hash}")
+        format!("v3 epoch=1 holder=a/{holder} seq=0 from=1 lease=200 at={renewed_ms} hash={hash}")
     }
 
     fn standby() -> Standby {
@@ -420,7 +429,7 @@ pub(super) mod tests {
             other_hosts: 0,
             timings: Timings::with_lease(Timings::SHORTEST_LEASE),
             batch_bytes: 1_000,
-            first_level: picket_format::Level::NEWEST,
+            first_level: Level::NEWEST,
             unix_ms: || 0,
         };
         Standby::new(config, Remembered::default())
@@ -474,6 +483,46 @@ pub(super) mod tests {
             standby.handle_answer(now, probe.id, refusal).unwrap();
             assert_eq!(standby.joined_at, joined_at.map(parsed));
             assert!(!standby.is_witness());
+        }
+    }
+
+    #[test]
+    fn an_old_level_is_never_taken_over_and_is_refused_only_on_a_writes_word() {
+        let old = head(30).replace("v3", "v2") + " released=shutdown";
+        let raise = Txn::raise_stopped(&Head::parse(old.as_bytes()).unwrap()).unwrap();
+        let raised = raise.puts.last().unwrap().1.clone();
+        let refused = Answer::Refused { head: Some(raised) };
+        for (answer, is_refused) in [(Answer::Committed, true), (refused, false)] {
+            let (mut standby, now) = (standby(), Time::default());
+            let identity = (keys::CLUSTER.into(), crate::format::to_json(&standby.tail.identity));
+            let takeover = crate::Takeover {
+                epoch: crate::Epoch(1),
+                host: "a".into(),
+                holder: HolderId([0; 8]),
+                after: crate::Sequence(0),
+                cause: crate::Cause::FirstStart,
+                at_unix_ms: 0,
+                outage_ms: None,
+                memory_survived: true,
+            };
+            let takeover = (keys::epoch(takeover.epoch), crate::format::to_json(&takeover));
+            let store =
+                BTreeMap::from([identity, takeover, (keys::HEAD.into(), old.clone().into())]);
+            while !standby.is_current() {
+                standby.tail.advance(now, &mut standby.outbox);
+                let Call { id, request } = standby.poll_call().unwrap();
+                let Request::Read(range) = request else { continue };
+                let pairs = store.range(range).map(|(key, it)| (key.clone(), it.clone())).collect();
+                standby.handle_answer(now, id, Answer::Read { revision: 1, pairs }).unwrap();
+            }
+            while standby.poll_observed().is_some() {}
+            standby.advance(now);
+            assert!(standby.swap.is_none());
+            let mut calls = std::iter::from_fn(|| standby.poll_call());
+            let probe = calls.find(|call| matches!(call.request, Request::Write(_))).unwrap();
+            let outcome = standby.handle_answer(now, probe.id, answer);
+            assert_eq!(matches!(outcome, Err(Error::OldLevel(Level::TWO))), is_refused);
+            assert!(!standby.is_witness(), "a raise is no sign of a living holder");
         }
     }
 

@@ -59,6 +59,7 @@ impl Standby {
             && self.unchecked_objection().is_none()
             && self.halt().is_none()
             && !self.is_stopped()
+            && self.old_level().is_none()
             && self.remembered.proof.is_none()
     }
 
