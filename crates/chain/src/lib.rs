@@ -43,7 +43,8 @@ pub use pulse::Pulse;
 pub use retired::retired_htlcs;
 pub use service::{Found, Funds, Lease, Options, Payees, Resize, Service, check_rate};
 pub use source::{
-    ChainInfo, Headers, Landmark, Quorum, Rpc, Scout, addresses, agreed, drop_twins, probe, reached,
+    BLOCK_TIMEOUT, CALL_TIMEOUT, ChainInfo, Headers, Landmark, Quorum, Rpc, Scout, addresses,
+    agreed, drop_twins, probe, reached,
 };
 pub use state::{Balance, Close, State};
 pub use wallet::{Addresses, descriptors, first_keys};

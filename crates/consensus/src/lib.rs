@@ -51,4 +51,4 @@ pub use machine::{Image, Record};
 pub use member::Member;
 pub use recovery::Memory;
 pub use sessions::SessionId;
-pub use settings::{Settings, TICK};
+pub use settings::{GOODBYE_PATIENCE, Settings, TICK};

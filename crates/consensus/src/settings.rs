@@ -10,6 +10,8 @@ use crate::{Damage, Image};
 /// How often a member must be told that time has passed. Ticks that a stalled process has missed
 /// must be skipped, or it would blame its own stall on the others.
 pub const TICK: Duration = Duration::from_millis(10);
+/// How long a member waits for the witness of its goodbye: enough for an election and a commit on slow disks.
+pub const GOODBYE_PATIENCE: Duration = Duration::from_secs(5);
 
 /// A length of time, in [`TICK`]s.
 pub(crate) type Ticks = u32;

@@ -25,6 +25,7 @@ use crate::{Address, Endpoint};
 /// would keep a healed link idle for many seconds.
 const SILENCE: Duration = Duration::from_millis(1_500);
 const KEEPALIVE: Duration = Duration::from_secs(1);
+const _: () = assert!(KEEPALIVE.as_millis() < SILENCE.as_millis());
 /// Shorter than the second after which the kernel would repeat a lost SYN.
 const CONNECT_WITHIN: Duration = Duration::from_millis(500);
 const LOOK_UP_WITHIN: Duration = Duration::from_secs(6);

@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 pub const REACH_PATH: &str = "/v2/reach";
 /// Longer than a parent pauses between two members.
 const PROBE_WITHIN: Duration = Duration::from_millis(500);
+const _: () = assert!(PROBE_WITHIN.as_millis() > crate::parent::LONGEST_PAUSE.as_millis());
 const PROBE_EVERY: Duration = Duration::from_millis(10);
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 

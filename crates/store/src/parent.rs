@@ -24,11 +24,12 @@ use crate::memory::{BEAT, MemoryFile};
 const SETTLED: Duration = Duration::from_secs(1);
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 /// Whatever kept the member from running may end at any moment, and a quorum may be waiting for it.
-const LONGEST_PAUSE: Duration = Duration::from_millis(200);
+pub(crate) const LONGEST_PAUSE: Duration = Duration::from_millis(200);
 /// A member that misses this many beats is killed. The next one starts on the parent's word.
 const HUNG_BEATS: u32 = 30;
 /// Longer than a member waits for the witness of its goodbye.
 const GOODBYE_WITHIN: Duration = Duration::from_secs(8);
+const _: () = assert!(GOODBYE_WITHIN.as_millis() > picket_consensus::GOODBYE_PATIENCE.as_millis());
 
 /// The signals that ask a process to stop.
 pub struct Stop([unix::Signal; 2]);

@@ -20,6 +20,7 @@ use crate::watcher::Watcher;
 const POLL_EVERY: Duration = Duration::from_millis(250);
 /// Longer than any call to bitcoind may take.
 const STUCK_AFTER: Duration = Duration::from_secs(180);
+const _: () = assert!(STUCK_AFTER.as_millis() > picket_chain::BLOCK_TIMEOUT.as_millis());
 /// A secret that may have waited longer than this is worth a line in the log.
 const LATE: Duration = Duration::from_secs(1);
 

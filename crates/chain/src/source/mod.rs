@@ -45,7 +45,7 @@ use self::queue::{Package, Queue};
 pub(crate) use self::quorum::most_of;
 pub use self::quorum::{Quorum, agreed, reached};
 use self::recency::Recency;
-pub use self::rpc::{ChainInfo, Rpc};
+pub use self::rpc::{BLOCK_TIMEOUT, CALL_TIMEOUT, ChainInfo, Rpc};
 pub use self::scout::{Scout, probe};
 pub(crate) use self::stale::Displaced;
 

@@ -39,9 +39,10 @@ const IN_WARMUP: i64 = -28;
 /// bitcoind may answer with all of a method's help.
 const MAX_ERROR_CHARS: usize = 200;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// The longest that a call to a source takes, unless it is for blocks.
+pub const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// Enough for the largest block at 0.6 Mbit/s. No pause in it may be longer than a call.
-const BLOCK_TIMEOUT: Duration = Duration::from_secs(120);
+pub const BLOCK_TIMEOUT: Duration = Duration::from_secs(120);
 /// The largest block in hex, with room to spare.
 const MAX_REPLY_BYTES: u64 = 10 << 20;
 

@@ -6,11 +6,8 @@ use picket_sabotage::sabotaged;
 use super::Member;
 use super::forks::TERMS_SKIPPED;
 use crate::recovery::Standing;
-use crate::settings::{SECOND, Ticks};
+use crate::settings::{GOODBYE_PATIENCE, Ticks, ticks};
 use crate::{Effect, Order};
-
-/// Long enough for an election and a commit on slow disks.
-const GOODBYE_PATIENCE: Ticks = 5 * SECOND;
 
 #[derive(Default)]
 pub(super) struct Leaving {
@@ -121,10 +118,12 @@ impl Member {
         let loading_ticks = self.leaving.as_ref().map_or(0, |leaving| leaving.loading_ticks);
         let is_loading = self.is_loading();
         let patience = match self.phase() {
-            Phase::Whole if is_witnessed => GOODBYE_PATIENCE,
+            Phase::Whole if is_witnessed => ticks(GOODBYE_PATIENCE),
             Phase::Whole => self.settings.missing_ticks() + loading_ticks,
             // Only a whole member may promise, and this one will be once it has read its disk.
-            Phase::Behind if (is_loading || loading_ticks > 0) && is_needed => GOODBYE_PATIENCE,
+            Phase::Behind if (is_loading || loading_ticks > 0) && is_needed => {
+                ticks(GOODBYE_PATIENCE)
+            }
             Phase::Asking | Phase::Behind => 0,
         };
         let Some(leaving) = &mut self.leaving else { return };

@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use picket_chain::Pulse;
 use picket_channel::Height;
 use picket_onchain::View;
+use picket_succession::timers::PROMISED;
 
 use crate::workers::Workers;
 
@@ -23,10 +24,12 @@ const YIELD_AFTER: Duration = Duration::from_secs(5);
 /// The same during one long turn, which may be honest work: as long as leaves time to resume within
 /// 10 s. If successors only repeat it, the third keeps the lease for long enough to finish.
 const YIELD_IN_TURN_AFTER: Duration = Duration::from_secs(8);
+const _: () = assert!(YIELD_IN_TURN_AFTER.as_millis() < PROMISED.as_millis());
 /// A thread that has not run for this long is worth telling of, though forwards still go on.
 const STILL_AFTER: Duration = Duration::from_secs(2);
 /// No call to a source takes this long, so the thread is at no work.
 const HUNG_AFTER: Duration = Duration::from_secs(10);
+const _: () = assert!(HUNG_AFTER.as_millis() > picket_chain::CALL_TIMEOUT.as_millis());
 
 /// Stands between the chain thread and the shards, and may overrule its word on freshness.
 pub struct Screen {

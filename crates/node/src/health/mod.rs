@@ -27,6 +27,7 @@ use crate::reach::{Outages, Targets};
 
 /// A standby tests its chain sources several times a second, and a call to one may take 5 s.
 const PROBE_COUNTS_FOR: Duration = Duration::from_secs(6);
+const _: () = assert!(PROBE_COUNTS_FOR.as_millis() > picket_chain::CALL_TIMEOUT.as_millis());
 /// The active looks at itself ten times a second.
 const VIGIL_COUNTS_FOR: Duration = Duration::from_secs(2);
 

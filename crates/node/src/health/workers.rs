@@ -21,6 +21,7 @@ const FAIR_SHARE: f64 = 0.25;
 const STUCK_AFTER: Duration = Duration::from_secs(1);
 /// Payments through its channels must go on within 10 s, on a successor if need be.
 const HUNG_AFTER: Duration = Duration::from_secs(5);
+const _: () = assert!(HUNG_AFTER.as_millis() < picket_succession::timers::PROMISED.as_millis());
 const TRIAL: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Default)]

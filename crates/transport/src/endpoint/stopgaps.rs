@@ -23,6 +23,7 @@ const ONE_IN: usize = 100;
 const AT_LEAST: usize = 16;
 /// Then all are, before any payment has waited for ten seconds.
 const ALL_AFTER: Duration = Duration::from_secs(9);
+const _: () = assert!(ALL_AFTER.as_millis() < picket_succession::timers::PROMISED.as_millis());
 const CHOOSE_EVERY: Duration = Duration::from_millis(500);
 /// A peer that refuses a second connection may send its `init` just before it hangs up.
 const REFUSED_WITHIN: Duration = Duration::from_millis(250);
