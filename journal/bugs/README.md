@@ -27,7 +27,7 @@ The bounds are for a channel of 25,000,000 sat on the default settings.
 
 | What happens | Bound | What to do |
 |---|---|---|
-| [A trusted peer takes back the funding of a zero-conf channel](listed-11.md). If no bitcoind had that funding, or below format level 3, the node stops using the channel only after 72 blocks, and it stays pending for good | `channels.max_zero_conf_sat`. By default no peer is trusted | [Trust few peers](../../docs/operating/channels-and-wallet.md#zero-conf-channels) |
+| [A trusted peer takes back the funding of a zero-conf channel](listed-11.md). If no bitcoind had that funding, the node stops using the channel only after 72 blocks, and it stays pending for good | `channels.max_zero_conf_sat`. By default no peer is trusted | [Trust few peers](../../docs/operating/channels-and-wallet.md#zero-conf-channels) |
 | [An admin token is stolen under a spending policy](stolen-token.md). It can also close every channel, lock the wallet in channels with its own node, forward for nothing, divert or cancel incoming payments, vouch for a channel in doubt, remove a tower, and sign messages | The limit for each 144 blocks, the fees of those closes, the income, and for each new channel the bounds in this table | [Rotate the token](../../docs/operating/spending-policy.md#if-a-token-is-stolen) |
 | [An outside wallet broadcasts a funding](funding-broadcast-too-early.md), and the opening ends before `picket fund` and before that confirms | What it paid to that channel | [Never let that wallet broadcast](../../docs/operating/cold-storage.md#fund-channels-by-psbt) |
 | [An absent peer's HTLCs expire unclaimed](edge-3.md) while its channel is in doubt, as after most machines lost power together. That peer can also [claim a forward too late](edge-4.md) for the node to collect it | That channel's pending HTLCs | Reach the peer, or [vouch for the channel](../../docs/operating/runbooks.md#a-channel-in-doubt). Run arbiters, and use [`picket stop`](../../docs/operating/runbooks.md#stop-all-hosts) for planned work |
@@ -173,6 +173,7 @@ Each of these [cannot be told](../../docs/internals/giving-way.md#what-no-judge-
 | Below format level 4, [offered channels are refused for 90 s after a takeover](edge-22.md), unless a channel acceptor calls | Run `picket upgrade finish` |
 | [Offered channels are refused for about 10 minutes](stack-1.md) after a channel acceptor has ended behind a frozen standby | Connect the acceptor again, through another host |
 | [A bitcoind turns out to forbid broadcasts](standby-cannot-try-broadcasts.md) only once its host is active | After changing sources or credentials, run `picket handover --to N` for each host, and read `picket status` |
+| After a stopped upgrade from 0.7.0, [LND's payers count on an inbound discount that has ended](../old-levels.md), for up to a week | Change that channel's fees |
 | [Two peers jam a channel](listed-17.md) with HTLCs that they hold | Set [limits on those peers](../../docs/operating/forwarding.md#limits-on-peers) |
 | [An old channel whose funder started under its reserve](peers-14.md) carries nothing | Close it by agreement |
 
@@ -222,7 +223,6 @@ Each of these [cannot be told](../../docs/internals/giving-way.md#what-no-judge-
 | [An alert says that the store lacks a channel](teller-4.md), for an unused zero-conf one that confirmed after it was given up. That takes a takeover within an hour of giving it up, or an earlier release that did so | Wait an hour, or ask its peer to close it |
 | [A funding that confirmed before `picket fund` looks like a reorganisation](teller-5.md) below format level 4, if the node's own wallet paid it, or if its channel closed before it opened. The export reverses and repeats the lines of the blocks since | Nothing. The totals are right |
 | [`picket wallet bump` refuses a payment that has no change](edge-31.md). The wallet has [other limits](../../docs/internals/on-chain.md#limits) too | Give such a payment a high enough `--fee-rate` at the start |
-| At format level 1, [the first report after a start is slow](books-5.md), [nothing is pruned](edge-19.md), and [`picket balance` fails](desk-1.md) after a reorganisation of a written-off block | Run `picket upgrade finish`. For the last, repeat the [write-off](../../docs/operating/runbooks.md#lost-history) |
 | [Paying and reports fail after the store was put back by over a day](old-store-needs-a-write-off.md). Penalties still work | Put back the `node/history` that was saved with that store, or [write that history off](../../docs/operating/runbooks.md#lost-history) |
 | [A write-off gives up all that a lost manifest listed](listed-21.md), if its spare copies and one of its runs are gone too. Penalties still work | [Put back a copy](../../docs/operating/runbooks.md#lost-history) before you write it off |
 | [A withdrawal stays unconfirmed for good](seals-1.md) if a reorganisation took its only coin under 0.5.0, and no source has that branch | Nothing. It holds no coin |
