@@ -24,8 +24,9 @@ groups:
           pending: >-
             {{ with query "max(picket_last_known_htlcs)" }}Last known: {{ . | first | value }} HTLCs were pending.
             {{- with query "min(picket_last_known_blocks_left < Inf)" }} The nearest deadline is
-            {{ . | first | value }} blocks away, at about ten minutes each.{{ end }} `picket status` says how old
-            that is.{{ else }}No host can tell what is pending, so assume that a deadline is near.{{ end }}
+            {{ . | first | value }} blocks away, at about ten minutes each. That may be reckoned from the time,
+            so leave a margin.{{ end }} `picket status` says how old this is.
+            {{ else }}No host can tell what is pending, so assume that a deadline is near.{{ end }}
       - alert: PicketOfflineNearDeadline
         expr: min(picket_last_known_blocks_left) <= 12 and max(picket_active) == 0
         labels: { severity: critical }
