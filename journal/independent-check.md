@@ -501,7 +501,7 @@ Five forms at once took more than 32 cores in their backlogs, and a form whose l
 | Fewer channels or payments | The promises are for this size |
 | One form at a time | Over 50 minutes |
 | Priorities | The forms have equal claims |
-| Two forms at a time on 14 cores each, and the trials on 4 | Chosen. A form used 6.2 cores on average at most, and takes 110 s beside its load |
+| Two forms at a time on 14 cores each, and the trials on 4 | Chosen. A form uses up to 7 cores on average, and takes 100 to 120 s beside its load |
 
 ### The lying source
 
