@@ -22,8 +22,8 @@ impl LastKnown {
         let Recollection { unwatched, as_of, height_then, height_now } = memory;
         let age_s = as_of.map(|at| at.elapsed().as_secs());
         let reckoned = height_then.zip(age_s).map(|(it, age_s)| it.plus((age_s / BLOCK_S) as u32));
-        // A source that is behind what the node has seen says nothing of the present.
-        let height_now = height_now.filter(|now| Some(*now) >= height_then);
+        // A source that was cut off with this host passes for hours, with the height that it had.
+        let height_now = height_now.filter(|now| Some(*now) >= height_then.max(reckoned));
         let heights = unwatched.deadline.zip(height_now.or(reckoned));
         (age_s.is_some() || unwatched.htlcs > 0).then_some(Self {
             age_s,
