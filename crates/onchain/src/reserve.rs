@@ -15,6 +15,8 @@ const CLOSE: Weight = Weight::from_wu(1_124 + CHILD.to_wu());
 const HTLC: Weight = Weight::from_wu(172 + 706 + 400);
 /// One of the wallet's coins, as an input.
 const COIN: Weight = Weight::from_wu(272);
+/// The room to overshoot pays for raising a payment of this many coins.
+const RAISED_WITHIN_RESERVE: usize = 4;
 /// HTLCs come and go faster than an operator can deposit, so one channel in this many counts as busy.
 const BUSY_ONE_IN: usize = 8;
 
@@ -45,6 +47,13 @@ pub fn funds(coins: impl IntoIterator<Item = Amount>, market: &Feerates) -> Amou
 /// A coin that counts for at least `amount`.
 pub fn coin_worth(amount: Amount, market: &Feerates) -> Amount {
     if funds([amount], market) < amount { amount + discount(market) } else { amount }
+}
+
+/// What change must hold beside the reserve, to raise its own payment of so many `coins` from the `paid`
+/// rate in a spike. No claim can use it before that confirms.
+pub fn for_raising(coins: usize, paid: FeeRate, market: &Feerates) -> Amount {
+    let weight = COIN * coins.saturating_sub(RAISED_WITHIN_RESERVE) as u64;
+    (rate(market) * weight).checked_sub(paid * weight).unwrap_or_default()
 }
 
 /// The most that a coin counts for less than its value.

@@ -68,8 +68,9 @@ impl Running {
             outlay.coins.extend(coins.iter().map(|coin| coin.outpoint));
         }
         let (shortfall, reserve) = self.shortfall_after(&spending(outlay.coins.clone()), &[], more);
+        let kept = shortfall + reserve::for_raising(coins.len(), rate, &self.market.rates);
         let change = (shortfall > Amount::ZERO)
-            .then(|| reserve::coin_worth(shortfall, &self.market.rates).max(payment.dust()));
+            .then(|| reserve::coin_worth(kept, &self.market.rates).max(payment.dust()));
         let most = payment.yield_of(&coins, change.is_some())?;
         let most = most.checked_sub(change.unwrap_or_default()).unwrap_or_default();
         ensure!(

@@ -9,7 +9,7 @@ use picket_history::Kind;
 use picket_onchain::{Outlay, ToChain};
 
 use crate::host::KEY;
-use crate::world::{DEPOSIT, US, World, eventually};
+use crate::world::{DEPOSIT, PEER, US, World, eventually};
 
 fn vault() -> ScriptBuf {
     ScriptBuf::new().to_p2wsh()
@@ -55,6 +55,26 @@ fn a_sweep_leaves_nothing_without_a_channel_and_just_the_reserve_with_one() {
         mined(&mut world, txid);
         is_done(&world);
         assert_eq!(world.hosts[US].wallet(), reserve);
+    }
+}
+
+#[test]
+fn an_htlc_is_claimed_in_a_spike_although_a_sweep_of_every_coin_is_stuck() {
+    for coins in [3, 16, 80] {
+        let mut world = World::open(false);
+        world.scatter(coins, 200_000);
+        world.pay(US, 1_500_000);
+        let payment = world.lock_in(PEER, 1_200_000, 24);
+        world.hosts[PEER].crash();
+        world.set_fees(1, 100, 10);
+        let txid = pay(&world, Payees::Most(vault()), &[]).unwrap();
+        world.until("the sweep", |world| world.chain.transaction(txid).unwrap().is_some());
+        world.set_fees(1, 100, 100);
+        world.reveal(&payment);
+        world.hosts[US].force_close();
+        world.confirm_by([world.funding], payment.expiry);
+        let close = world.spender(world.funding).unwrap().tx;
+        world.confirm_by([World::output(&close, 1_200_000)], payment.expiry);
     }
 }
 
