@@ -77,6 +77,7 @@ if the payer's own connection ended in that step.
 | Build, seed | Forward | Back | Forward again | The raise | Takeovers after it |
 |---|---|---|---|---|---|
 | `1cd7d801`, 1 | 1 of 818 failed | 2 of 882 | 4 of 912 | 0 of 736 | 0 of 594 |
+| Without levels 1 and 2, 2 | 11 of 887 | 5 of 918 | 8 of 871 | 0 of 719 | 0 of 660 |
 
 Picket failed no forward. So the aim that no payment fails in an upgrade is [missed](bugs/renewal-fails-payments.md) for payers that are
 Core Lightning or ldk-node. No payment of LND's failed.

@@ -81,13 +81,15 @@ class Flows:
     def hold(self, ways: list[tuple[Peer, Peer]]) -> list[Held]:
         """Returns none if the program cannot hold an HTLC."""
         held: list[Held] = []
+        # A payment that has just ended can still show its HTLC, which would pass for the first.
+        until("the HTLCs to end", lambda: not any(peer.htlcs() for peer in self.peers))
         for payer, payee in ways:
             preimage = os.urandom(32)
             try:
                 invoice = payee.hold(HTLC_SAT * 1000, preimage)
             except NotImplementedError:
                 return []
-            before = payer.htlcs() if held else 0
+            before = payer.htlcs()
             held.append(Held(payee, preimage, self.payers.submit(payer.pay, invoice)))
             until("the HTLC", partial(self.has_one_more, payer, before))
         # No program says when both of its commitments have the last one.
