@@ -86,7 +86,8 @@ fn a_closed_channel_needs_the_reserve_until_nothing_is_left_to_claim() {
     let reserve = |world: &World| world.hosts[US].service().reserve_with(0).unwrap();
     while !world.hosts[US].closes()[&KEY].is_resolved {
         assert!(reserve(&world) > Amount::ZERO || world.hosts[US].closes()[&KEY].is_resolved);
-        world.block();
+        world.settle();
+        world.mine(20);
     }
     assert!(world.hosts[US].service().with_state(|it| it.is_funded(KEY)));
     assert_eq!(reserve(&world), Amount::ZERO);
