@@ -8,7 +8,7 @@ The machine was shared, with a load average of 70 to 230 on 32 cores, and the bu
 | Of bugs that earlier releases fixed | 341 | 324 |
 | Of a lying chain source, wrong answers, the check and splicing, all wrong on 0.8.0 | 29 | 26 |
 | The short ones of both rows on the chain, the wallet, closes and the API, again with the new features and without levels 1 and 2 | 112 | 112 |
-| Of running the node, on `0b7587ed` | 7 | 7 |
+| Of running the node, on `4802129e` | 7 | 7 |
 
 None of the other 20 showed a regression. Two can no longer be run. "A copy" is one with only the change named, and the same verdict.
 
@@ -49,3 +49,4 @@ and 0.8.0 took over closes that 0.9.0 had raised. No money was lost, and the boo
 | An active that has lost its quorum counts blocks by the clock, though its bitcoind answers. After 35 quick blocks the alert said 47 to the deadline, and not 12 | The alert says that the distance may be reckoned |
 | `picket wallet bump` of a forced close that waits for its delay does not say that it must wait | Open |
 | The trial `lnd` once waited in vain for a held HTLC. Both payers had sent theirs in the second of an earlier payment, whose HTLC it had probably counted as the first | The trial now waits until none is pending |
+| In the trial `moving`, Picket could not pay over one channel. The trial's own load had drained it to 9,180 of 400,000 sat, which the reserve and the fees take | Those channels are now five times as large |

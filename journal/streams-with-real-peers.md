@@ -78,6 +78,7 @@ if the payer's own connection ended in that step.
 |---|---|---|---|---|---|
 | `1cd7d801`, 1 | 1 of 818 failed | 2 of 882 | 4 of 912 | 0 of 736 | 0 of 594 |
 | Without levels 1 and 2, 2 | 11 of 887 | 5 of 918 | 8 of 871 | 0 of 719 | 0 of 660 |
+| `4802129e`, 3 | 1 of 806 | 5 of 870 | 3 of 787 | 0 of 766 | 0 of 560 |
 
 Picket failed no forward. So the aim that no payment fails in an upgrade is [missed](bugs/renewal-fails-payments.md) for payers that are
 Core Lightning or ldk-node. No payment of LND's failed.

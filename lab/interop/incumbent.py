@@ -14,7 +14,8 @@ from peer import Channel, Peer
 # Only LND takes many channels at once, so the others get this many at most.
 ROUNDS = 20
 BATCH = 40
-SMALL_SAT = 400_000
+# The loads drain these channels one way, and each must still be able to pay afterwards.
+SMALL_SAT = 2_000_000
 FORWARDING_S = 30
 # With no fee, the audit need not know into how many parts a payer split its payment.
 OPTIONS = ("--bitcoin.basefee=0", "--bitcoin.feerate=0", "--numgraphsyncpeers=64")
