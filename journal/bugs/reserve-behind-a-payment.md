@@ -1,6 +1,6 @@
 # The reserve waits behind a payment of many coins
 
-Rank 1. Fixed for `wallet send --all` and `open max`. Open for an amount that is given.
+Rank 1. Fixed. 0.8.0 has it.
 
 **Found** by a model's review of the sweep, and shown in `crates/chain/tests/chain/withdrawals.rs`.
 
@@ -11,7 +11,10 @@ for 81 at 50, and an HTLC of 1,200,000 sat passed its deadline. It did for 17 co
 **Fix.** The most that the wallet can spare is less by what raising each coin past the fourth would cost at the reserve's rate. That
 comes back as change, and a second sweep takes nearly all of it.
 
-**Open.** A payment of a given amount may still spend every coin and leave just the reserve. It needs the same margin in
-`shortfall_after`, for as long as any such payment is unconfirmed.
+That first fix left out a payment of a given amount, which could still spend every coin and leave just the reserve. So the margin is
+now part of the one check that every withdrawal, opening, draft and splice passes. It applies when the confirmed coins that stay do not
+cover the reserve, and counts all unconfirmed payments that have change, so that a second payment cannot undo it. Both new tests failed
+before that. They use withdrawals: openings, drafts and splices of many coins have no test in a spike.
+The node splits its own coins when it has many channels, so the case is an ordinary one: an older test, which withdrew all but 200,000 sat after such a split, now has to leave the margin too.
 
 **A wrong guess:** the first test failed with any number of coins, because it never closed the channel.

@@ -1,6 +1,6 @@
 //! What the wallet must hold so that every channel with an HTLC can close at once in a fee spike.
 
-use bitcoin::{Amount, FeeRate, Weight};
+use bitcoin::{Amount, FeeRate, Transaction, Weight};
 use picket_channel::{Channel, HtlcId};
 
 use crate::Feerates;
@@ -15,6 +15,8 @@ const CLOSE: Weight = Weight::from_wu(1_124 + CHILD.to_wu());
 const HTLC: Weight = Weight::from_wu(172 + 706 + 400);
 /// One of the wallet's coins, as an input.
 const COIN: Weight = Weight::from_wu(272);
+/// The part of that which signing adds.
+const WITNESS: Weight = Weight::from_wu(108);
 /// The room to overshoot pays for raising a payment of this many coins.
 const RAISED_WITHIN_RESERVE: usize = 4;
 /// HTLCs come and go faster than an operator can deposit, so one channel in this many counts as busy.
@@ -54,6 +56,12 @@ pub fn coin_worth(amount: Amount, market: &Feerates) -> Amount {
 pub fn for_raising(coins: usize, paid: FeeRate, market: &Feerates) -> Amount {
     let weight = COIN * coins.saturating_sub(RAISED_WITHIN_RESERVE) as u64;
     (rate(market) * weight).checked_sub(paid * weight).unwrap_or_default()
+}
+
+/// The rate of a payment from the wallet's coins with this `fee`, whether or not it is signed yet.
+pub fn rate_paid(tx: &Transaction, fee: Amount) -> FeeRate {
+    let unsigned = tx.input.iter().filter(|input| input.witness.is_empty()).count();
+    fee / (tx.weight() + WITNESS * unsigned as u64)
 }
 
 /// The most that a coin counts for less than its value.

@@ -22,6 +22,15 @@ const SIZING_PERIOD: Duration = Duration::from_secs(1);
 /// Above this a rate is taken for a mistake, as by Bitcoin Core.
 const MAX_RATE: FeeRate = FeeRate::from_sat_per_kwu(10_000 * 250);
 
+/// What the wallet must keep after a payment.
+pub(super) struct Need {
+    pub(super) reserve: Amount,
+    /// Beside the reserve, if that would partly be unconfirmed change.
+    for_raising: Amount,
+    /// What it would lack of the two.
+    pub(super) shortfall: Amount,
+}
+
 /// A rate that the operator gave, if it is no mistake and a mempool with this `floor` takes it.
 pub fn check_rate(rate: FeeRate, floor: FeeRate) -> Result<FeeRate> {
     let floor_sat_vb = floor.to_sat_per_vb_floor();
@@ -121,25 +130,24 @@ impl Running {
         paid: &[TxOut],
         more: usize,
     ) -> Result<()> {
-        let (shortfall, reserve) = self.shortfall_after(tx, paid, more);
+        let Need { shortfall, reserve, for_raising } = self.need_after(tx, paid, more);
         let sent = tx.output.iter().filter(|it| !self.wallet.owns(it) || paid.contains(it));
         let sent = total(sent).to_sat();
         ensure!(
             shortfall == Amount::ZERO,
-            "the wallet must keep {} sat to pay for claims; deposit more, or spend less{}",
+            "the wallet must keep {} sat to pay for claims{}; deposit more, or spend less{}",
             reserve.to_sat(),
+            match for_raising.to_sat() {
+                0 => String::new(),
+                sat => format!(", and {sat} sat to raise payments of many coins in a fee spike"),
+            },
             if sent > 0 { format!(" than {sent} sat") } else { String::new() }
         );
         Ok(())
     }
 
-    /// By how much they would not leave it, and the reserve.
-    pub(super) fn shortfall_after(
-        &self,
-        tx: &Transaction,
-        paid: &[TxOut],
-        mut more: usize,
-    ) -> (Amount, Amount) {
+    /// What the wallet must keep after them.
+    pub(super) fn need_after(&self, tx: &Transaction, paid: &[TxOut], mut more: usize) -> Need {
         let (txid, mut all) = (tx.compute_txid(), vec![tx]);
         for draft in self.drafts().filter(|draft| draft.tx.compute_txid() != txid) {
             all.push(&draft.tx);
@@ -160,9 +168,36 @@ impl Running {
         let is_change = |output: &&TxOut| self.wallet.owns(output) && !paid.contains(output);
         let change = all.iter().flat_map(|tx| &tx.output).filter(is_change).map(|it| it.value);
         let (change, reserve) = (change.chain(returned.into_values()), self.reserve(more));
+        let gone = &coins | &self.reserved();
+        let confirmed = self.wallet.coins().iter().filter(|coin| !gone.contains(&coin.outpoint));
+        let confirmed = reserve::funds(confirmed.map(|coin| coin.value), &self.market.rates);
+        let for_raising =
+            if confirmed < reserve { self.cost_of_freeing_change(&all) } else { Amount::ZERO };
         let left = self.balance(0).1 + reserve::funds(change, &self.market.rates);
-        let due = reserve::funds(spent, &self.market.rates) + reserve;
-        (due.checked_sub(left).unwrap_or_default(), reserve)
+        let due = reserve::funds(spent, &self.market.rates) + reserve + for_raising;
+        Need { shortfall: due.checked_sub(left).unwrap_or_default(), reserve, for_raising }
+    }
+
+    /// What it takes to raise the `planned` payments, the unconfirmed ones and the splices in a spike.
+    /// No claim can use their change before that.
+    fn cost_of_freeing_change(&self, planned: &[&Transaction]) -> Amount {
+        let rates = &self.market.rates;
+        let mut splices = HashMap::<_, Amount>::new();
+        for (key, ours) in self.contributions() {
+            let most = splices.entry(key).or_default();
+            *most = reserve::for_raising(ours.coins.len(), rates.floor, rates).max(*most);
+        }
+        let state = self.journal.state();
+        let sent = state.live_attempts().filter(|(_, it)| it.bid.is_none()).map(|(_, it)| it.tx());
+        let payments = sent.chain(planned.iter().copied()).map(|tx| (tx.compute_txid(), tx));
+        let cost = |tx: &Transaction| {
+            tx.output.iter().find(|output| self.wallet.owns(output))?;
+            let coins = tx.input.iter().map(|it| self.wallet.value_of(&it.previous_output));
+            let fee = coins.sum::<Option<Amount>>()?.checked_sub(total(tx.output.iter()))?;
+            Some(reserve::for_raising(tx.input.len(), reserve::rate_paid(tx, fee), rates))
+        };
+        let payments = HashMap::<_, _>::from_iter(payments).into_values().filter_map(cost);
+        payments.chain(splices.into_values()).sum()
     }
 
     /// What a withdrawal of `outputs` would spend and pay. Nothing is signed.

@@ -5,7 +5,7 @@ use bitcoin::{Amount, ScriptBuf, TxOut, Txid};
 use picket_onchain::{Outlay, reserve};
 
 use super::Running;
-use super::treasury::spending;
+use super::treasury::{Need, spending};
 use crate::Handle;
 
 /// Whom a withdrawal pays.
@@ -67,7 +67,8 @@ impl Running {
             coins.retain(|coin| reserve::once_spent(coin.value, rate) > Amount::ZERO);
             outlay.coins.extend(coins.iter().map(|coin| coin.outpoint));
         }
-        let (shortfall, reserve) = self.shortfall_after(&spending(outlay.coins.clone()), &[], more);
+        let Need { shortfall, reserve, .. } =
+            self.need_after(&spending(outlay.coins.clone()), &[], more);
         let kept = shortfall + reserve::for_raising(coins.len(), rate, &self.market.rates);
         let change = (shortfall > Amount::ZERO)
             .then(|| reserve::coin_worth(kept, &self.market.rates).max(payment.dust()));

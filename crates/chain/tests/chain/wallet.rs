@@ -253,7 +253,9 @@ fn channels_that_strangers_never_fund_do_not_lock_the_wallet() {
         world.hosts[US].service().withdraw(&to, sent, None)
     };
     assert!(leaving(100_000).unwrap_err().to_string().contains("must keep 156100 sat"));
-    leaving(200_000).unwrap();
+    // The change must also be able to raise a payment of all the split's coins.
+    let coins = world.hosts[US].service().purse().unwrap().coins.len() as u64;
+    leaving(200_000 + 13_600 * coins.saturating_sub(4)).unwrap();
 }
 
 #[test]

@@ -60,6 +60,33 @@ fn a_sweep_leaves_nothing_without_a_channel_and_just_the_reserve_with_one() {
 
 #[test]
 fn an_htlc_is_claimed_in_a_spike_although_a_sweep_of_every_coin_is_stuck() {
+    claim_behind(|world| pay(world, Payees::Most(vault()), &[]).unwrap());
+}
+
+#[test]
+fn an_htlc_is_claimed_in_a_spike_although_the_largest_withdrawal_is_stuck() {
+    claim_behind(|world| {
+        let (all, whole) = (coins(world), world.hosts[US].wallet().to_sat());
+        let mut amounts = (1..whole / 20_000).rev().map(|steps| exactly(steps * 20_000));
+        amounts.find_map(|amount| pay(world, amount, &all).ok()).unwrap()
+    });
+}
+
+#[test]
+fn a_later_payment_leaves_what_raising_an_earlier_one_needs() {
+    let mut world = World::open(false);
+    world.scatter(40, 200_000);
+    let (all, reserve) = (coins(&world), world.hosts[US].service().reserve_with(0).unwrap());
+    let (largest, small) = all.split_last().unwrap();
+    let rest = world.hosts[US].wallet().to_sat() - 40 * 200_000;
+    // The largest coin covers the reserve, so the others may leave little.
+    pay(&world, exactly(40 * 200_000 - 40_000 - reserve.to_sat()), small).unwrap();
+    let refusal = pay(&world, exactly(rest - 50_000), &[*largest]).unwrap_err();
+    assert!(refusal.contains("must keep"), "{refusal}");
+}
+
+/// Claims an HTLC in a spike that comes before a payment of every coin has confirmed.
+fn claim_behind(spend: impl Fn(&World) -> Txid) {
     for coins in [3, 16, 80] {
         let mut world = World::open(false);
         world.scatter(coins, 200_000);
@@ -67,8 +94,8 @@ fn an_htlc_is_claimed_in_a_spike_although_a_sweep_of_every_coin_is_stuck() {
         let payment = world.lock_in(PEER, 1_200_000, 24);
         world.hosts[PEER].crash();
         world.set_fees(1, 100, 10);
-        let txid = pay(&world, Payees::Most(vault()), &[]).unwrap();
-        world.until("the sweep", |world| world.chain.transaction(txid).unwrap().is_some());
+        let txid = spend(&world);
+        world.until("the payment", |world| world.chain.transaction(txid).unwrap().is_some());
         world.set_fees(1, 100, 100);
         world.reveal(&payment);
         world.hosts[US].force_close();
