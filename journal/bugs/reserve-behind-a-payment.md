@@ -1,6 +1,6 @@
 # The reserve waits behind a payment of many coins
 
-Rank 1. Fixed. 0.8.0 has it.
+Rank 1. Fixed for the reserve at the time of the payment. Open for later HTLCs. 0.8.0 has both.
 
 **Found** by a model's review of the sweep, and shown in `crates/chain/tests/chain/withdrawals.rs`.
 
@@ -16,5 +16,11 @@ now part of the one check that every withdrawal, opening, draft and splice passe
 cover the reserve, and counts all unconfirmed payments that have change, so that a second payment cannot undo it. Both new tests failed
 before that. They use withdrawals: openings, drafts and splices of many coins have no test in a spike.
 The node splits its own coins when it has many channels, so the case is an ordinary one: an older test, which withdrew all but 200,000 sat after such a split, now has to leave the margin too.
+
+**Open,** from reading. The cover for forwards counts unconfirmed change in full, margin included, so HTLCs that are accepted after the
+payment can rely on money that raising it will take.
+
+**A cost.** A drafted funding is checked again once its peers have signed. If the reserve has passed the confirmed coins by then, the margin
+now holds it back too, until the wallet has more or the HTLCs end.
 
 **A wrong guess:** the first test failed with any number of coins, because it never closed the channel.

@@ -168,11 +168,14 @@ impl Running {
         let is_change = |output: &&TxOut| self.wallet.owns(output) && !paid.contains(output);
         let change = all.iter().flat_map(|tx| &tx.output).filter(is_change).map(|it| it.value);
         let (change, reserve) = (change.chain(returned.into_values()), self.reserve(more));
-        let gone = &coins | &self.reserved();
+        let gone = &coins | &self.taken();
         let confirmed = self.wallet.coins().iter().filter(|coin| !gone.contains(&coin.outpoint));
         let confirmed = reserve::funds(confirmed.map(|coin| coin.value), &self.market.rates);
-        let for_raising =
-            if confirmed < reserve { self.cost_of_freeing_change(&all) } else { Amount::ZERO };
+        let for_raising = if confirmed < reserve {
+            self.cost_of_freeing_change(&all, paid)
+        } else {
+            Amount::ZERO
+        };
         let left = self.balance(0).1 + reserve::funds(change, &self.market.rates);
         let due = reserve::funds(spent, &self.market.rates) + reserve + for_raising;
         Need { shortfall: due.checked_sub(left).unwrap_or_default(), reserve, for_raising }
@@ -180,7 +183,7 @@ impl Running {
 
     /// What it takes to raise the `planned` payments, the unconfirmed ones and the splices in a spike.
     /// No claim can use their change before that.
-    fn cost_of_freeing_change(&self, planned: &[&Transaction]) -> Amount {
+    fn cost_of_freeing_change(&self, planned: &[&Transaction], paid: &[TxOut]) -> Amount {
         let rates = &self.market.rates;
         let mut splices = HashMap::<_, Amount>::new();
         for (key, ours) in self.contributions() {
@@ -191,7 +194,7 @@ impl Running {
         let sent = state.live_attempts().filter(|(_, it)| it.bid.is_none()).map(|(_, it)| it.tx());
         let payments = sent.chain(planned.iter().copied()).map(|tx| (tx.compute_txid(), tx));
         let cost = |tx: &Transaction| {
-            tx.output.iter().find(|output| self.wallet.owns(output))?;
+            tx.output.iter().find(|output| self.wallet.owns(output) && !paid.contains(output))?;
             let coins = tx.input.iter().map(|it| self.wallet.value_of(&it.previous_output));
             let fee = coins.sum::<Option<Amount>>()?.checked_sub(total(tx.output.iter()))?;
             Some(reserve::for_raising(tx.input.len(), reserve::rate_paid(tx, fee), rates))
