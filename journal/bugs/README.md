@@ -139,6 +139,7 @@ Each of these [cannot be told](../../docs/internals/giving-way.md#what-no-judge-
 |---|---|
 | [An active that is cut off from some peers stays active](fence-3.md). That is so for one peer, for under a tenth of them, and for under half within an hour of a handover for a fault | `picket handover` |
 | [At the hosts' own addresses, a host that cannot send stays an entry](one-way-cut-keeps-the-address.md) if no peer has an IP address | Stop that host |
+| [One neighbour that answers keeps such a host an entry](quiet-neighbour-keeps-an-entry.md) if none of its other connections shows as dark | Stop that host |
 | [An outage of the whole site causes a handover](shared-outage-moves-the-lease.md) after a few seconds, if no peer has an IP address. Below format level 4, that can end connections | Wait for those peers to call again |
 | [A faulty active stays for 1 to 16 minutes](votes-1.md) if its fault comes in its first seconds, after two or more handovers in a row. With a floating address or an `[entry]` at level 4, that begins at 5 s | `picket handover` |
 | [The address leaves a sound host](../asking-early.md) that stalls for 0.1 s. That costs one move | Nothing |

@@ -1,6 +1,6 @@
 # At the hosts' own addresses, one neighbour keeps an entry that has no way out
 
-Rank 3. Fixed. It is what the fix of [courier 1](courier-1.md) left.
+Rank 3. Fixed where the other callers show as dark, and otherwise open. It is what the fix of [courier 1](courier-1.md) left.
 
 **Found** by a model that read that fix. It was shown in virtual time, and not on the real programs.
 
@@ -15,3 +15,5 @@ Callers that cannot be dialled gain nothing, as after [a one-way cut](one-way-cu
 
 **Tests.** `a_neighbour_that_answers_keeps_no_callers_at_an_own_address_with_no_way_out`, which was expected to fail and now also says which connections are dark,
 and `a_fixed_entry_is_given_up_if_it_stays_dark_and_serves_no_callers`. Both are in virtual time.
+
+**Still open.** A second reader noticed that the first test passes only since its input changed. The old input, with no dark connection, is a test again, and is expected to fail.

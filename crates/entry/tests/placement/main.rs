@@ -366,6 +366,26 @@ fn a_neighbour_that_answers_keeps_no_callers_at_an_own_address_with_no_way_out()
     assert!(is_given_up(true));
 }
 
+/// The same, but no connection shows as dark, as when the other callers have never got through.
+#[test]
+#[should_panic(expected = "known bug quiet-neighbour-keeps-an-entry")]
+fn a_neighbour_that_answers_keeps_no_own_address_that_has_no_other_connection() {
+    let is_given_up = |neighbour_answers: bool| {
+        let mut zones = Zones::settled(Layout::Fixed, 1);
+        zones.set_uplinks([true, false, false]);
+        for _ in 0..10 {
+            zones.run(1_000);
+            let now = zones.now;
+            if neighbour_answers {
+                zones.links().handle_receipt(now, 0, Sender::Caller);
+            }
+        }
+        zones.requests()[0] == Withdraw
+    };
+    assert!(is_given_up(false));
+    assert!(is_given_up(true), "known bug quiet-neighbour-keeps-an-entry");
+}
+
 /// Every host reaches the tested peers. `d` and `c` are dark connections, dialled and called, and `C`
 /// is a sound caller.
 #[test]

@@ -139,6 +139,7 @@ fn every_rule_and_panel_has_data_through_a_takeover_a_cheat_and_a_lost_quorum() 
         let scenario = &Scenario::with_peers(4);
         let prometheus = Prometheus::start(scenario);
         prometheus.wait_for("sum(up) == 6");
+        prometheus.wait_for("picket_active_channels == 4 and picket_store_voting == 1");
         let held = scenario.hold(0, 1, 20_000);
         wait_for_standbys(scenario);
         scenario.take_over();

@@ -95,6 +95,13 @@ impl Trouble {
         let shown = format!("{link:?}");
         assert!(["rate_ppm: 71", "rate_ppm: 72"].iter().all(|it| shown.contains(it)), "{shown}");
         assert!(!shown.contains("doubted_below: 0"), "{shown}");
+        let burn_of = |item| match item {
+            Item::Burn(key, burn) if key == link.channel.key() => Some(burn),
+            _ => None,
+        };
+        let items = records.iter().flat_map(|it| Record::decode(it).unwrap());
+        let burn = items.filter_map(burn_of).next_back().unwrap_or_default();
+        assert!(shown.contains(&format!(" burn: {burn:?}")), "{burn:?} was lost: {shown}");
         let raised = Record::of(&Item::Link(link.clone().into()));
         let [Item::Link(again)] = &Record::decode(raised.bytes()).unwrap()[..] else { panic!() };
         assert_eq!(format!("{again:?}"), shown);
