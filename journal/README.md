@@ -138,6 +138,7 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [own-waits](own-waits.md) | The node's own part of a wait: BBR's pacing, and long holds |
 | [separate-machines](separate-machines.md) † | Takeovers on real networks, and distance between hosts |
 | [benchmark-run](benchmark-run.md) † | Fitting the benchmarks in one run, and every trial of it |
+| [figures-before-0.9.0](figures-before-0.9.0.md) † | The cases that were last timed on 0.7.0 or on an early 0.9.0: age, overload, 250,000 channels and slow disks |
 | [figures-0.3.0](figures-0.3.0.md) † | Every figure of 0.3.0, with the rate by cores, overload, the LDK hub and the soak |
 | [benchmarks-0.4.0](benchmarks-0.4.0.md) | Every run behind the figures of 0.4.0, in turn with 0.3.0 |
 | [benchmarks-0.5.0](benchmarks-0.5.0.md) | Every run behind the figures of 0.5.0 |

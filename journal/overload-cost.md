@@ -103,6 +103,6 @@ The new build, on such machines.
 |---|---|
 | `freeze-16000`, `store-stalls` | 99% of channels in 5.3 and 3.9 s |
 | `probe-storm` | 545 ms at p99, and none refused |
-| `long-holds` | 559 ms. We noted no refusals, which is probably a slip: [every other run has them](lines-for-room.md#room-for-small-htlcs) |
+| `long-holds` | 559 ms. None refused, unlike in [most runs](lines-for-room.md#room-for-small-htlcs). A starved run of 0.8.0 refused none either, perhaps since a slow log counts as an outage |
 | `hot-peers`, beside `long-holds` | **383 ms,** over its limit of 300. Its median had doubled too. The time withheld from the machine was not noted |
 | The same on another machine, beside `be3138d2` | 116 ms, against 119 |

@@ -2,6 +2,53 @@
 
 The runs behind [Performance](../docs/performance.md), and the figures of earlier builds.
 
+## 0.9.0
+
+Three fresh virtual machines with 32 AMD EPYC cores ran two workloads at a time, on 16 cores each. 0.8.0 (`a3ba462d`) and the new build took turns, under the new lab, through
+`experiments/release/run.py`. Nothing was run again. Semicolons part the three runs, each by its worst fault, and waits are p50 / p99 in seconds. No safety check found anything.
+
+| Build | Workloads | Time withheld in the third round: 0.8.0; 0.9.0. The others lost under 1% |
+|---|---|---|
+| `1cd7d801` | `exchanges` and `lossy`, beside `pauses` and `crashes` | 22%; 11% |
+| `9ba8f99e` | `busy` and `many-wallets`, beside `long-holds`, `hot-peers` and `rate:2000` | 27%; 8% |
+| `683d27e3`, the release's code | `internet`, beside `zones-proxy` | Under 1% |
+
+After the first two builds came changes to the wallet, the API, the metrics and the format's gates. None was meant to change the speed of a forward, and none was timed by itself.
+
+| Workload | Build | Payments | Channels | Connections ended | Payments over 10 s | Through the node, p50, ms | CPU, ms |
+|---|---|---|---|---|---|---|---|
+| `exchanges` | 0.8.0 | 4.30 / 30.7; 1.58 / 26.5; 10.2 / 31.4 | 1.64 / 6.30; 1.62 / 26.4; 1.85 / 30.8 | 22; 13; 20 | 3,993; 3,962; 5,674 | 15.6; 15.5; 39.3 | 4.75; 4.79; 5.46 |
+| | 0.9.0 | 1.23 / 2.07; 1.18 / 2.10; 1.42 / 2.27 | 1.51 / 2.31; 1.51 / 2.26; 1.83 / 2.44 | 0 | 0 | 17.0; 17.2; 29.4 | 4.55; 4.54; 5.16 |
+| `lossy` | 0.8.0 | 1.43 / 4.35; 1.42 / 4.15; 1.29 / 15.6 | 1.61 / 2.83; 1.60 / 3.00; 1.63 / 3.44 | 54; 43; 79 | 12; 9; 43 | 13.1; 12.7; 21.1 | 4.59; 4.47; 5.38 |
+| | 0.9.0 | 1.30 / 2.88; 1.32 / 2.94; 1.32 / 3.98 | 1.50 / 2.66; 1.49 / 2.76; 1.49 / 4.21 | 0 | 0 | 15.1; 14.5; 13.3 | 4.61; 4.52; 4.32 |
+| `pauses` | 0.8.0 | 15.1 / 27.4; 32.0 / 60.6; 29.0 / 61.2 | 1.61 / 15.5; 1.70 / 26.9; 1.80 / 16.2 | 19; 69; 38 | 5,831; 8,917; 9,798 | 16.2; 18.3; 40.6 | 4.77; 4.88; 5.70 |
+| | 0.9.0 | 0.44 / 1.36; 1.14 / 2.00; 1.40 / 2.10 | 0.85 / 1.39; 1.49 / 2.30; 1.70 / 2.30 | 0 | 0 | 16.9; 16.3; 29.2 | 4.66; 4.59; 5.27 |
+| `crashes` | 0.8.0 | 9.44 / 25.3; 14.0 / 28.7; 19.7 / 36.7 | 0.43 / 1.67; 0.52 / 7.84; 0.69 / 3.81 | 20; 16; 73 | 1,440; 5,727; 5,323 | 14.6; 13.8; 21.9 | 4.83; 4.68; 5.73 |
+| | 0.9.0 | 0.08 / 0.81; 0.06 / 0.74; 0.05 / 0.70 | 0.24 / 0.93; 0.26 / 0.82; 0.24 / 0.89 | 0 | 0 | 14.9; 14.8; 14.0 | 4.84; 4.78; 4.56 |
+| `busy` | 0.8.0 | 1.18 / 32.5; 1.49 / 34.8; 31.4 / endless | 2.23 / 6.52; 2.60 / 4.95; 31.2 / 92.5 | 254; 375; 2,707 | 1,020; 1,182; 140,700 | 74; 91; 171 | 2.61; 2.70; 1.32 |
+| | 0.9.0 | 2.07 / 8.76; 1.90 / 8.38; 16.6 / endless | 2.72 / 4.62; 2.32 / 3.63; 12.7 / 43.2 | 0 | 138; 189; 85,284 | 94; 77; 253 | 2.65; 2.54; 1.36 |
+| `many-wallets` | 0.8.0 | 4.19 / 17.2; 3.56 / 29.2; 4.90 / 34.9 | 4.40 / 7.46; 3.82 / 6.63; 5.17 / 16.1 | 82; 75; 101 | 64; 117; 140 | 11.8; 11.7; 19.9 | 6.26; 5.94; 6.83 |
+| | 0.9.0 | 2.60 / 3.36; 2.66 / 3.40; 2.63 / 3.49 | 2.97 / 3.37; 3.01 / 3.40; 3.04 / 3.46 | 0; 1; 0 | 0 | 13.1; 12.6; 13.7 | 6.11; 5.83; 6.17 |
+| `zones-proxy` | 0.8.0 | 0.28 / 2.11; 0.24 / 25.0; 0.26 / 1.65 | 0.52 / 1.44; 0.49 / 1.22; 0.51 / 0.97 | 20; 33; 29 | 5; 20; 9 | 14.6; 14.5; 14.8 | 4.73; 4.63; 4.87 |
+| | 0.9.0 | 0.20 / 1.15; 0.25 / 1.40; 0.26 / 1.23 | 0.43 / 0.98; 0.45 / 1.08; 0.52 / 0.92 | 0 | 0 | 15.4; 15.2; 15.3 | 4.80; 4.86; 4.76 |
+| `internet` | 0.8.0 | 0.16 / 2.32; 0.19 / 2.28; 0.20 / 3.04 | 0.38 / 1.18; 0.38 / 1.19; 0.40 / 1.18 | 14; 11; 23 | 2; 0; 9 | 5.2; 4.8; 5.4 | 3.95; 3.87; 4.08 |
+| | 0.9.0 | 0.27 / 2.30; 0.29 / 2.72; 0.27 / 1.99 | 0.44 / 1.27; 0.50 / 1.40; 0.45 / 1.45 | 0 | 0 | 6.0; 5.9; 5.8 | 4.39; 4.46; 4.38 |
+
+`many-wallets`, `zones-proxy` and `internet` have no control run, so their p99 over payments is too high by 1 to 3 s. The node failed payments only in the third runs of `busy`: 56,426 on 0.8.0, in a run that the lab
+called invalid, and 23,068 on 0.9.0.
+
+| Through the node at p99, ms; refused | 0.8.0 | 0.9.0 |
+|---|---|---|
+| `hot-peers` | 2,742; 2,733; 3,212. None | 114; 115; 128. None |
+| `long-holds` | 2,012; 2,051; 6,932. 133; 126; 0 | 425; 428; 454. 92; 93; 91 |
+| `rate:2000` | 195; 186; 3,423. None | 188; 183; 182. None |
+
+- **`busy` has no slack on 16 cores.** On 32 it had 1.47 / 5.86. Its third run lost 8% of the machine's time over all, probably most of it during this file, and collapsed. The collapse was not traced, and nor were the payments over 10 s in the other two.
+- **The floating address pays for its streams.** Its first forward takes 0.56 to 0.57 s against 0.47 to 0.48, and its CPU is a tenth higher. Its packets now pass the tunnel, which is the likely cause.
+- **The first run of `pauses` passed** with a first forward after 0.9 s, so no pause there can have moved the address.
+- **One connection ended** in the second run of `many-wallets`. Why was not traced.
+- An earlier single run of `rate:2000` had a p99 of 0.93 s, and 1.5 s on 0.8.0. That did not come back on a quiet machine.
+
 ## 0.8.0
 
 ### `5ea84d14` against 0.7.0 (`fa78207d`), in turn
