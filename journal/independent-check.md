@@ -524,3 +524,43 @@ a takeover the node hung up on an idle ldk-node, to be sent its graph.
 
 When hosts lose their unsynced writes on a real file system, under load and with connections carried through relays at format level 4, does any successor lack what a peer was sent or told?
 The lab's power loss is its own file system, and streams have met no other. Three hosts of 4 cores and a lab of 8 answer that.
+
+### On separate machines, with relays
+
+**This run failed, and does not answer that question cleanly.** The build was `a68adde2`, upgraded from 0.8.0 in the first minute, with seed 27110, `--entry own`, 4,000 channels and 1,170 s of load.
+The machines were virtual, 2 ms apart through tunnels. Of its 120 faults, 26 were real power losses. The schedule had all seven fixed cases, with a pause of 17 s at its 590th second.
+
+The peers' machine lost about a fifth of its time to its hypervisor, and was starved for 421 s. From 835 s, after a 44 s outage, the way to it clogged and never cleared: polls that had taken 7 ms took 100 to 500 ms or timed out,
+the hosts kept losing their chain source, and they handed over again and again. [Probes of dead connections](bugs/probes-ignore-resets.md) probably fed that, since all peers shared one tunnel. We did not separate the two.
+
+| Verdict | Result | What is known |
+|---|---|---|
+| No revoked broadcast, no height signed twice, no honest channel closed, balances, ledger and books | Kept | |
+| No accepted payment is lost, and the node fails none of healthy peers | Kept, of 504,177 | The lab counted 1,680 that had not ended after its drain of 45 s. It names only 1,000, so the check could not account for them. Those on open channels had ended by the end of the record |
+| A successor knows all | **79 breaches,** all after 840 s | Two were traced. Each was a copy that came by another relay about 1 s after the same numbers had come on a newer connection, with no takeover between |
+| A superseded instance is silent | **15,016,** all after 840 s. The lab counted 79,885 packets | Queues would explain them, but nothing timed the packets as they left. The first that the lab names came at 501 s, through a relay, under 10 ms late |
+| With no quorum, work is refused | **2,** after 880 s | Signatures that arrived over 2 s after the quorum was lost. Not traced |
+| The lab's `uncommitted_messages` | **1,810** | The five that it names are ACKs 3 to 16 MB ahead, far more than a connection carries here. Probes of an earlier connection with the same ports would look so. That is a guess |
+| A cheat is punished | **1 of 34** | The peer sent the secret 1 s before it cheated, on a connection whose answers were taking up to 11 s. The node sent nothing more there, and took it for an ordinary close. Promise 7 excludes a secret that has not committed, but the check excuses one only if its host fell silent everywhere |
+| A payment on a closed channel ends rightly | **6** | All wait for that channel's HTLCs to expire |
+| 99% of channels within 10 s | **54 of 117,** and 51 of those starved | 12.4 s after all three lost power, 26 s under a flapping uplink, and 35 s after a start on slow disks. In the clog, up to 107 s |
+| The same, not starved | **12.1 s** | Two handovers, a reboot and a cut uplink within 5 s |
+
+Takeovers with no cause and calls with no answer also came in the clog. No verdict was loosened, and the run was not repeated. The record was too large to keep.
+A short trial beforehand showed that [the lab's capture is blind on a tunnel](bugs/capture-is-blind-on-a-tunnel.md), and this run went round that.
+
+### Each form beforehand
+
+These ran one at a time for 270 s, with priority on a machine with a load of 70 to 180, and all passed. The node was `1cd7d801`, but for the last.
+
+| Form | Seed | Worst until 99% of channels forwarded, s | Longest hold by a lone fault, s |
+|---|---|---|---|
+| `upgrade` | 4100 | 4.6 | 3.9 |
+| `members` | 4101 | 4.4 | |
+| `routed` | 4102 | 5.8 | |
+| `proxy`, for 240 s | 4103 | 8.2 | |
+| `lone` | 4104 | 1.5 | 4.0 |
+| `grey` | 4105 | 3.1 | 5.2 |
+| `grey`, on `9ba8f99e` | 4205 | 2.1 | 5.0 |
+
+`imported` and `spliced` passed too, with seed 11, in 600 and 215 s.
