@@ -564,3 +564,20 @@ These ran one at a time for 270 s, with priority on a machine with a load of 70 
 | `grey`, on `9ba8f99e` | 4205 | 2.1 | 5.0 |
 
 `imported` and `spliced` passed too, with seed 11, in 600 and 215 s.
+
+### `make check-all`
+
+It ran once, on `683d27e3`, with seed 1799603922 and 270 s, and took 18 min 53 s on 32 idle cores. [The guide](../docs/internals/check.md#results) has the figures. The lab was on time in all forms, which were starved for 3 to 37 s.
+Seven passed. **`proxy` failed, and so the whole did,** on one takeover of 15 in `No stall or wall clock causes a takeover`:
+
+| Second | What happened |
+|---|---|
+| 212.1 | The active lost power, until 221.4 |
+| 212.7 | Two members froze, before any standby had taken over |
+| 235.8 | They woke |
+| 236.2 | Host 3 took over, and logged an outage of 24.1 s |
+
+The verdict wants a cause within 10 s of the wall clock, and a frozen store is none. We think that it is wrong here, and should count only the time in which service is due, as its own note on the holder's host does.
+That would loosen it after its result was known, with no second reader, so it was left, and the run was not repeated. We did not trace why the takeover had not come in those 0.6 s.
+
+In `upgrade`, one handover's command lost its host and said that it could not tell. That form drew no lone fault.
