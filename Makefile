@@ -77,9 +77,9 @@ test-vectors:
 test-sabotaged-sim:
 	cargo nextest run $(SIM) --profile sabotage
 
-HAS_RELEASE = $(wildcard $(BIN)/picket-0.8.0)
+HAS_RELEASE = $(wildcard $(BIN)/picket-0.9.0)
 test-lab:
-	$(if $(HAS_RELEASE),,@echo "NOT RUN: the tests with 0.8.0, which need this repository's history")
+	$(if $(HAS_RELEASE),,@echo "NOT RUN: the tests with 0.8.0 and 0.9.0, which need this repository's history")
 	cargo nextest run $(LAB) $(if $(HAS_RELEASE),,-E 'not test(/^(rolling|level)::|on_the_last_release$$/)')
 
 test-full-size:
@@ -108,7 +108,8 @@ build-test-sabotaged: tools
 	install -D $(TARGET)/sabotaged/release/picket $(BIN)/picket-sabotaged
 
 build-test-release: tools
-	scripts/build-release a3ba462d $(BIN)/picket-0.8.0
+	scripts/build-release a88c6fdc $(BIN)/picket-0.9.0 & last=$$!; \
+		scripts/build-release a3ba462d $(BIN)/picket-0.8.0; wait $$last
 
 build-test-lab: tools
 	cargo test $(LAB) --no-run

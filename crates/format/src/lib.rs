@@ -31,10 +31,12 @@ impl Level {
     pub const THREE: Self = Self::new(3).unwrap();
     /// What 0.9.0 adds.
     pub const FOUR: Self = Self::new(4).unwrap();
+    /// What 0.10.0 adds.
+    pub const FIVE: Self = Self::new(5).unwrap();
     /// The lowest at which an instance runs. What was stored below it is still read.
     pub const OLDEST_LIVE: Self = Self::THREE;
     /// The highest that this program reads, and the one at which a new cluster starts.
-    pub const NEWEST: Self = Self::FOUR;
+    pub const NEWEST: Self = Self::FIVE;
 
     /// The level of this number, which may be above [`NEWEST`](Self::NEWEST).
     pub const fn new(number: u8) -> Option<Self> {

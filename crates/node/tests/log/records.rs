@@ -42,7 +42,7 @@ fn the_head_is_readable_and_the_records_are_not() {
     let everything: String =
         everything.iter().map(|item| String::from_utf8_lossy(&item.value)).collect();
     assert!(
-        everything.contains(&format!("v4 epoch=1 holder=host-0/{} seq=1 from=1", first.holder))
+        everything.contains(&format!("v5 epoch=1 holder=host-0/{} seq=1 from=1", first.holder))
     );
     assert!(!everything.contains("revocation"));
 }

@@ -1,4 +1,4 @@
-//! The real 0.8.0 meets a store whose format level has been raised.
+//! The real 0.9.0 meets a store whose format level has been raised.
 
 use std::process::Command;
 
@@ -9,18 +9,18 @@ use crate::fixture::{ALL, Cluster, picket, put};
 use crate::reverts::{Greeting, PROTOCOL};
 
 fn last_release() -> Command {
-    let mut command = Command::new(picket().with_file_name("picket-0.8.0"));
+    let mut command = Command::new(picket().with_file_name("picket-0.9.0"));
     command.arg("store");
     command
 }
 
-/// Runs 0.8.0 on a stopped member's disk, which it must refuse and leave as it is.
+/// Runs 0.9.0 on a stopped member's disk, which it must refuse and leave as it is.
 fn assert_disk_is_refused(cluster: &Cluster, host: HostId) {
     cluster.back_up(host);
     let mut start = Command::new("timeout");
     start.arg("30").arg(last_release().get_program()).arg("store");
     let output = start.env("PICKET_CONFIG", &cluster.config(host).path).output().unwrap();
-    assert!(String::from_utf8_lossy(&output.stderr).contains("has format 5"), "{output:?}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("has format 6"), "{output:?}");
     let folders = [cluster.backup(host), cluster.config(host).store_dir()];
     assert!(Command::new("diff").arg("-r").args(folders).status().unwrap().success());
 }
@@ -28,7 +28,7 @@ fn assert_disk_is_refused(cluster: &Cluster, host: HostId) {
 #[tokio::test]
 async fn the_last_release_refuses_a_raised_disk_however_that_learnt_its_level() {
     let (mut cluster, [first, second, _]) = (Cluster::running().await, ALL);
-    cluster.commit(first, put(LEVEL_KEY, "4")).await;
+    cluster.commit(first, put(LEVEL_KEY, "5")).await;
     cluster.write(first, "new").await;
     cluster.all_hold("new").await;
     cluster.kill_host(first).await;
@@ -46,12 +46,12 @@ async fn the_last_release_refuses_a_raised_disk_however_that_learnt_its_level() 
 #[tokio::test]
 async fn a_member_of_the_last_release_is_cut_off_by_a_raise_and_keeps_its_disk() {
     let (mut cluster, [first, host, _]) = (Cluster::running().await, ALL);
-    cluster.commit(first, put(LEVEL_KEY, "3")).await;
+    cluster.commit(first, put(LEVEL_KEY, "4")).await;
     cluster.stop(host).await;
     cluster.start_by(host, &mut last_release());
     cluster.healthy().await;
 
-    cluster.commit(first, put(LEVEL_KEY, "4")).await;
+    cluster.commit(first, put(LEVEL_KEY, "5")).await;
     cluster.write(first, "new").await;
     cluster.waits(host, Waiting::Alone).await;
     cluster.kill_host(host).await;

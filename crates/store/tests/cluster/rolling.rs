@@ -1,4 +1,4 @@
-//! Members of the real 0.8.0 work beside today's.
+//! Members of the real 0.9.0 work beside today's.
 
 use std::process::Command;
 
@@ -29,11 +29,11 @@ pub async fn take_doubt(cluster: &Cluster) -> Option<String> {
 }
 
 #[tokio::test]
-async fn beside_0_8_0_two_power_losses_raise_doubt_and_restarts_in_turn_do_not() {
+async fn beside_0_9_0_two_power_losses_raise_doubt_and_restarts_in_turn_do_not() {
     let (mut cluster, mut programs) = (Cluster::running().await, ["picket"; 3]);
-    cluster.commit(ALL[0], put(LEVEL_KEY, "3")).await;
+    cluster.commit(ALL[0], put(LEVEL_KEY, "4")).await;
     take_doubt(&cluster).await;
-    for program in ["picket-0.8.0", "picket"] {
+    for program in ["picket-0.9.0", "picket"] {
         for host in ALL {
             programs[host.index()] = program;
             cluster.stop(host).await;

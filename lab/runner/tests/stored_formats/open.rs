@@ -14,7 +14,7 @@ use picket_testbed::{CHAIN_ADDRESS, FLOATING_ADDRESS, Host, host_address, isolat
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
-use crate::rolling::LAST;
+use crate::rolling::OF_LEVEL_3;
 use crate::trouble::with_store;
 use crate::{BLOCKS, RECORDED, Recorded, Rows, ask, ask_text, conversion, fixture, level_2, run};
 
@@ -103,12 +103,12 @@ fn a_rolling_upgrade_waits_for_the_finish_on_the_last_release() {
     isolated(|| {
         let cluster = Unpacked::new("0.7.0-aged");
         let (folder, _chain) = (cluster.scratch.path(), cluster.serve_chain());
-        let mut local = cluster.start(LAST);
+        let mut local = cluster.start(OF_LEVEL_3);
         insist(folder, "the refusal", || {
             let said = cluster.check_upgrade().unwrap_err();
             said.contains("run `picket upgrade finish` on 0.8.0 first").then_some(()).ok_or(said)
         });
-        insist(folder, "the raise", || cluster.run_with(LAST, "upgrade finish"));
+        insist(folder, "the raise", || cluster.run_with(OF_LEVEL_3, "upgrade finish"));
         insist(folder, "the check", || cluster.check_upgrade());
         local.kill().and_then(|()| local.wait()).unwrap();
     });
@@ -126,9 +126,9 @@ fn below_level_3_no_instance_runs_and_only_a_stopped_cluster_is_raised() {
             let said = cluster.run(line).unwrap_err();
             assert!(said.contains(words), "{said}");
         };
-        let is_active = || cluster.run_with(LAST, "channels");
+        let is_active = || cluster.run_with(OF_LEVEL_3, "channels");
 
-        let local = cluster.start(LAST);
+        let local = cluster.start(OF_LEVEL_3);
         insist(folder, "the last release", is_active);
         assert_refused("upgrade stopped", "runs an older release");
         crash(local);
@@ -138,7 +138,7 @@ fn below_level_3_no_instance_runs_and_only_a_stopped_cluster_is_raised() {
             assert_eq!(head(), before);
 
             let nodes = Host::ALL.map(|host| {
-                let mut node = Command::new(executable(LAST).unwrap());
+                let mut node = Command::new(executable(OF_LEVEL_3).unwrap());
                 node.args(["node", "--config"]).arg(cluster.config(host).path).spawn().unwrap()
             });
             insist(folder, "the last release again", is_active);

@@ -1,4 +1,4 @@
-//! All through a rolling upgrade, a standby of the real 0.8.0 can take over from today's active.
+//! All through a rolling upgrade, a standby of the real 0.9.0 can take over from today's active.
 //! `make build-test-release` builds that program.
 
 use std::fs;
@@ -17,18 +17,20 @@ use picket_testbed::{Action, Fault, Host, Service, Target, isolated};
 use crate::life::{QUESTIONS, do_one_of_each};
 use crate::{ask, level_2, run};
 
-pub const LAST: &str = "picket-0.8.0";
-const LAST_LEVEL: Level = Level::THREE;
+/// The newest release that runs at level 2, and that begins a cluster at level 3.
+pub const OF_LEVEL_3: &str = "picket-0.8.0";
+const LAST: &str = "picket-0.9.0";
+const LAST_LEVEL: Level = Level::FOUR;
 const TODAY: &str = "picket";
 
 fn start_on_the_last_release(folder: &Path) -> Scenario {
-    start_peers_on_the_last_release(folder, Setup::with_peers(5))
+    start_peers_on(LAST, folder, Setup::with_peers(5))
 }
 
-fn start_peers_on_the_last_release(folder: &Path, setup: Setup) -> Scenario {
+fn start_peers_on(release: &str, folder: &Path, setup: Setup) -> Scenario {
     let mut setup = Setup { floating_address: setup.layout.entry.is_none(), ..setup };
     setup.node.keep = Some(folder.into());
-    setup.node.picket = Some(executable(LAST).unwrap());
+    setup.node.picket = Some(executable(release).unwrap());
     Scenario::start(setup)
 }
 
@@ -162,7 +164,7 @@ fn the_tunnel_of_each_release_passes_payments_through_the_relay_of_the_other() {
         let scratch = tempfile::tempdir().unwrap();
         let setup =
             Setup { layout: toml::from_str("entry = 'routed'").unwrap(), ..Setup::with_peers(5) };
-        let scenario = &start_peers_on_the_last_release(&scratch.path().join("cluster"), setup);
+        let scenario = &start_peers_on(LAST, &scratch.path().join("cluster"), setup);
         let [new, old] = scenario.testbed.active().others();
         restart_as(scenario, new, TODAY);
         for (active, entry) in [(new, old), (old, new)] {
@@ -292,7 +294,7 @@ fn the_raise_replaces_once_the_connection_of_each_peer_that_has_a_new_feature_an
         let folder = scratch.path().join("cluster");
         let (mut setup, replaced) = (Setup::with_peers(5), [0, 2, 4]);
         replaced.iter().for_each(|&peer| setup.peers[peer].claims_simple_close = true);
-        let scenario = start_peers_on_the_last_release(&folder, setup);
+        let scenario = start_peers_on(OF_LEVEL_3, &folder, setup);
         Host::ALL.into_iter().for_each(|host| restart_as(&scenario, host, TODAY));
         let pay_all = || (0..5).for_each(|peer| scenario.pay(peer, (peer + 1) % 5, 1_000));
         pay_all();
