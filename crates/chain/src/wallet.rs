@@ -199,6 +199,11 @@ impl Wallet {
         self.bdk.is_mine(output.script_pubkey.clone())
     }
 
+    /// All that it watches.
+    pub fn scripts(&self) -> impl Iterator<Item = ScriptBuf> {
+        self.bdk.spk_index().inner().all_spks().values().cloned()
+    }
+
     /// Whether it pays an address of the wallet's that is not for deposits.
     pub fn is_change(&self, output: &TxOut) -> bool {
         let place = self.bdk.derivation_of_spk(output.script_pubkey.clone());

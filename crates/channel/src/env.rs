@@ -27,6 +27,8 @@ pub struct Env<'a> {
     pub max_onions: usize,
     /// Where a cooperative close pays us: a segwit script of the node's wallet.
     pub close_script: &'a Script,
+    /// Whether the spending policy lets our money go to a script, at this moment.
+    pub may_pay: &'a dyn Fn(&Script) -> bool,
     /// What may be logged.
     pub level: Level,
     /// The time, on which only the hold times that payers are told depend.

@@ -56,6 +56,7 @@ fn open(peer: u8, scid: ShortChannelId) -> [Channel; 2] {
         max_onions: usize::MAX,
         level: picket_format::Level::NEWEST,
         unix_ms: 0,
+        may_pay: &|_| true,
         channel_with: &|_| None,
         close_script: Script::new(),
     });

@@ -118,6 +118,7 @@ impl Settings {
             close_script: &chain.close_script,
             level: self.level.get(),
             unix_ms: 0,
+            may_pay: &|_| false,
             channel_with: &|_| None,
         }
     }

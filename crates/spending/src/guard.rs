@@ -1,9 +1,10 @@
 //! The active's one count of what has left. The check and the count are one step under one lock, so no
 //! two callers get the same room.
 
+use std::collections::HashSet;
 use std::sync::OnceLock;
 
-use bitcoin::Script;
+use bitcoin::{Script, ScriptBuf};
 use parking_lot::Mutex;
 use picket_channel::{Height, Msat};
 
@@ -21,6 +22,8 @@ pub struct Guard {
 struct Standing {
     policy: Option<Policy>,
     charged: Tally,
+    /// The wallet's scripts, which the chain service tells each successor's guard.
+    wallet: Option<HashSet<ScriptBuf>>,
     /// The node's own payments, those pending and those paid. Their shard logs both, and tells each
     /// successor's guard.
     payments: Option<(Msat, Tally)>,
@@ -45,7 +48,7 @@ pub enum Refusal {
     )]
     Limit(Msat, Msat),
     /// It lasts for a moment after a takeover.
-    #[error("the spending policy has yet to count the node's payments; try again")]
+    #[error("the spending policy has yet to learn the node's payments and addresses; try again")]
     Uncounted,
 }
 
@@ -76,10 +79,19 @@ impl Guard {
         self.standing.lock().used(tip)
     }
 
-    /// Whether a withdrawal, a close or a splice may pay `script`, which is not the wallet's.
+    /// Takes more of the wallet's scripts.
+    pub fn note_wallet(&self, scripts: impl IntoIterator<Item = ScriptBuf>) {
+        self.standing.lock().wallet.get_or_insert_default().extend(scripts);
+    }
+
+    /// Whether a withdrawal, a close or a splice may pay `script`. It may pay the wallet.
     pub fn check_payee(&self, script: &Script) -> Result<(), Refusal> {
-        let is_allowed = self.standing.lock().policy.as_ref().is_none_or(|it| it.allows(script));
-        is_allowed.then_some(()).ok_or(Refusal::Address)
+        let standing = self.standing.lock();
+        if standing.policy.as_ref().is_none_or(|it| it.allows(script)) {
+            return Ok(());
+        }
+        let wallet = standing.wallet.as_ref().ok_or(Refusal::Uncounted)?;
+        wallet.contains(script).then_some(()).ok_or(Refusal::Address)
     }
 
     /// Whether there is room now. It only serves to refuse early.

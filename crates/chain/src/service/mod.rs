@@ -206,6 +206,7 @@ impl Service {
         let (scanner, wallet) = (Scanner::new(&state), Wallet::replay(addresses, &state));
         let (market, fundings) = (Market::logged(state.market), watchlist.against(&state));
         drop(state);
+        guard.note_wallet(wallet.scripts());
         let running = Running {
             inbox,
             commands,
@@ -346,6 +347,7 @@ impl Running {
                 if self.tip().is_some() {
                     let (index, address) = self.wallet.reveal();
                     self.journal.record(Record::Revealed(index));
+                    self.guard.note_wallet([address.script_pubkey()]);
                     reply.send(address).ok();
                 }
             }

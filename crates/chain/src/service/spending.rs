@@ -2,20 +2,11 @@
 //! children that the node makes by itself, never ask.
 
 use anyhow::{Context, Result};
-use bitcoin::{Amount, FeeRate, ScriptBuf, TxOut};
+use bitcoin::{Amount, FeeRate, TxOut};
 use picket_spending::Charge;
 
 use super::Running;
-use crate::Handle;
 use crate::state::Attempt;
-
-impl Handle {
-    /// Whether `script` is one of the wallet's.
-    pub fn owns(&self, script_pubkey: ScriptBuf) -> Result<bool> {
-        let output = TxOut { value: Amount::ZERO, script_pubkey };
-        self.on_service(move |service| Ok(service.wallet.owns(&output)))
-    }
-}
 
 impl Running {
     /// Requires that each of `outputs` goes to the wallet, or where the policy allows.

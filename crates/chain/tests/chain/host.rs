@@ -308,6 +308,7 @@ impl Host {
             max_onions: usize::MAX,
             level: picket_format::Level::NEWEST,
             unix_ms: 0,
+            may_pay: &|_| true,
             channel_with: &|_| None,
             close_script: &view.close_script,
         };

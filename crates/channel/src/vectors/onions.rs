@@ -54,6 +54,7 @@ fn forward(secret: &Value, add: &mut AddHtlc) -> (Forwarded, Option<Blinding>) {
         close_script: bitcoin::Script::new(),
         level: picket_format::Level::THREE,
         unix_ms: 0,
+        may_pay: &|_| true,
         channel_with: &|_| None,
     };
     add.onion_key = PublicKey::from_slice(&add.onion.0[1..34]).ok();

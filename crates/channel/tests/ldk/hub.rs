@@ -49,6 +49,7 @@ impl Settings {
             max_onions: usize::MAX,
             level: self.level,
             unix_ms: self.unix_ms,
+            may_pay: &|_| true,
             channel_with: &|_| None,
             close_script: &self.close_script,
         }

@@ -325,20 +325,16 @@ impl Node for Ties {
         if let Closing::ByAgreement(CloseOrder { script: Some(to), .. }) = &how {
             self.active().chain.with_state(|it| it.outside().check_payee(to)).map_err(refused)?;
         }
-        let is_to_wallet = match &how {
-            Closing::ByAgreement(order) => {
-                self.check_bound_address(key)?;
-                self.closes_to_wallet(order)?
-            }
-            Closing::ByForce => true,
-        };
+        if how != Closing::ByForce {
+            self.check_bound_address(key)?;
+        }
         let force = how == Closing::ByForce;
         let replaces = force && self.has_lost_agreed_close(key)?;
         let close = move |shard: &mut Shard| match how {
             Closing::ByForce if replaces => shard.force_agreed_close(key).map(Ok),
             Closing::ByForce => shard.close_for_operator(key, true).map(Ok),
             Closing::ByAgreement(order) => {
-                spending::close_within_policy(shard, key, &order, is_to_wallet)
+                spending::close_within_policy(shard, key, &order)
             }
         };
         let has_confirmed = || self.active().chain.with_state(|chain| chain.trail(key).is_some());

@@ -8,23 +8,9 @@ use picket_router::{InDoubt, Shard};
 use super::{Ties, refused};
 
 impl Ties {
-    /// Whether `order` pays the wallet. The chain's thread is asked only if the answer matters.
-    pub(super) fn closes_to_wallet(&self, order: &CloseOrder) -> Result<bool, Failure> {
-        match &order.script {
-            None => Ok(true),
-            Some(to) if self.0.shared.guard.check_payee(to).is_ok() => Ok(false),
-            Some(to) => self.active().chain.owns(to.clone()).map_err(refused),
-        }
-    }
-
     /// Requires that `to` is the wallet's, or that the policy allows it.
     pub(super) fn check_payee(&self, to: &ScriptBuf) -> Result<(), Failure> {
-        match self.0.shared.guard.check_payee(to) {
-            Err(refusal) if !self.active().chain.owns(to.clone()).map_err(refused)? => {
-                Err(refused(refusal))
-            }
-            _ => Ok(()),
-        }
+        self.0.shared.guard.check_payee(to).map_err(refused)
     }
 
     /// The same of an address that a channel was bound to when it opened, unless its close has begun.
@@ -49,14 +35,13 @@ pub fn close_within_policy(
     shard: &mut Shard,
     key: ChannelKey,
     order: &CloseOrder,
-    is_to_wallet: bool,
 ) -> Result<Result<(), String>, InDoubt> {
     let guard = shard.settings().guard.clone();
     let added_fee = |shard: &Shard| {
         shard.state().link(key).map_or(Msat::ZERO, |it| it.channel.fee_added_by(order).into())
     };
-    let (fee, mut payee) = (added_fee(shard), order.script.iter().filter(|_| !is_to_wallet));
-    let allowed = payee.try_for_each(|to| guard.check_payee(to));
+    let fee = added_fee(shard);
+    let allowed = order.script.iter().try_for_each(|to| guard.check_payee(to));
     let charge = match allowed.and_then(|()| guard.charge(shard.chain().height, fee)) {
         Ok(charge) => charge,
         Err(refusal) => return Ok(Err(refusal.to_string())),

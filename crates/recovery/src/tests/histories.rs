@@ -41,6 +41,7 @@ fn with_env<T>(end: usize, act: impl FnOnce(&Env, &mut Effects) -> T) -> (T, Eff
         max_onions: usize::MAX,
         level: picket_format::Level::NEWEST,
         unix_ms: 0,
+        may_pay: &|_| true,
         channel_with: &|_| None,
         close_script: &to(),
     };

@@ -397,6 +397,7 @@ impl Shard {
             unix_ms,
             channel_with,
             max_onions,
+            may_pay: &|script| self.settings.guard.check_payee(script).is_ok(),
             peak_feerate: self.peak.rate(),
             ..self.settings.env(&self.chain)
         };

@@ -85,6 +85,7 @@ pub fn env<'a>(keys: &'a Keys, limits: &'a Limits, view: &'a View) -> Env<'a> {
         max_onions: usize::MAX,
         level: picket_format::Level::NEWEST,
         unix_ms: 0,
+        may_pay: &|_| true,
         channel_with: &|_| None,
         close_script,
     }

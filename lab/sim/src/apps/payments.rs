@@ -115,6 +115,7 @@ fn env<'a>(settings: &'a Settings, chain: &'a View) -> Env<'a> {
         max_onions: usize::MAX,
         level: picket_format::Level::NEWEST,
         unix_ms: 0,
+        may_pay: &|_| true,
         channel_with: &|_| None,
         close_script,
     }

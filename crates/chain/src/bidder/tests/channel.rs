@@ -33,6 +33,7 @@ pub fn closed(
         keys: &keys[side],
         limits: &limits,
         close_script: &close_script,
+        may_pay: &|_| true,
         channel_with: &|_| None,
         level: picket_format::Level::NEWEST,
         chain_hash: ChainHash::REGTEST,
