@@ -285,6 +285,16 @@ impl Failure {
         )
     }
 
+    /// The answer to whatever would broadcast a commitment that may be known to be revoked.
+    pub fn may_be_refuted() -> Self {
+        Self::Refused(
+            "the node will never broadcast this channel's commitment: it moved in from LND, has \
+             carried no payment since, and its peer may have proved that state revoked; ask the \
+             peer to close it by force"
+                .into(),
+        )
+    }
+
     /// The answer to a close of a channel whose earlier force close has come into doubt.
     pub fn held_back() -> Self {
         Self::Refused(

@@ -34,19 +34,14 @@ pub const LATE: u32 = 72;
 /// Blocks after which a channel whose funding has not confirmed is given up, as in BOLT 2.
 pub const FUNDING: u32 = 2016;
 
-/// Whether, at `height`, the channel is open and only the chain can settle an HTLC of it in time.
+/// Whether, at `height`, only the chain can settle an HTLC of the channel in time. That it is closed
+/// changes nothing: a deadline ends only when a spend of the funding has confirmed.
 pub fn must_close(channel: &Channel, height: Height) -> bool {
-    close_by(channel).is_some_and(|deadline| deadline <= height)
-}
-
-/// The first height at which that holds.
-pub fn close_by(channel: &Channel) -> Option<Height> {
     let unanswered = channel.outgoing().filter(|htlc| !htlc.is_resolved());
     let unpaid = channel.incoming().filter(|htlc| htlc.preimage().is_some());
     (unanswered.map(|htlc| htlc.expiry.plus(GRACE)))
         .chain(unpaid.map(|htlc| Height(htlc.expiry.0.saturating_sub(margin(0)))))
-        .min()
-        .filter(|_| !channel.is_closed())
+        .any(|deadline| deadline <= height)
 }
 
 /// By when a node that is stopped must run again. A peer closes over any HTLC of its own that expires,

@@ -63,12 +63,15 @@ pub(crate) enum Clearance {
     Withheld,
     /// It has closed in another way, and our commitment may not take the place of that.
     NoReplacement,
+    /// It [may be refuted](Link::may_be_refuted), whoever vouches for it.
+    Never,
 }
 
 impl Link {
     pub(crate) fn clearance(&self) -> Clearance {
         let is_cleared = self.certainty.is_sure() && !self.channel.is_stopped();
         match self.channel.closure() {
+            _ if self.may_be_refuted() => Clearance::Never,
             _ if is_cleared => Clearance::Given,
             None => Clearance::StaysOpen,
             Some(Closure::Forced) => Clearance::Withheld,

@@ -396,7 +396,7 @@ impl Host {
                 Finding::FundingLost if self.is_resolved && self.channel.is_none() => {}
                 Finding::FundingLost => self.force_close(),
                 Finding::Spent => self.act(|channel, _, effects| channel.closed_on_chain(effects)),
-                Finding::Unspent => self.act(|channel, _, effects| channel.force_unspent(effects)),
+                Finding::Unspent => self.act(|channel, _, effects| channel.force_instead(effects)),
                 Finding::HtlcResolved(id, outcome) => {
                     assert_eq!(*self.outcomes.entry((key, id)).or_insert(outcome.clone()), outcome);
                     self.act(|channel, _, effects| channel.resolve_on_chain(id, outcome, effects));

@@ -133,11 +133,21 @@ impl Channel {
     }
 
     /// Whether `closing` could be hurried past the commitment that holds a failed HTLC, if one does.
-    /// That takes an output of ours for a child to spend, which a delivery script is not.
-    pub(super) fn can_hurry(&self, closing: &Transaction) -> bool {
+    /// That takes an output of ours for a child to spend, which a delivery script is not. And our
+    /// sources must take `closing` if miners do, so it may pay only the scripts that all relay.
+    fn can_hurry(&self, closing: &Transaction) -> bool {
+        let scripts = || closing.output.iter().map(|it| &it.script_pubkey);
         self.outgoing.iter().all(|htlc| htlc.resolved)
             || self.delivery_script().is_none()
-                && closing.output.iter().any(|it| Some(&it.script_pubkey) == self.shutdown.as_ref())
+                && scripts().any(|it| Some(it) == self.shutdown.as_ref())
+                && scripts().all(|it| it.is_p2wpkh() || it.is_p2wsh() || it.is_p2tr())
+    }
+
+    /// The address that its close by agreement would pay, once nothing else holds that close up.
+    pub fn due_delivery(&self) -> Option<&Script> {
+        let has_htlcs = !self.incoming.is_empty() || self.outgoing.iter().any(|it| !it.resolved);
+        self.delivery_script()
+            .filter(|_| self.shutdown.is_some() && !self.is_closed() && !has_htlcs)
     }
 
     fn owes_proposal(&self) -> bool {
@@ -196,9 +206,7 @@ impl Channel {
         let fee =
             self.closing_cost(self.close_terms.feerate.unwrap_or(env.feerate).max(Feerate::FLOOR));
         let transaction = self.closing_transaction(fee);
-        if self.can_hurry(&transaction) {
-            self.send_closing_signed(env, fee, self.closing_fees(env), &transaction, effects);
-        }
+        self.send_closing_signed(env, fee, self.closing_fees(env), &transaction, effects).ok();
     }
 
     /// Call it as the channel is reestablished.
@@ -221,7 +229,7 @@ impl Channel {
                 agreed.output.iter().find(|it| Some(&it.script_pubkey) == self.shutdown.as_ref());
             let payout = ours.map_or(Amount::ZERO, |output| output.value);
             if let Some(fee) = self.share(Side::Local).checked_sub(payout) {
-                self.send_closing_signed(env, fee, fee..=fee, &agreed, effects);
+                self.send_closing_signed(env, fee, fee..=fee, &agreed, effects).ok();
             }
         }
     }
@@ -239,8 +247,8 @@ impl Channel {
         self.session.is_closing_fee_refused = true;
         let fee = *self.closing_fees(env).end();
         let transaction = self.closing_transaction(fee);
-        if fee > last && self.can_hurry(&transaction) {
-            self.send_closing_signed(env, fee, fee..=fee, &transaction, effects);
+        if fee > last {
+            self.send_closing_signed(env, fee, fee..=fee, &transaction, effects).ok();
         }
     }
 
@@ -258,9 +266,8 @@ impl Channel {
             && self.session.closing_fee.is_none()
             && acceptable.contains(&fee)
             && let Some(transaction) = self.signed_variant(fee, &signed.signature)
-            && self.can_hurry(&transaction)
         {
-            self.send_closing_signed(env, fee, acceptable, &transaction, effects);
+            self.send_closing_signed(env, fee, acceptable, &transaction, effects).ok();
         }
     }
 
@@ -270,20 +277,16 @@ impl Channel {
         signed: &ClosingSigned,
         effects: &mut Effects,
     ) -> Result<(), Violation> {
-        let early = || Violation::Warn("`closing_signed` came before the channel drained".into());
         if self.session.closing.is_negotiated {
             return Err(Violation::Warn("`closing_signed` came in a simple close".into()));
         } else if !self.is_drained() {
-            return Err(early());
+            return Err(Violation::Warn("`closing_signed` came before the channel drained".into()));
         }
         let fee = Amount::from_sat(signed.fee_satoshis);
         require!(fee <= self.share(self.terms.funder), "the funder cannot pay that closing fee");
         let Some(transaction) = self.signed_variant(fee, &signed.signature) else {
             return Err(Violation::Fail("the signature in `closing_signed` is invalid".into()));
         };
-        if !self.can_hurry(&transaction) {
-            return Err(early());
-        }
 
         let (mut acceptable, last) = (self.closing_fees(env), self.session.closing_fee);
         if signed.fee_range.is_none() {
@@ -291,9 +294,9 @@ impl Channel {
         }
         if acceptable.contains(&fee) || last == Some(fee) {
             let ours = if last == Some(fee) {
-                self.sign_closing(env, &transaction)
+                self.sign_closing(env, &transaction)?
             } else {
-                self.send_closing_signed(env, fee, acceptable, &transaction, effects)
+                self.send_closing_signed(env, fee, acceptable, &transaction, effects)?
             };
             let complete = with_signatures(self.funding(), transaction, ours, signed.signature);
             self.close(Closure::Cooperative(complete), effects);
@@ -315,11 +318,7 @@ impl Channel {
             return Err(Violation::Warn(format!("the closing fee must be {min} to {max} sat")));
         }
         let transaction = self.closing_transaction(counter);
-        if !self.can_hurry(&transaction) {
-            return Err(early());
-        }
-        self.send_closing_signed(env, counter, acceptable, &transaction, effects);
-        Ok(())
+        self.send_closing_signed(env, counter, acceptable, &transaction, effects).map(drop)
     }
 
     pub(super) fn share(&self, side: Side) -> Amount {
@@ -400,11 +399,26 @@ impl Channel {
             .find(|variant| curve::verify(funding_digest(self.funding(), variant), signature, &key))
     }
 
-    pub(super) fn sign_closing(&self, env: &Env, transaction: &Transaction) -> Signature {
-        curve::sign(
-            funding_digest(self.funding(), transaction),
-            &env.keys.channel(self.key).funding,
-        )
+    /// Every signature on a close by agreement is made here, on the facts of this moment.
+    pub(super) fn sign_closing(
+        &self,
+        env: &Env,
+        closing: &Transaction,
+    ) -> Result<Signature, Violation> {
+        if !self.can_hurry(closing) {
+            return Err(self.refusal("that close must wait for the last `revoke_and_ack`"));
+        }
+        if self.delivery_script().is_some_and(|it| !(env.may_pay)(it)) {
+            return Err(Violation::Decline("this node may not pay its close address now".into()));
+        }
+        let key = env.keys.channel(self.key).funding;
+        Ok(curve::sign(funding_digest(self.funding(), closing), &key))
+    }
+
+    /// No refusal closes the channel by force, as any other version may still confirm.
+    pub(super) fn refusal(&self, reason: &str) -> Violation {
+        let kind = if self.is_closed() { Violation::Decline } else { Violation::Warn };
+        kind(reason.into())
     }
 
     fn send_closing_signed(
@@ -414,8 +428,8 @@ impl Channel {
         fees: RangeInclusive<Amount>,
         transaction: &Transaction,
         effects: &mut Effects,
-    ) -> Signature {
-        let signature = self.sign_closing(env, transaction);
+    ) -> Result<Signature, Violation> {
+        let signature = self.sign_closing(env, transaction)?;
         self.session.closing_fee = Some(fee);
         effects.messages.push(encode(&ClosingSigned {
             channel_id: self.id().into(),
@@ -426,6 +440,6 @@ impl Channel {
                 max_fee_satoshis: fees.end().to_sat(),
             }),
         }));
-        signature
+        Ok(signature)
     }
 }

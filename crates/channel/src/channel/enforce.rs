@@ -19,17 +19,10 @@ impl Channel {
         }
     }
 
-    /// Lets our commitment take the place of an agreed close. No update can have followed that, so
-    /// the commitment is not revoked.
-    pub fn force_agreed_close(&mut self, effects: &mut Effects) {
-        if !self.stopped && matches!(self.closure(), Some(Closure::Cooperative(_))) {
-            self.emit(Event::Closed(Closure::Forced), effects);
-        }
-    }
-
-    /// The same for a spend of the funding output that the chain turns out not to have.
-    pub fn force_unspent(&mut self, effects: &mut Effects) {
-        if !self.stopped && self.closure() == Some(&Closure::OnChain) {
+    /// Lets our commitment take the place of another close, which has not confirmed. No update can
+    /// have followed that, so the commitment is not revoked.
+    pub fn force_instead(&mut self, effects: &mut Effects) {
+        if !self.stopped && self.closure().is_some_and(|it| *it != Closure::Forced) {
             self.emit(Event::Closed(Closure::Forced), effects);
         }
     }

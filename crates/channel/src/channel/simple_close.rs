@@ -17,8 +17,6 @@ use crate::commitment::{funding_digest, with_signatures};
 use crate::message::encode;
 use crate::{Effects, Env, Event, Feerate, Side, Violation, curve};
 
-/// A peer may lock its version to its own tip, which can be ahead of ours.
-const TIP_SLACK: u32 = 2;
 /// A version of the peer's is logged if it adds so large a part of the fee, which bounds their number.
 const LEAST_RISE_PART: u64 = 8;
 
@@ -213,14 +211,17 @@ impl Channel {
             None => self.our_offer(env.least_feerate),
         };
         let kept = self.offered_outputs(&offer);
-        let best = kept.last().map(|kept| self.version(Side::Local, &offer, *kept));
-        if best.as_ref().is_some_and(|best| !self.can_hurry(best)) {
+        let version = |it| self.version(Side::Local, &offer, it);
+        let relays =
+            kept.last().map(|it| version(*it)).is_some_and(|it| self.fee_of(&it) >= least_fee(&it));
+        // A version that we may not sign is left out, unless it is the best.
+        let sign = |it| kept.contains(&it).then(|| self.sign_closing(env, &version(it)).ok())?;
+        let signatures = FIELDS.map(sign);
+        if kept.last().is_some_and(|best| signatures[*best as usize].is_none()) {
             return;
         }
         self.session.closing.is_done = true;
-        if best.is_some_and(|best| self.fee_of(&best) >= least_fee(&best)) {
-            let sign = |it| self.sign_closing(env, &self.version(Side::Local, &offer, it));
-            let signatures = FIELDS.map(|it| kept.contains(&it).then(|| sign(it)));
+        if relays {
             effects.messages.push(written!(ClosingComplete, self, offer, signatures));
             self.session.closing.awaited = Some(offer.into());
         }
@@ -231,12 +232,6 @@ impl Channel {
         matches!(self.closure(), Some(Closure::Cooperative(_)))
             && env.level >= Level::FOUR
             && !self.stopped
-    }
-
-    /// No refusal closes the channel by force, as any other version may still confirm.
-    fn refusal(&self, reason: &str) -> Violation {
-        let kind = if self.is_closed() { Violation::Decline } else { Violation::Warn };
-        kind(reason.into())
     }
 
     pub(super) fn on_closing_complete(
@@ -278,7 +273,7 @@ impl Channel {
         let Some((field, theirs, version)) = signed else {
             return Err(self.refusal("`closing_complete` has no valid signature that pays us"));
         };
-        let ours = self.sign_closing(env, &version);
+        let ours = self.sign_closing(env, &version)?;
         let answer = FIELDS.map(|it| (it == field).then_some(ours));
         effects.messages.push(written!(ClosingSig, self, offer, answer));
         self.session.closing.peer_script = Some(offer.closer_script);
@@ -310,7 +305,7 @@ impl Channel {
         }
         let closing = &mut self.session.closing;
         (closing.awaited, closing.is_raising) = (None, closing.is_raising && !closing.is_done);
-        let ours = self.sign_closing(env, &version);
+        let ours = self.sign_closing(env, &version)?;
         let version = with_signatures(self.funding(), version, ours, theirs);
         self.keep_if_best(env, Side::Local, version, effects);
         Ok(())
@@ -333,10 +328,9 @@ impl Channel {
             _ => least_fee(&version),
         };
         if self.fee_of(&version) >= least
-            && version.lock_time.to_consensus_u32() <= env.height.plus(TIP_SLACK).0
+            && version.lock_time.to_consensus_u32() <= env.height.0
             && !version.output.iter().any(is_dust)
             && (self.is_closed() || self.is_drained())
-            && self.can_hurry(&version)
         {
             if !self.is_closed() {
                 let closing = std::mem::take(&mut self.session.closing);

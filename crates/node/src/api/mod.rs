@@ -333,13 +333,12 @@ impl Node for Ties {
         let close = move |shard: &mut Shard| match how {
             Closing::ByForce if replaces => shard.force_agreed_close(key).map(Ok),
             Closing::ByForce => shard.close_for_operator(key, true).map(Ok),
-            Closing::ByAgreement(order) => {
-                spending::close_within_policy(shard, key, &order)
-            }
+            Closing::ByAgreement(order) => spending::close_within_policy(shard, key, &order),
         };
         let has_confirmed = || self.active().chain.with_state(|chain| chain.trail(key).is_some());
         match self.on_owner(key, move |shard| consent.take().map(|()| close(shard)))?? {
             Err(InDoubt::StaysOpen) => Err(Failure::in_doubt()),
+            Err(InDoubt::MayBeRefuted) if !has_confirmed() => Err(Failure::may_be_refuted()),
             Err(InDoubt::HeldBack) if !has_confirmed() => Err(Failure::held_back()),
             Ok(Err(reason)) => Err(refused(self.committed(async {
                 format!("the channel cannot be closed in that way: {reason}")
@@ -371,7 +370,8 @@ impl Node for Ties {
     }
 
     fn vouch(&self, key: ChannelKey) -> Result<(), Failure> {
-        self.on_owner(key, move |shard| shard.vouch(key))?;
+        self.on_owner(key, move |shard| shard.vouch(key))?
+            .map_err(|_| Failure::may_be_refuted())?;
         self.insist()
     }
 

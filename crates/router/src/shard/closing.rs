@@ -3,11 +3,12 @@
 use lightning::types::features::InitFeatures;
 use picket_channel::{Channel, ChannelKey, Closure, Msat, Outcome};
 use picket_onchain::{Finding, ToChain, View, Watch};
+use picket_spending::Refusal;
 
 use super::Shard;
 use super::expiries::is_abandoned;
+use crate::Item;
 use crate::doubt::Clearance;
-use crate::{Item, Link};
 
 impl Shard {
     /// Takes the chain's latest state, and closes channels whose HTLCs cannot wait any longer.
@@ -37,9 +38,33 @@ impl Shard {
     pub(super) fn close_if_overdue(&mut self, key: ChannelKey) {
         // What waits in line may remove the HTLC.
         self.take_in_unread(key);
-        if self.channel(key).is_some_and(|channel| self.is_overdue(channel)) {
+        // Only the chain service knows if a close that a source has shown is false.
+        let is_due = |it: &Channel| it.closure() != Some(&Closure::OnChain) && self.is_overdue(it);
+        if self.channel(key).is_some_and(is_due) {
             self.overrule_claim(key);
-            self.force_close(key, "an HTLC is about to expire");
+            self.force(key, "an HTLC is about to expire");
+        }
+    }
+
+    /// The chain has gone on without the close that a source showed.
+    fn close_unspent(&mut self, key: ChannelKey) {
+        let shown = self.channel(key).filter(|it| it.closure() == Some(&Closure::OnChain));
+        let Some(channel) = shown else { return };
+        // A slow source causes this finding too, so only a deadline outweighs the peer's claim.
+        if self.is_overdue(channel) {
+            self.overrule_claim(key);
+        }
+        self.force(key, "a close that one source showed is in no agreed block");
+    }
+
+    /// A forced close pays the wallet.
+    pub(super) fn force_disallowed_closes(&mut self) {
+        let guard = &self.settings.guard;
+        let is_disallowed = |to| guard.check_payee(to) == Err(Refusal::Address);
+        let channels = self.state.links().map(|link| &link.channel);
+        let due = channels.filter(|it| it.due_delivery().is_some_and(is_disallowed));
+        for key in Vec::from_iter(due.map(Channel::key)) {
+            self.force_close(key, "the spending policy does not allow its close address");
         }
     }
 
@@ -55,17 +80,24 @@ impl Shard {
         self.state.links.get_mut(&key).expect("it is here").channel.set_simple_close(is_simple);
     }
 
-    /// Closes a channel for good, has our commitment broadcast, and tells the peer why. Does
+    /// Closes an open channel for good, has our commitment broadcast, and tells the peer why. Does
     /// nothing to a channel that [is in doubt](crate::Link::is_in_doubt).
     pub fn force_close(&mut self, key: ChannelKey, reason: &str) {
-        if self.state.link(key).is_some_and(Link::is_in_doubt) {
-            return tracing::debug!(?key, ?reason, "a channel in doubt stays open");
+        if self.channel(key).is_some_and(|channel| !channel.is_closed()) {
+            self.force(key, reason);
+        }
+    }
+
+    /// The one way to our commitment, whatever close is under way.
+    pub(super) fn force(&mut self, key: ChannelKey, reason: &str) {
+        if self.state.link(key).is_none_or(|link| link.clearance() != Clearance::Given) {
+            return tracing::debug!(?key, ?reason, "a channel in doubt is not forced");
         }
         self.explaining(key, reason, |shard| {
-            shard.decide(key, |channel, _, effects| {
-                let was_closed = channel.is_closed();
-                channel.force_close(effects);
-                if channel.is_closed() && !was_closed {
+            shard.decide(key, |channel, _, effects| match channel.is_closed() {
+                true => channel.force_instead(effects),
+                false => {
+                    channel.force_close(effects);
                     effects.messages.push(picket_channel::error(channel.id(), reason));
                 }
             })
@@ -108,19 +140,12 @@ impl Shard {
                 self.decide(key, |channel, _, effects| channel.closed_on_chain(effects));
                 self.enforce(key);
             }
-            Finding::Unspent
-                if self.state.link(key).is_some_and(|it| it.clearance() != Clearance::Given) => {}
-            Finding::Unspent => {
-                self.explaining(
-                    key,
-                    "a close that one source showed is in no agreed block",
-                    |shard| shard.decide(key, |channel, _, fx| channel.force_unspent(fx)),
-                );
-            }
+            Finding::Unspent => self.close_unspent(key),
             Finding::Closed(evidence) => {
                 let Some(channel) = self.channel(key) else { return };
                 self.directory.note_close(channel, evidence);
                 self.admission.note_changed(key);
+                self.close_if_overdue(key);
             }
             Finding::HtlcResolved(id, Outcome::Failed(_)) if self.may_have_been_paid(key, id) => {}
             Finding::HtlcResolved(id, outcome) => {

@@ -11,7 +11,7 @@ use picket_onchain::deadlines::must_close;
 use super::Shard;
 use super::expiries::is_expiring;
 use crate::mail::Settle;
-use crate::{Item, Link};
+use crate::{InDoubt, Item, Link};
 
 /// The operator gets about six hours to reach the peer or to vouch.
 const NOTICE_BLOCKS: u32 = 36;
@@ -21,15 +21,19 @@ impl Shard {
     /// If it is not, a force close loses every coin in the channel.
     ///
     /// Once its close has shown the state to be old, this only gives up its parts of held payments.
-    pub fn vouch(&mut self, key: ChannelKey) {
+    pub fn vouch(&mut self, key: ChannelKey) -> Result<(), InDoubt> {
         if self.directory.has_unknown_close(key) {
-            return self.directory.write_off(key);
+            self.directory.write_off(key);
+        } else if self.state.link(key).is_some_and(Link::may_be_refuted) {
+            return Err(InDoubt::MayBeRefuted);
+        } else {
+            self.decide(key, |channel, _, effects| channel.resume(effects));
+            self.lift_doubt(key);
         }
-        self.decide(key, |channel, _, effects| channel.resume(effects));
-        self.lift_doubt(key);
+        Ok(())
     }
 
-    /// Channels with an HTLC near or past its deadline that stay open because they are in doubt. Each is
+    /// Channels with an HTLC near or past its deadline that are not forced because they are in doubt. Each is
     /// an alert: the HTLC is lost if the state is the latest, and the channel if it is not.
     pub fn blocked_closes(&self) -> impl Iterator<Item = ChannelKey> {
         self.deadlines.blocked.iter().copied()
@@ -132,8 +136,8 @@ impl Shard {
         let (before, soon) =
             (std::mem::take(&mut self.deadlines.blocked), self.chain.height.plus(NOTICE_BLOCKS));
         let is_blocked = |link: &Link| {
-            !link.certainty.is_sure()
-                && (must_close(&link.channel, soon) || self.has_hold_ending(&link.channel, soon))
+            let is_due = must_close(&link.channel, soon) && self.is_undefended(&link.channel);
+            !link.certainty.is_sure() && (is_due || self.has_hold_ending(&link.channel, soon))
         };
         let busy = self.deadlines.busy.iter().copied();
         self.deadlines.blocked = busy.filter(|key| is_blocked(&self.state.links[key])).collect();

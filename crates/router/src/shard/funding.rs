@@ -30,7 +30,7 @@ impl Shard {
         if channel.usable_id().is_none() {
             // The chain service may await a push for good, and has its own bound on those.
             self.openings.unconfirmed.remove(&(channel.peer(), key));
-            self.vouch(key);
+            _ = self.vouch(key);
         }
         self.openings.given_up.insert(key);
         let known = Some(self.directory.funding(key)).filter(|it| it.is_missing());

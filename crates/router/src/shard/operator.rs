@@ -17,6 +17,8 @@ pub enum InDoubt {
     StaysOpen,
     /// It was force-closed before the doubt, and its commitment [waits](crate::Link::is_close_withheld).
     HeldBack,
+    /// It moved in, and its peer may have proved that state revoked. Nothing ends this.
+    MayBeRefuted,
 }
 
 /// What the operator changes of one channel.
@@ -85,9 +87,7 @@ impl Shard {
         if self.state.link(key).is_some_and(|link| link.clearance() != Clearance::Given) {
             return Err(InDoubt::HeldBack);
         }
-        self.explaining(key, BY_OPERATOR, |shard| {
-            shard.decide(key, |channel, _, effects| channel.force_agreed_close(effects))
-        });
+        self.force(key, BY_OPERATOR);
         Ok(())
     }
 
@@ -95,6 +95,7 @@ impl Shard {
         match self.state.link(key).map(|link| link.clearance()) {
             Some(Clearance::StaysOpen) => Err(InDoubt::StaysOpen),
             Some(Clearance::Withheld) => Err(InDoubt::HeldBack),
+            Some(Clearance::Never) => Err(InDoubt::MayBeRefuted),
             Some(Clearance::Given | Clearance::NoReplacement) | None => Ok(()),
         }
     }

@@ -20,10 +20,13 @@ impl Link {
         !self.certainty.is_sure() && self.is_on_probation() && self.channel.is_unnamed()
     }
 
-    /// A payment either way shows that the peer agreed with the imported state.
-    fn may_have_come_old(&self) -> bool {
+    /// Whether it is as a channel is left whose peer has proved the imported state old. The proof is
+    /// not logged. A channel moves in with no HTLC, so one either way shows that the peer has agreed.
+    pub(crate) fn may_be_refuted(&self) -> bool {
         let now = self.channel.counters();
-        self.probation == Some((now.received, now.sent))
+        self.channel.closure() == Some(&Closure::OnChain)
+            && self.probation == Some((now.received, now.sent))
+            && !self.has_htlcs()
     }
 }
 
@@ -34,7 +37,7 @@ impl Shard {
             channel = %self.state.links[&key].channel.funding().outpoint,
             "LND had lost updates of this channel before it moved in, so its peer is asked to close it"
         );
-        // Unlike a stop, this is never undone, and nothing broadcasts our commitment after it.
+        // Unlike a stop, this is never undone, and our commitment has no clearance after it.
         self.decide(key, |channel, _, effects| channel.closed_on_chain(effects));
         self.enforce(key);
         self.reconnect(self.state.links[&key].channel.peer());
@@ -43,8 +46,7 @@ impl Shard {
     /// LND closes on hearing of an old state, and not on an error. Core Lightning closes on an error,
     /// but only warns of an old state, and drops what follows. So each gets every other connection.
     pub(super) fn show_refuted_state(&mut self, peer: NodeId, key: ChannelKey) {
-        if let Some(link) = self.state.link(key).filter(|link| link.may_have_come_old())
-            && link.channel.closure() == Some(&Closure::OnChain)
+        if let Some(link) = self.state.link(key).filter(|link| link.may_be_refuted())
             && let Some(contact) = self.peers.contacts.get_mut(&peer)
             && !contact.shown_old.remove(&key)
         {

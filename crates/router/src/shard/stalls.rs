@@ -78,6 +78,7 @@ impl Shard {
     pub(super) fn hang_up_on_stalls(&mut self) {
         self.end_quarrels();
         self.propose_overdue_closes();
+        self.force_disallowed_closes();
         let unanswered = self.count_unanswered().into_iter();
         let unanswered = unanswered.map(|key| (key, "a signature or a close has had no answer"));
         let dead = self.count_dead().into_iter();

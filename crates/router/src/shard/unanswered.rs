@@ -2,7 +2,7 @@
 //!
 //! The count is not logged. A successor starts it again, and so closes later, but never too late.
 
-use picket_channel::{Channel, Source};
+use picket_channel::{Channel, Closure, Source};
 use picket_onchain::deadlines::{margin, must_close};
 
 use super::Shard;
@@ -21,13 +21,20 @@ impl Shard {
         }
     }
 
-    /// Whether an HTLC of the channel is to be settled on the chain.
+    /// Whether neither our commitment nor a confirmed close is there to decide the channel's HTLCs.
+    pub(super) fn is_undefended(&self, channel: &Channel) -> bool {
+        channel.closure().is_none_or(|closure| {
+            *closure != Closure::Forced && !self.directory.has_confirmed_close(channel.key())
+        })
+    }
+
+    /// Whether an HTLC of the channel is to be settled on the chain, and that takes our commitment.
     pub(super) fn is_overdue(&self, channel: &Channel) -> bool {
         let (tip, counts) = (self.chain.height, &self.deadlines.unanswered);
         let has_had_its_time = channel.incoming().any(|htlc| {
             let blocks = counts.get(&Source { channel: channel.key(), htlc: htlc.id });
             blocks.is_some_and(|blocks| htlc.expiry <= tip.plus(margin(*blocks)))
         });
-        has_had_its_time && !channel.is_closed() || must_close(channel, tip)
+        (has_had_its_time || must_close(channel, tip)) && self.is_undefended(channel)
     }
 }

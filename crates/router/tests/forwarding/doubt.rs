@@ -202,7 +202,7 @@ fn a_close_in_the_last_batch_before_a_doubt_is_withheld_until_the_operator_vouch
     assert_eq!(withheld(&node), [false, true]);
 
     let key = node.key(RECEIVER);
-    node.shards[RECEIVER].vouch(key);
+    node.shards[RECEIVER].vouch(key).unwrap();
     let said = node.shards[RECEIVER].finish_turn(|_, _, _| ()).chain;
     assert!(matches!(said[..], [ToChain::Release(released)] if released == key));
 }
@@ -218,7 +218,7 @@ fn the_operator_is_told_that_a_close_is_held_back() {
             Err(picket_router::InDoubt::HeldBack)
         );
     }
-    node.shards[RECEIVER].vouch(held);
+    node.shards[RECEIVER].vouch(held).unwrap();
     assert_eq!(node.shards[RECEIVER].close_for_operator(held, true), Ok(()));
 }
 

@@ -204,7 +204,7 @@ fn an_agreed_close_can_be_forced_but_not_in_doubt() {
     crate::doubt::restart_in_doubt(&mut node);
     node.turn(PAYER, |shard| assert!(shard.force_agreed_close(key).is_err()));
     assert!(matches!(node.channel(PAYER).closure(), Some(Closure::Cooperative(_))));
-    node.turn(PAYER, |shard| shard.vouch(key));
+    node.turn(PAYER, |shard| shard.vouch(key).unwrap());
     node.turn(PAYER, |shard| shard.force_agreed_close(key).unwrap());
     node.take_over();
     assert_eq!(node.channel(PAYER).closure(), Some(&Closure::Forced));

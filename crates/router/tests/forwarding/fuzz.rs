@@ -6,6 +6,7 @@ use std::sync::mpsc::Receiver;
 
 use bitcoin::FeeRate;
 use picket_channel::*;
+use picket_onchain::deadlines::GRACE;
 use picket_onchain::{Feerates, Finding, Standing, View};
 use picket_router::own::{Invoice, NewInvoice};
 use picket_router::{Bounds, Intercepted, Item, Policy, PolicyChange, Ruling};
@@ -13,6 +14,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::deadlines::close_without_revoking;
 use crate::doubt::restart_in_doubt;
 use crate::fixture::*;
 use crate::interceptor::seat_tool;
@@ -168,7 +170,7 @@ impl Run {
                 let force = self.rng.random();
                 self.node.turn(peer, |shard| _ = shard.close_for_operator(key, force));
             }
-            1 => self.node.turn(peer, |shard| shard.vouch(key)),
+            1 => self.node.turn(peer, |shard| _ = shard.vouch(key)),
             2 => {
                 let (base_msat, rate_ppm) = (self.mostly(0, &[!0]), self.mostly(0, &[!0]));
                 let fees = Policy { base_msat, rate_ppm, expiry_delta: self.mostly(40, &[!0]) };
@@ -255,6 +257,28 @@ impl Run {
         }
     }
 
+    /// Past an HTLC's deadline its channel has a confirmed close, is forced, or has the alert of a doubt.
+    fn check_deadline(&mut self, peer: usize) {
+        let (key, view) = (self.keys[peer], view(self.tip, true));
+        self.node.turn(peer, |shard| shard.set_chain(view));
+        let closure =
+            |node: &Fixture| node.shards[peer].state().link(key)?.channel.closure().cloned();
+        if matches!(self.closes[peer], Some((_, true))) {
+            return;
+        } else if closure(&self.node) == Some(Closure::OnChain) {
+            self.node.turn(peer, |shard| shard.handle_finding(key, Finding::Unspent));
+        }
+        let shard = &self.node.shards[peer];
+        let Some(link) = shard.state().link(key) else { return };
+        let mut offered = link.channel.outgoing();
+        assert!(
+            !offered.any(|it| !it.is_resolved() && it.expiry.plus(GRACE) <= self.tip)
+                || closure(&self.node) == Some(Closure::Forced)
+                || shard.blocked_closes().any(|it| it == key),
+            "an HTLC is undefended"
+        );
+    }
+
     fn take_over(&mut self) {
         match self.rng.random_range(0..4) {
             0 => self.node.checkpoint(),
@@ -314,6 +338,28 @@ fn run(seed: u64) -> [usize; 4] {
         count(|item| matches!(item, Item::Channel(_, Event::Closed(_)))),
         count(|item| matches!(item, Item::Swept(_))),
     ]
+}
+
+#[test]
+fn no_close_leaves_an_htlc_undefended_past_its_deadline() {
+    let mut agreed = 0;
+    for seed in 0..SEEDS {
+        let mut run = Run { wildness: 0.0, ..Run::new(seed) };
+        run.node.peers[RECEIVER].holds = true;
+        run.node.pay(Payment::new(2));
+        run.node.settle();
+        (0..seed % 8).for_each(|_| run.act());
+        close_without_revoking(&mut run.node, RECEIVER);
+        let channel = run.node.channel(RECEIVER);
+        let is_agreed = matches!(channel.closure(), Some(Closure::Cooperative(_)));
+        agreed += usize::from(is_agreed && channel.outgoing().any(|it| !it.is_resolved()));
+        for _ in 0..40 {
+            run.act();
+            run.tip = run.tip.plus(5);
+            [PAYER, RECEIVER].into_iter().for_each(|peer| run.check_deadline(peer));
+        }
+    }
+    assert!(agreed > 0);
 }
 
 #[test]

@@ -8,6 +8,7 @@ mod blinded;
 mod bolts;
 mod books;
 mod ceiling;
+mod deadlines;
 mod doubt;
 mod endings;
 mod exposure;

@@ -344,8 +344,13 @@ fn a_channel_that_came_old_halts_nothing_and_is_its_peers_to_close() {
     node.checkpoint();
     assert!(!halts(&mut node) && !halts(&mut node));
     let key = node.key(PAYER);
-    node.turn(PAYER, |shard| shard.vouch(key));
-    node.turn(PAYER, |shard| shard.force_close(key, "the operator insists"));
+    let refused = Err(picket_router::InDoubt::MayBeRefuted);
+    node.turn(PAYER, |shard| assert_eq!(shard.vouch(key), refused));
+    // As an earlier release logged it.
+    node.log.push(picket_router::Record::of(&picket_router::Item::Vouched(key)).bytes().to_vec());
+    node.take_over();
+    node.turn(PAYER, |shard| assert_eq!(shard.close_for_operator(key, true), refused));
+    node.turn(PAYER, |shard| shard.handle_finding(key, picket_onchain::Finding::Unspent));
     assert_eq!(node.channel(PAYER).closure(), Some(&picket_channel::Closure::OnChain));
 }
 
@@ -368,7 +373,7 @@ fn its_peer_gets_the_old_state_on_one_connection_and_a_bare_error_on_the_next() 
         }
         node.hang_up(PAYER);
         let key = node.key(PAYER);
-        node.turn(PAYER, |shard| shard.vouch(key));
+        node.turn(PAYER, |shard| _ = shard.vouch(key));
     }
     assert_eq!(answers, [REESTABLISH, ERROR, REESTABLISH]);
 }

@@ -117,7 +117,7 @@ fn a_close_by_an_agreement_that_the_store_has_lost_fails_no_payment() {
         let (mut node, close) = with_a_lost_success(is_offered);
         node.mine(&close.by_agreement(), LONG_AFTER);
         let key = node.key(RECEIVER);
-        node.turn(RECEIVER, |shard| shard.vouch(key));
+        node.turn(RECEIVER, |shard| shard.vouch(key).unwrap());
         assert!(!sweep(&mut node));
         assert_eq!((statuses(&node), alerts(&node)), (vec![], 1));
         assert_eq!(node.send(PREIMAGE.hash(), &to_receiver(&node, HALF)), Err(Refused::InFlight));
@@ -475,7 +475,7 @@ fn a_successor_settles_nothing_on_a_closed_channel_before_the_chain_has_said_how
     node.settle();
     let close = node.close_by_peer(RECEIVER);
     node.put_back(records);
-    node.turn(RECEIVER, |shard| shard.vouch(key));
+    node.turn(RECEIVER, |shard| shard.vouch(key).unwrap());
     node.mine(&close, TIP);
     node.take_over();
     assert!(matches!(settle(&mut node), Err(Refused::Unsure(_))));
@@ -497,7 +497,7 @@ fn a_part_that_is_gone_keeps_the_rest_from_being_settled_unless_it_is_dust_or_gi
         if small != DUST {
             assert_eq!(settle(&mut node), Err(Refused::Gone));
             let key = node.key(RECEIVER);
-            node.turn(RECEIVER, |shard| shard.vouch(key));
+            node.turn(RECEIVER, |shard| shard.vouch(key).unwrap());
         }
         settle(&mut node).unwrap();
         assert_eq!(node.peers[PAYER].outcomes, [Outcome::Fulfilled(PREIMAGE)]);

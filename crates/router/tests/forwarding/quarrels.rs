@@ -294,7 +294,7 @@ fn the_operators_close_of_an_unready_channel_in_doubt_is_refused_aloud() {
             [false, true].map(|force| shard.close_for_operator(key, force)),
             [Err(InDoubt::StaysOpen); 2]
         );
-        shard.vouch(key);
+        shard.vouch(key).unwrap();
         assert_eq!(shard.close_for_operator(key, true), Ok(()));
     });
     assert_eq!(node.channel(RECEIVER).closure(), Some(&Closure::Forced));
@@ -312,7 +312,7 @@ fn a_close_that_doubt_holds_back_is_made_once_the_operator_vouches() {
     assert_eq!(answers(&mut node, lost), []);
     let key = node.key(RECEIVER);
     assert!(!node.channel(RECEIVER).is_closed());
-    node.turn(RECEIVER, |shard| shard.vouch(key));
+    node.turn(RECEIVER, |shard| shard.vouch(key).unwrap());
     assert_eq!(node.channel(RECEIVER).closure(), Some(&Closure::Forced));
 }
 

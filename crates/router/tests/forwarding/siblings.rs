@@ -118,7 +118,7 @@ fn with_the_sibling_in_doubt() -> (Fixture, ChannelKey) {
     restart_in_doubt(&mut node);
     node.connect(PAYER);
     let named = node.key(RECEIVER);
-    node.turn(RECEIVER, |shard| shard.vouch(named));
+    node.turn(RECEIVER, |shard| shard.vouch(named).unwrap());
     (node, twin)
 }
 

@@ -18,7 +18,7 @@ const HALF: u64 = 500_000;
 const LEAST: u64 = 171;
 const VBYTES: u64 = 169;
 
-fn node() -> Fixture {
+pub fn node() -> Fixture {
     let mut node = Fixture::new();
     (node.offered, node.logs_streams) = (picket_router::features(Level::NEWEST), true);
     for index in [PAYER, RECEIVER] {
@@ -265,7 +265,7 @@ fn a_version_that_cannot_confirm_or_adds_little_is_signed_and_not_kept() {
     let mut node = closed();
     let burn = ScriptBuf::new_op_return([1; 6]);
     let offers = [
-        (fair(&node, 9_000, TIP.0 + 3), LEAST),
+        (fair(&node, 9_000, TIP.0 + 1), LEAST),
         (fair(&node, HALF - 1, 0), LEAST),
         (fair(&node, 8_000, TIP.0), 8_000),
         (fair(&node, 8_999, 0), 8_000),

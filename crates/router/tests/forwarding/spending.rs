@@ -1,10 +1,11 @@
 //! The node's own payments and pushes under a spending policy.
 
-use picket_channel::{Height, Msat, Outcome, PaymentHash, Proposal};
+use picket_channel::{Channel, Closure, Height, Msat, Outcome, PaymentHash, Proposal};
 use picket_router::Shard;
 use picket_router::own::Refused;
 use picket_spending::{Policy, Refusal};
 
+use crate::deadlines::{has_signed_a_close, to_outside};
 use crate::fixture::*;
 use crate::own::*;
 
@@ -83,4 +84,30 @@ fn a_push_counts_from_the_peers_acceptance_until_the_opening_is_given_up() {
     assert!(used_at(&node, TIP) > AMOUNT, "the commitment's fee counts too");
     node.turn(PAYER, |shard| shard.cancel_open(key));
     assert_eq!(used_at(&node, TIP), Msat::ZERO);
+}
+
+#[test]
+fn a_close_that_waits_is_forced_if_the_policy_has_since_disallowed_its_address() {
+    for start in [Fixture::new, crate::simple_close::node] {
+        for is_the_wallets in [false, true] {
+            let (mut node, order) = (start(), to_outside());
+            let key = node.key(RECEIVER);
+            node.peers[RECEIVER].holds = true;
+            node.pay(Payment::new(2));
+            node.settle();
+            node.turn(RECEIVER, |shard| shard.close_as_ordered(key, &order).unwrap().unwrap());
+            node.settle();
+            let guard = &node.shards[0].settings().guard;
+            guard.note_wallet(order.script.filter(|_| is_the_wallets));
+            limit(&node, AMOUNT);
+            node.wait(2);
+            assert!(!node.channel(RECEIVER).is_closed(), "its HTLC may yet end by message");
+            let id = node.channel(RECEIVER).outgoing().next().unwrap().id;
+            node.peers[RECEIVER].fulfil(id.0, Payment::new(2).preimage);
+            node.wait(5);
+            assert_eq!(has_signed_a_close(&node, RECEIVER), is_the_wallets);
+            let is_forced = |it: &Channel| it.closure().map(|it| *it == Closure::Forced);
+            assert_eq!(is_forced(node.channel(RECEIVER)), Some(!is_the_wallets));
+        }
+    }
 }

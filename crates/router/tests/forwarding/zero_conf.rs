@@ -240,7 +240,7 @@ fn a_lost_funding_closes_its_channel_but_not_one_whose_state_may_be_old() {
     let key = node.key(PAYER);
     node.turn(PAYER, |shard| shard.handle_finding(key, Finding::FundingLost));
     assert!(!node.channel(PAYER).is_closed());
-    node.turn(PAYER, |shard| shard.vouch(key));
+    node.turn(PAYER, |shard| shard.vouch(key).unwrap());
     assert!(node.channel(PAYER).is_closed());
 }
 
