@@ -10,6 +10,7 @@ use picket_onchain::{Finding, Splices, Standing, Watch};
 
 use crate::State;
 use crate::node::Journal;
+use crate::outlook::{Agreed, Outlook};
 use crate::state::Record;
 
 struct Funding {
@@ -204,19 +205,45 @@ impl Fundings {
         self.all.get(&key)?.place(state)
     }
 
-    /// How each output stands that is not sound, or was not at the last call.
-    pub fn standings(&mut self, state: &State, height: Height) -> Vec<(ChannelKey, Standing)> {
+    /// How each output stands that is not sound, or was not at the last call. The `outlook` can only
+    /// stop a channel.
+    pub fn standings(
+        &mut self,
+        journal: &Journal,
+        tip @ Agreed(height, _): Agreed,
+        outlook: &Outlook,
+    ) -> Vec<(ChannelKey, Standing)> {
+        let stopped =
+            if outlook.front.is(tip) { [].into() } else { self.stopped(journal, outlook) };
+        self.unsettled.extend(stopped.keys());
+        let state = journal.state();
         let judge = |key: &ChannelKey| {
             let funding = self.all.get_mut(key).expect("only watched channels are unsettled");
-            let (before, now) = (funding.standing, funding.judge(state, height));
+            let (before, agreed) = (funding.standing, funding.judge(&state, height));
+            let now = stopped.get(key).copied().filter(|_| agreed.is_usable()).unwrap_or(agreed);
             funding.standing = now;
             ([before, now] != [Standing::Sound; 2]).then_some((*key, now))
         };
         self.unsettled.iter().filter_map(judge).collect()
     }
 
+    /// The outputs that are missing or spent in the `outlook`.
+    fn stopped(&self, journal: &Journal, outlook: &Outlook) -> BTreeMap<ChannelKey, Standing> {
+        let closed = BTreeSet::from_iter(journal.state().trails.keys().copied());
+        let state = outlook.journal.state();
+        let stop = |(key, funding): (&ChannelKey, &Funding)| {
+            let is_spent = state.trails.contains_key(key) && !closed.contains(key);
+            let missing = funding.place(&state).is_none();
+            let missing = missing.then(|| funding.judge(&state, outlook.front.0));
+            let missing = missing.filter(|it| it.is_missing());
+            Some((*key, missing.or(is_spent.then_some(Standing::Shallow))?))
+        };
+        self.all.iter().filter_map(stop).collect()
+    }
+
     /// What the shards have not been told yet.
-    pub fn review(&mut self, journal: &Journal, height: Height) -> Vec<(ChannelKey, Finding)> {
+    pub fn review(&mut self, journal: &Journal, tip: Agreed) -> Vec<(ChannelKey, Finding)> {
+        let Agreed(height, _) = tip;
         let (state, mut awaited) = (journal.state(), Vec::new());
         let ours = state.live_attempts().filter(|(_, attempt)| attempt.bid.is_none());
         let funded = ours.flat_map(|(txid, attempt)| {

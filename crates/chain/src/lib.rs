@@ -17,6 +17,7 @@ mod labels;
 mod listing;
 mod node;
 mod notes;
+mod outlook;
 mod outside;
 mod plausible;
 mod pulse;

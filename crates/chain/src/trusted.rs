@@ -1,12 +1,15 @@
 //! The coins of peers' zero-conf fundings, by which a block shows that one has been taken back.
 //! Logging them takes level 3.
 
+use std::collections::HashSet;
+
 use bitcoin::{OutPoint, Txid};
 use picket_channel::{ChannelKey, Height};
 use picket_onchain::deadlines::{FUNDING, REORG, is_buried};
 use serde::{Deserialize, Serialize};
 
 use crate::State;
+use crate::state::spent_by;
 
 /// A funding that a mempool has shown. It is stored as it is, and cannot change.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -21,6 +24,13 @@ impl State {
     /// Whether the node would see a rival of the channel's zero-conf funding confirm.
     pub fn knows_coins_of(&self, key: ChannelKey) -> bool {
         self.trusted.contains_key(&key)
+    }
+
+    /// The coins of the unconfirmed fundings that the wallet does not pay for.
+    pub(crate) fn foreign_coins(&self) -> HashSet<OutPoint> {
+        let trusted = self.trusted.values().filter(|it| it.ended.is_none());
+        let handed = self.outside.live().flat_map(|(_, it)| spent_by(&it.tx));
+        trusted.flat_map(|it| it.coins.iter().copied()).chain(handed).collect()
     }
 
     /// How many zero-conf fundings have been taken back in the last two days.

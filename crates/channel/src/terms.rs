@@ -131,10 +131,9 @@ impl Terms {
 
     /// The number hidden in `spend` of the funding output, or `None` for a cooperative close.
     pub fn commitment_number(&self, spend: &Transaction) -> Option<CommitmentNumber> {
-        let [input] = &spend.input[..] else { return None };
-        let (high, low) = (input.sequence.0, spend.lock_time.to_consensus_u32());
+        let (high, low) = (spend.input.first()?.sequence.0, spend.lock_time.to_consensus_u32());
         let obscured = u64::from(high & 0xff_ffff) << 24 | u64::from(low & 0xff_ffff);
-        (high >> 24 == 0x80 && low >> 24 == 0x20)
+        crate::commitment::is_commitment(spend)
             .then(|| CommitmentNumber(obscured ^ self.obscuring_factor()))
     }
 

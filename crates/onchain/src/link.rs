@@ -191,7 +191,7 @@ pub enum Standing {
     Missing,
     /// The same, for a peer's zero-conf funding of which a rival is in a block.
     TakenBack,
-    /// It is back in a block, and not deep enough yet.
+    /// It is back in a block, and not deep enough yet. Or only some sources have a block that spends it.
     Shallow,
     /// It is deep enough at another place. The channel keeps its short id, by which its peer and
     /// its pending HTLCs know it, but the network would no longer believe that.

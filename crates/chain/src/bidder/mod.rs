@@ -28,6 +28,7 @@ pub(crate) use self::payment::Payment;
 use self::purse::Purse;
 pub(crate) use self::vetting::{Allowance, Lineage, is_oversize};
 use crate::node::Journal;
+use crate::outlook::Front;
 use crate::source::Mempools;
 use crate::state::Attempt;
 use crate::wallet::Wallet;
@@ -81,7 +82,7 @@ impl<'a> Bidder<'a> {
         wallet: &'a mut Wallet,
         leased: HashSet<OutPoint>,
         mempools: &'a Mempools,
-        height: Height,
+        Front(height, _): Front,
         market: Market,
     ) -> Self {
         let payout = wallet.payout_script();

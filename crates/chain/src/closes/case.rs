@@ -6,13 +6,14 @@ use std::time::{Duration, Instant};
 use bitcoin::{Amount, FeeRate, Transaction, Txid};
 use picket_channel::{Closure, Height, HtlcId, Outcome, PaymentHash, Preimage};
 use picket_onchain::deadlines::{COOPERATIVE, REORG, is_buried};
-use picket_onchain::{Claim, CloseKind, Enforcer, Evidence, Finding, Plan};
+use picket_onchain::{Claim, CloseKind, Enforcer, Evidence, Finding, Input, Plan, Trail};
 use tracing::{error, info};
 
 use super::Review;
 use crate::bidder::Wanted;
 use crate::books::total;
 use crate::node::Journal;
+use crate::outlook::{Agreed, Front, Outlook};
 use crate::source::Mempools;
 use crate::state::Record;
 use crate::wallet::Wallet;
@@ -21,9 +22,20 @@ use crate::{Close, State};
 /// Time for a sound source to show a spend that has just been asked for.
 const LOOKS_WITHIN: Duration = Duration::from_secs(3);
 
+/// What the agreed state came to, in the review that is under way.
+#[derive(Default)]
+struct Concluded {
+    height: Height,
+    /// The close that has confirmed, and the claims on it.
+    spent: Option<Transaction>,
+    claims: Vec<Claim>,
+    is_abandoned: bool,
+}
+
 /// A closed channel, and what this instance has said and sent about it.
 pub(super) struct Case {
     pub enforcer: Enforcer,
+    concluded: Concluded,
     reported: HashSet<HtlcId>,
     claimed: Vec<HtlcId>,
     /// As last reported. A successor's shard also waits to hear that there is none.
@@ -44,6 +56,7 @@ impl Case {
     pub fn new(enforcer: Enforcer) -> Case {
         Case {
             enforcer,
+            concluded: Concluded::default(),
             reported: HashSet::new(),
             claimed: Vec::new(),
             evidence: None,
@@ -100,36 +113,31 @@ impl Case {
         }
     }
 
-    pub fn review(
+    /// Stands on the newest funding that `state` has.
+    pub fn follow(&mut self, state: &State) {
+        let logged = self.enforcer.logged();
+        let latest = state.splices.latest(logged.key());
+        self.enforcer.follow(latest.unwrap_or(logged.first_funding().outpoint));
+    }
+
+    pub fn conclude(
         &mut self,
         journal: &Journal,
         is_abandoned: bool,
         wallet: &Wallet,
         mempools: &Mempools,
-        height: Height,
-        review: &mut Review,
-    ) -> Vec<Claim> {
+        Agreed(height, _): Agreed,
+        review: &Review,
+    ) {
         let key = self.enforcer.channel().key();
         let state = journal.state();
+        self.follow(&state);
         let (trail, before) = (state.trails.get(&key), state.closes.get(&key).cloned());
         let since = before.as_ref().map_or(height, |close| close.since);
         let mut plan = match trail {
             Some(trail) => self.enforcer.plan(trail, height, |it| review.spender(it, mempools)),
             None if is_abandoned => self.enforcer.abandon(),
-            // A stranger may have named any output, so its spends mean nothing here.
-            None if !state.is_funded(key) => {
-                let due = self.enforcer.funding_due(review.rates.normal);
-                review.hurried.extend(due.map(|due| (key, due)));
-                self.enforcer.wait(Vec::new())
-            }
-            None => {
-                let (displaced, is_slow) =
-                    (state.displaced.get(&key), since.plus(COOPERATIVE) <= height);
-                let children = self.send(displaced, wallet, mempools, (is_slow, height), review);
-                let child = self.child_of_agreed(wallet, mempools, review.rates.normal);
-                review.patient.extend(child.map(|claim| Wanted { key: Some(key), claim, since }));
-                self.enforcer.wait(children)
-            }
+            None => self.enforcer.wait(),
         };
         // The numbers of the two sides drift apart, so ours can pass for one that the peer revoked.
         if let Some(CloseKind::Unknown | CloseKind::Breach) = plan.progress.kind
@@ -149,6 +157,7 @@ impl Case {
             total(paid.filter(|it| wallet.owns(it) || Some(&*it.script_pubkey) == delivery));
         let claimed = trail.map_or(Vec::new(), |_| self.claimed_beside(&plan.claims));
         let evidence = trail.map(|trail| self.enforcer.evidence(trail, height));
+        let spent = trail.map(|trail| trail.tx.clone());
         let close = self.summary(&state, &plan, since);
         let is_beyond_reorg = trail.is_none_or(|trail| {
             let last = trail.spends.values().map(|spend| spend.height).fold(trail.height, Ord::max);
@@ -179,7 +188,97 @@ impl Case {
         {
             journal.node.report(key, Finding::Resolved);
         }
-        plan.claims
+        self.concluded = Concluded { spent, height, claims: plan.claims, is_abandoned };
+    }
+
+    /// Has the close broadcast if the `outlook` lacks one, and returns all claims.
+    pub fn defend(
+        &mut self,
+        outlook: &Outlook,
+        wallet: &Wallet,
+        mempools: &Mempools,
+        review: &mut Review,
+    ) -> Vec<Claim> {
+        let (key, Front(height, _)) = (self.enforcer.channel().key(), outlook.front);
+        let (state, agreed) = (outlook.journal.state(), std::mem::take(&mut self.concluded));
+        let (trail, glimpsed) = (state.trails.get(&key), review.glimpsed.remove(&key));
+        let glimpsed = Vec::from_iter(glimpsed.into_iter().flat_map(BTreeMap::into_values));
+        let mut claims = agreed.claims;
+        match trail {
+            Some(_) if height == agreed.height => {}
+            Some(trail) => {
+                claims = self.enforcer.plan(trail, height, |it| review.spender(it, mempools)).claims
+            }
+            None => {
+                if state.is_funded(key) {
+                    claims.extend(self.close(&state, wallet, mempools, height, review));
+                // A stranger may have named any output, so its spends mean nothing here.
+                } else if !agreed.is_abandoned {
+                    let due = self.enforcer.funding_due(review.rates.normal);
+                    review.hurried.extend(due.map(|due| (key, due)));
+                }
+                for tx in &glimpsed {
+                    claims.extend(self.claims_on_a_glimpse(tx, &state, mempools, height, review));
+                }
+                if agreed.spent.is_none() && self.is_left_unspent(&state, &glimpsed, height) {
+                    outlook.journal.node.report(key, Finding::Unspent);
+                }
+            }
+        }
+        let planned = trail.map(|it| &it.tx).into_iter().chain(&agreed.spent).chain(&glimpsed);
+        let planned = Vec::from_iter(planned);
+        if !planned.is_empty() {
+            self.enforcer.keep_to(&planned);
+        }
+        claims
+    }
+
+    /// The claims on a commitment that may be in no true block, but for those that would be raised.
+    fn claims_on_a_glimpse(
+        &mut self,
+        tx: &Transaction,
+        state: &State,
+        mempools: &Mempools,
+        height: Height,
+        review: &Review,
+    ) -> Vec<Claim> {
+        let trail = Trail::new(tx.clone(), height);
+        let mut claims =
+            self.enforcer.plan(&trail, height, |it| review.spender(it, mempools)).claims;
+        let is_left_out = |input: &Input| {
+            let attempt = review.claimed_by.get(&input.outpoint).map(|it| &state.attempts[it]);
+            attempt.and_then(|it| it.bid).is_some_and(|bid| bid.height < height)
+        };
+        claims.retain(|it| !it.inputs.iter().any(is_left_out));
+        claims
+    }
+
+    /// Whether the chain has gone on without the spend that closed the channel, which would leave its
+    /// HTLCs unenforced.
+    fn is_left_unspent(&self, state: &State, glimpsed: &[Transaction], height: Height) -> bool {
+        let (enforcer, key) = (&self.enforcer, self.enforcer.channel().key());
+        enforcer.channel().closure() == Some(&Closure::OnChain)
+            && state.closes[&key].since != height
+            && state.displaced.get(&key).is_none_or(|tx| !enforcer.has_signed(tx))
+            && glimpsed.iter().all(|tx| enforcer.later_commitment(tx).is_none())
+    }
+
+    /// Sends the close, and returns the children that are due.
+    fn close(
+        &mut self,
+        state: &State,
+        wallet: &Wallet,
+        mempools: &Mempools,
+        height: Height,
+        review: &mut Review,
+    ) -> Vec<Claim> {
+        let key = self.enforcer.channel().key();
+        let (displaced, since) = (state.displaced.get(&key), state.closes[&key].since);
+        let is_slow = since.plus(COOPERATIVE) <= height;
+        let children = self.send(displaced, wallet, mempools, (is_slow, height), review);
+        let child = self.child_of_agreed(wallet, mempools, review.rates.normal);
+        review.patient.extend(child.map(|claim| Wanted { key: Some(key), claim, since }));
+        children
     }
 
     /// Has the close broadcast, and returns the children that can pay for one. A splice that is in a

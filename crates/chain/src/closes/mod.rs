@@ -15,9 +15,11 @@ use picket_suspects::{Suspect, blame, is_set_aside};
 use tracing::error;
 
 use self::case::Case;
+use crate::State;
 use crate::bidder::Wanted;
 use crate::fundings::Fundings;
 use crate::node::{Breaches, Journal, PartlyRetired, Retired};
+use crate::outlook::{Agreed, Outlook};
 use crate::source::Mempools;
 use crate::wallet::Wallet;
 
@@ -59,8 +61,8 @@ pub(crate) struct Review {
     pub claimed_by: HashMap<OutPoint, Txid>,
     /// The rates that decide which HTLCs are worth claiming.
     pub rates: Feerates,
-    /// The fundings that splices have made in blocks which are proven, and not agreed.
-    pub spliced: HashMap<ChannelKey, OutPoint>,
+    /// The commitments in blocks that are not agreed. Sources may show different ones of a channel.
+    pub glimpsed: BTreeMap<ChannelKey, BTreeMap<Txid, Transaction>>,
     /// The outputs whose unconfirmed spenders matter.
     pub watched: HashSet<OutPoint>,
     /// The funding outputs for which a closing transaction or a splice is out.
@@ -82,6 +84,11 @@ pub(crate) struct Review {
 }
 
 impl Review {
+    fn note_claimed(&mut self, state: &State) {
+        let live = state.live_attempts();
+        self.claimed_by = live.flat_map(|(txid, it)| it.inputs().map(|at| (at, *txid))).collect();
+    }
+
     /// Who has an unconfirmed spend of `input`.
     pub fn spender(&self, input: &Input, mempools: &Mempools) -> Option<Spender> {
         if mempools.have_rival(input) {
@@ -205,37 +212,48 @@ impl Closes {
         self.release(key);
     }
 
-    pub fn review(
+    /// Tells the log and the shards what the agreed chain has decided.
+    pub fn conclude(
         &mut self,
         fundings: &Fundings,
         wallet: &Wallet,
         mempools: &Mempools,
-        height: Height,
+        tip: Agreed,
         review: &mut Review,
     ) {
-        self.take_up_cheats(height);
+        self.take_up_cheats(tip.0);
         for &key in self.journal.state().trails.keys() {
             if !self.cases.contains_key(&key) && self.awaited.insert(key) {
                 self.journal.node.report(key, Finding::Spent);
             }
         }
-        for (txid, attempt) in self.journal.state().live_attempts() {
-            review.claimed_by.extend(attempt.inputs().map(|outpoint| (outpoint, *txid)));
-        }
-        self.note_pins(mempools, height);
-        self.withhold_set_aside(review);
+        review.note_claimed(&self.journal.state());
         let dropped = self.dropped(fundings);
         for (&key, case) in &mut self.cases {
             let _blamed = blame(Suspect::Close(key.0));
             if sabotaged("panic_on_input") {
                 assert_ne!(case.enforcer.channel().balances().local.0 % 1000, 666);
             }
-            let latest = self.journal.state().splices.latest(key);
-            let first = case.enforcer.logged().first_funding().outpoint;
-            case.enforcer.follow(review.spliced.get(&key).copied().or(latest).unwrap_or(first));
+            case.conclude(&self.journal, dropped.contains(&key), wallet, mempools, tip, review);
+        }
+    }
+
+    /// Adds to `review` all that is to be sent and claimed. Call it after [`Closes::conclude`].
+    pub fn defend(
+        &mut self,
+        outlook: &Outlook,
+        wallet: &Wallet,
+        mempools: &Mempools,
+        review: &mut Review,
+    ) {
+        review.note_claimed(&outlook.journal.state());
+        self.note_pins(outlook, mempools);
+        self.withhold_set_aside(review);
+        for (&key, case) in &mut self.cases {
+            let _blamed = blame(Suspect::Close(key.0));
+            case.follow(&outlook.journal.state());
             case.set_withheld(self.withheld.contains(&key), &self.journal, mempools, review);
-            let is_abandoned = dropped.contains(&key);
-            let claims = case.review(&self.journal, is_abandoned, wallet, mempools, height, review);
+            let claims = case.defend(outlook, wallet, mempools, review);
             review.want(key, claims, self.journal.state().closes[&key].since);
         }
     }
@@ -269,10 +287,10 @@ impl Closes {
         review.withheld.extend(held.map(|(_, attempt)| attempt.package[0].compute_txid()));
     }
 
-    fn note_pins(&mut self, mempools: &Mempools, height: Height) {
-        for (_, attempt) in self.journal.state().live_attempts() {
+    fn note_pins(&mut self, outlook: &Outlook, mempools: &Mempools) {
+        for (_, attempt) in outlook.journal.state().live_attempts() {
             if let ([parent, child], Some(key)) = (&attempt.package[..], attempt.key)
-                && attempt.bid.is_some_and(|bid| bid.height < height)
+                && attempt.bid.is_some_and(|bid| bid.height < outlook.front.0)
                 && let Some(case) = self.cases.get_mut(&key)
             {
                 let holders = |tx: &Transaction| {

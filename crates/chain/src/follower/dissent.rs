@@ -8,6 +8,7 @@ use picket_channel::Height;
 
 use super::Follower;
 use super::lead::{Lead, Sieve};
+use crate::outlook::Agreed;
 use crate::source::{Job, NEAR, Reading, Recent, Source, agreed, hash_at, most_of};
 
 /// Sources hear of a block at different moments, and it is not worth fetching twice.
@@ -73,7 +74,7 @@ impl Follower {
 
     /// The longest lead past `tip` that deadlines go by. It needs real work. Where work is free, it
     /// needs that no other source can speak against it.
-    pub fn proven_lead(&self, tip: Height) -> Option<&Lead> {
+    pub fn proven_lead(&self, Agreed(tip, _): Agreed) -> Option<&Lead> {
         let is_unopposed = |own: usize, lead: &Lead| {
             self.sources.iter().enumerate().all(|(at, it)| at == own || !opposes(it, lead))
         };

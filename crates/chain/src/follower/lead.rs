@@ -22,10 +22,8 @@ pub(crate) struct Sifted {
     pub height: Height,
     /// With only its coinbase and those transactions.
     pub block: Block,
-    /// The spends of fundings that have our signature.
+    /// The commitments that have our signature.
     pub closes: Vec<(ChannelKey, Transaction)>,
-    /// The fundings that its splices make.
-    pub splices: Vec<(ChannelKey, OutPoint)>,
 }
 
 /// What a lead's blocks have shown so far.

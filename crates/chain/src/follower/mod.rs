@@ -14,9 +14,10 @@ use picket_log::{Held, Position};
 use picket_onchain::deadlines::{FINAL, REORG};
 
 use self::dissent::Dissent;
-pub(crate) use self::lead::{Lead, Sifted, Traces};
+pub(crate) use self::lead::{Sifted, Traces};
 use crate::Pulse;
 use crate::fetches::{Race, next_batch};
+use crate::outlook::Front;
 use crate::source::{
     Headers, Mempools, NEAR, News, Quorum, Reading, Recent, Source, agreed, hash_at, most_of,
     reached,
@@ -186,7 +187,7 @@ impl Follower {
 
     /// Whether a view at `tip` may be relied on for new forwards. A source that names a later block
     /// speaks against that, unless most sources outvote it.
-    pub fn is_fresh(&mut self, tip: Height) -> bool {
+    pub fn is_fresh(&mut self, Front(tip, _): Front) -> bool {
         // The grace was for a lead that no longer counts.
         if std::mem::replace(&mut self.tip, tip.0) > tip.0 + FAR {
             self.fresh_until = None;
@@ -252,7 +253,7 @@ impl Follower {
     }
 
     /// Whether a source that refused a broadcast while it was behind has just reached `tip`.
-    pub fn take_recoveries(&self, tip: Height) -> bool {
+    pub fn take_recoveries(&self, Front(tip, _): Front) -> bool {
         self.sources.iter().filter(|source| source.take_recovery(tip)).count() > 0
     }
 

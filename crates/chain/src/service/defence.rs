@@ -1,32 +1,25 @@
 //! One source is enough to make the node defend itself, with blocks that the others lack.
 //!
-//! Such a block can show a preimage, and can close a channel with a transaction that has our
+//! Such a block can show a preimage, and can close a channel with a commitment that has our
 //! signature. It credits nothing, fails nothing upstream, and is never logged.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::HashSet;
 
 use bitcoin::{Amount, Block, BlockHash, OutPoint, Transaction, TxIn};
-use picket_channel::commitment::has_signed;
-use picket_channel::{ChannelKey, Closure, Height, Keys};
-use picket_onchain::{Finding, Input, Trail, preimage_in};
+use picket_channel::commitment::{has_signed, is_commitment};
+use picket_channel::{ChannelKey, Height, Keys};
+use picket_onchain::{Finding, preimage_in};
 
 use super::Running;
 use crate::books::outputs;
 use crate::closes::Review;
-use crate::follower::{Lead, Sifted, Traces};
+use crate::follower::{Sifted, Traces};
 use crate::fundings::Fundings;
-use crate::node::Journal;
+use crate::outlook::{Agreed, Front, Outlook};
 use crate::plausible::is_plausible;
 use crate::scan::Scanner;
-use crate::source::Mempools;
 use crate::state::Record;
 use crate::wallet::Wallet;
-
-/// The node's state and wallet as they would be after a [proven lead](crate::follower::Follower::proven_lead).
-pub(super) struct Outlook {
-    pub journal: Journal,
-    pub wallet: Wallet,
-}
 
 #[derive(Default)]
 pub(super) struct Defence {
@@ -35,18 +28,21 @@ pub(super) struct Defence {
 }
 
 impl Running {
-    /// The block that deadlines go by: the agreed tip, or that of a proven lead.
-    pub(super) fn front(&self) -> Option<(Height, BlockHash)> {
-        let tip = self.tip()?;
-        Some(self.follower.proven_lead(tip.0).map_or(tip, Lead::tip))
+    pub(super) fn front(&self) -> Option<Front> {
+        let tip @ Agreed(height, hash) = self.tip()?;
+        let (height, hash) = self.follower.proven_lead(tip).map_or((height, hash), |it| it.tip());
+        Some(Front(height, hash))
     }
 
     pub(super) fn read_leads(&mut self) {
         let recent = self.journal.state().recent.clone();
-        let Running { fundings, scanner, wallet, keys, follower, .. } = self;
-        let sieve = Sieve { fundings, scanner, wallet, keys };
+        let Running { fundings, scanner, wallet, keys, follower, journal, .. } = self;
+        let sift = |height, block, traces: &mut Traces| {
+            let foreign = journal.state().foreign_coins();
+            Sieve { fundings, scanner, wallet, keys, foreign }.sift(height, block, traces)
+        };
         if !recent.is_empty() {
-            follower.read_leads(&recent, &|at, block, set| sieve.sift(at, block, set));
+            follower.read_leads(&recent, &sift);
         }
         let last_sifted = self.follower.leads().filter_map(|lead| lead.sifted.back());
         let seen =
@@ -60,11 +56,16 @@ impl Running {
         }
     }
 
-    /// None unless a proven lead holds anything of the node's.
-    pub(super) fn outlook(&self, tip: Height) -> Option<Outlook> {
-        let lead = self.follower.proven_lead(tip).filter(|lead| !lead.sifted.is_empty())?;
+    /// It costs nothing unless a proven lead holds or undoes anything.
+    pub(super) fn outlook(&self) -> Option<Outlook> {
+        let tip @ Agreed(height, hash) = self.tip()?;
+        let lead = self.follower.proven_lead(tip);
+        let front = lead.map(|it| it.tip()).map_or(Front(height, hash), |it| Front(it.0, it.1));
+        let Some(lead) = lead.filter(|it| !it.sifted.is_empty() || it.fork() < height) else {
+            return Some(Outlook { front, journal: self.journal.clone(), wallet: None });
+        };
         let mut state = self.journal.state().clone();
-        (lead.fork().0..tip.0).for_each(|_| state.change(Record::Disconnected));
+        (lead.fork().0..height.0).for_each(|_| state.change(Record::Disconnected));
         let (mut scanner, mut wallet) = (Scanner::new(&state), self.wallet.at(&state));
         for Sifted { height, block, .. } in &lead.sifted {
             if !is_plausible(block, *height, &state, &self.fundings, &wallet) {
@@ -74,80 +75,21 @@ impl Running {
             wallet.connect(digest.wallet.iter().map(|block| (*height, block)));
             state.change(Record::Connected(digest));
         }
-        Some(Outlook { journal: self.journal.ahead(state), wallet })
+        Some(Outlook { front, journal: self.journal.ahead(state), wallet: Some(wallet) })
     }
 
-    /// Adds to `review` what the leads call for, when deadlines go by `height`.
-    pub(super) fn defend(
-        &mut self,
-        outlook: Option<&Outlook>,
-        mempools: &Mempools,
-        height: Height,
-        review: &mut Review,
-    ) {
+    /// Takes up the preimages and the commitments of every lead, proven or not.
+    pub(super) fn heed_leads(&mut self, review: &mut Review) {
         let sifted = || self.follower.leads().flat_map(|lead| &lead.sifted);
         let inputs = sifted().flat_map(|it| &it.block.txdata).flat_map(|tx| &tx.input);
         self.closes.learn_preimages(&Vec::from_iter(inputs.filter_map(preimage_in)));
-        // Sources may show different closes of one channel.
-        let closes = sifted().flat_map(|it| &it.closes).filter(|it| self.fundings.contains(it.0));
-        let closes = BTreeMap::from_iter(closes.map(|(key, tx)| ((*key, tx.compute_txid()), tx)));
-
         let state = self.journal.state();
-        let trails = match outlook {
-            Some(outlook) => outlook.journal.state().trails.clone(),
-            None if self.follower.proven_lead(state.tip().map_or(height, |it| it.0)).is_some() => {
-                state.trails.clone()
+        let is_news = |key| self.fundings.contains(key) && !state.trails.contains_key(&key);
+        for (key, tx) in sifted().flat_map(|it| &it.closes).filter(|it| is_news(it.0)) {
+            if !self.closes.has(*key) {
+                self.journal.node.report(*key, Finding::Spent);
             }
-            None => BTreeMap::new(),
-        };
-        review.claims.retain(|it| it.key.is_none_or(|key| !trails.contains_key(&key)));
-        let proven = HashSet::<_>::from_iter(trails.keys().copied());
-        let mut trails = Vec::from_iter(trails);
-        for (&(key, _), &tx) in closes.iter().filter(|(it, _)| !state.trails.contains_key(&it.0)) {
-            if !self.closes.has(key) {
-                self.journal.node.report(key, Finding::Spent);
-            }
-            if !proven.contains(&key) {
-                trails.push((key, Trail::new(tx.clone(), height)));
-            }
-        }
-        for (key, trail) in &trails {
-            let (Some(enforcer), Some(close)) = (self.closes.enforcer(*key), state.closes.get(key))
-            else {
-                continue;
-            };
-            let _blamed = picket_suspects::blame(picket_suspects::Suspect::Close(key.0));
-            let mut claims = enforcer.plan(trail, height, |it| review.spender(it, mempools)).claims;
-            // A claim that later blocks leave out would be raised, though its close may be in none.
-            let is_left_out = |input: &Input| {
-                let attempt = review.claimed_by.get(&input.outpoint).map(|it| &state.attempts[it]);
-                attempt.and_then(|it| it.bid).is_some_and(|bid| bid.height < height)
-            };
-            claims.retain(|it| proven.contains(key) || !it.inputs.iter().any(is_left_out));
-            review.want(*key, claims, close.since);
-        }
-        let mut planned = HashMap::<_, Vec<_>>::new();
-        for (key, trail) in trails.iter().map(|(key, trail)| (key, trail)).chain(&state.trails) {
-            planned.entry(*key).or_default().push(&trail.tx);
-        }
-        for (key, txs) in planned {
-            self.closes.enforcer(key).into_iter().for_each(|it| it.keep_to(&txs));
-        }
-
-        // A close that the chain has gone on without would leave the channel's HTLCs unenforced.
-        let late = state.closes.iter().filter(|(key, close)| {
-            close.since != height && !state.trails.contains_key(key) && !proven.contains(key)
-        });
-        for (&key, _) in late {
-            let Some(enforcer) = self.closes.enforcer(key) else { continue };
-            if enforcer.channel().closure() == Some(&Closure::OnChain)
-                && state.displaced.get(&key).is_none_or(|tx| !enforcer.has_signed(tx))
-                && closes
-                    .iter()
-                    .all(|(it, tx)| it.0 != key || enforcer.later_commitment(tx).is_none())
-            {
-                self.journal.node.report(key, Finding::Unspent);
-            }
+            review.glimpsed.entry(*key).or_default().insert(tx.compute_txid(), tx.clone());
         }
     }
 }
@@ -157,6 +99,7 @@ struct Sieve<'a> {
     scanner: &'a Scanner,
     wallet: &'a Wallet,
     keys: &'a Keys,
+    foreign: HashSet<OutPoint>,
 }
 
 impl Sieve<'_> {
@@ -166,7 +109,7 @@ impl Sieve<'_> {
         mut block: Block,
         Traces { followed, tried }: &mut Traces,
     ) -> Option<Sifted> {
-        let (mut closes, mut splices) = (Vec::new(), Vec::new());
+        let mut closes = Vec::new();
         block.txdata.retain(|tx| {
             let txid = tx.compute_txid();
             // What we sign spends one funding, and each check hashes the whole transaction.
@@ -176,17 +119,17 @@ impl Sieve<'_> {
                 || self.wallet.is_touched_by(tx)
                 || self.fundings.funded_by(tx, &txid).next().is_some();
             for (TxIn { previous_output: spent, .. }, index) in tx.input.iter().zip(0..) {
-                let spliced =
-                    |(key, _)| Some((key, self.fundings.splice(key, txid)?.funding.outpoint));
+                let is_splice = |(key, _)| self.fundings.splice(key, txid).is_some();
                 let mut named = self.channels_at(*spent).filter(|_| funding == Some(*spent));
-                if let Some(splice) = self.channels_at(*spent).find_map(spliced) {
-                    splices.push(splice);
+                matters |= self.foreign.contains(spent);
+                if self.channels_at(*spent).any(is_splice) {
                     matters = true;
                 } else if let Some((key, _)) = named.find(|&(key, capacity)| {
                     tried.insert((key, *spent)) && self.is_signed(tx, key, *spent, capacity)
                 }) {
                     followed.extend((0..tx.output.len() as u32).map(|it| OutPoint::new(txid, it)));
-                    closes.push((key, tx.clone()));
+                    // Anybody can copy an old splice, or one that was replaced.
+                    closes.extend(is_commitment(tx).then(|| (key, tx.clone())));
                     matters = true;
                 } else if followed.remove(spent) || self.scanner.follows(spent) {
                     followed.insert(OutPoint::new(txid, index));
@@ -195,7 +138,7 @@ impl Sieve<'_> {
             }
             matters
         });
-        (block.txdata.len() > 1).then_some(Sifted { height, block, closes, splices })
+        (block.txdata.len() > 1).then_some(Sifted { height, block, closes })
     }
 
     fn channels_at(&self, at: OutPoint) -> impl Iterator<Item = (ChannelKey, Amount)> {

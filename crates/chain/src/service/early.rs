@@ -94,7 +94,7 @@ impl Running {
     /// Notes the block of a transaction that was handed too late for the scan to do so.
     pub(super) fn note_mined(&mut self, tx: &Transaction, block: Height) {
         let known = self.journal.state().outside.handed(&tx.compute_txid()).cloned();
-        let is_examined = self.tip().is_some_and(|(tip, _)| block <= tip);
+        let is_examined = self.tip().is_some_and(|tip| block <= tip.0);
         if let Some(handed) = known.filter(|it| it.ended.is_none() && is_examined) {
             let handed = Handed { ended: Some(block), ..handed };
             self.journal.record(Record::Outside(Change::Handed(handed)));

@@ -11,6 +11,7 @@ use tracing::{info, warn};
 use super::{Running, TICK};
 use crate::State;
 use crate::follower::{Branch, Next};
+use crate::outlook::Agreed;
 use crate::plausible::is_plausible;
 use crate::scan::Scanner;
 use crate::source::NEAR;
@@ -28,7 +29,7 @@ impl Running {
         if self.tip().is_none() {
             self.begin()?;
         }
-        while let Some((height, _)) = self.tip() {
+        while let Some(Agreed(height, _)) = self.tip() {
             self.landmark.set(&self.journal.state());
             if Instant::now() > until {
                 return Ok(false);
@@ -77,7 +78,7 @@ impl Running {
     pub(super) fn ensure_whole_chain(&self) -> Result<()> {
         let reached =
             self.follower.height().context("no chain source answers; check `[[chain]]`")?;
-        let (height, _) = self.tip().context("the node has not reached the chain yet")?;
+        let Agreed(height, _) = self.tip().context("the node has not reached the chain yet")?;
         ensure!(
             !self.may_be_rewound || height.0 + NEAR >= reached,
             "the node is at block {height} of {reached}; try again once it has caught up"
@@ -143,7 +144,9 @@ impl Running {
     }
 
     pub(super) fn show(&mut self) {
-        let Some((height, hash)) = self.tip() else { return };
+        let Some((tip @ Agreed(height, hash), front)) = self.tip().zip(self.front()) else {
+            return;
+        };
         let payout = self.wallet.payout_script();
         if payout != self.journal.state().payout {
             self.journal.record(Record::Payout(payout));
@@ -152,8 +155,7 @@ impl Running {
         // Halfway through a reorganisation, a block that is not back yet may still hold a funding.
         let has_ended = self.follower.ends_with(hash);
         let is_whole = has_ended || moved.into_iter().all(|block| block <= height);
-        let front = self.front().unwrap_or((height, hash));
-        let view = self.journal.state().view(self.follower.is_fresh(front.0) && is_whole);
+        let view = self.journal.state().view(self.follower.is_fresh(front) && is_whole);
         let view = View { height: front.0, hash: front.1, ..view };
         let (is_corroborated, has_estimates) =
             (self.market.is_corroborated, self.follower.has_estimates());
@@ -164,8 +166,8 @@ impl Running {
                 warn!(%height, "the chain source is unreachable or behind, so new forwards stop");
             }
             // A shard must know of these before it forwards on this view.
-            let standings =
-                is_whole.then(|| self.fundings.standings(&self.journal.state(), height));
+            let outlook = self.outlook().filter(|_| is_whole);
+            let standings = outlook.map(|it| self.fundings.standings(&self.journal, tip, &it));
             for (key, standing) in standings.unwrap_or_default() {
                 let place = self.fundings.place(&self.journal.state(), key);
                 if let (Standing::Moved, Some(place)) = (standing, place) {

@@ -9,6 +9,7 @@ use picket_onchain::{Feerates, reserve};
 
 use super::{Running, check_rate};
 use crate::bidder::is_oversize;
+use crate::outlook::Agreed;
 use crate::outside::{Change, Handed, Offer, Ticket};
 use crate::state::{Record, spent_by};
 use crate::{Handle, Quorum, State, fixed_id};
@@ -116,7 +117,7 @@ impl Running {
     }
 
     fn examine(&mut self, tx: &Transaction, fee: Amount) -> Result<Option<Amount>> {
-        let (tip, _) = self.tip().context("the node has not reached the chain yet")?;
+        let Agreed(tip, _) = self.tip().context("the node has not reached the chain yet")?;
         let now = match tx.lock_time.is_block_height() {
             // The wallet's source may be a block ahead.
             true => tip.0 + 1,
@@ -153,7 +154,7 @@ impl Running {
     }
 
     fn hand(&mut self, tx: Transaction, publishes: bool, is_mined: bool) -> Result<()> {
-        let (since, _) = self.tip().context("the node has not reached the chain yet")?;
+        let Agreed(since, _) = self.tip().context("the node has not reached the chain yet")?;
         let txid = tx.compute_txid();
         let is_enough = |known: &Handed| known.publishes || !publishes || known.ended.is_some();
         if self.journal.state().outside.handed(&txid).is_some_and(is_enough) {

@@ -33,7 +33,7 @@ use std::time::{Duration, Instant};
 
 use bitcoin::{Amount, BlockHash, Network, OutPoint, Transaction, Txid};
 use parking_lot::Mutex;
-use picket_channel::{ChannelKey, Height, Keys};
+use picket_channel::{ChannelKey, Keys};
 use picket_config::ChainEndpoint;
 use picket_log::Gate;
 use picket_onchain::{Finding, Market, ToChain, View, reserve};
@@ -47,6 +47,7 @@ use crate::follower::Follower;
 use crate::fundings::Fundings;
 use crate::labels::Subject;
 use crate::node::{Command, Journal};
+use crate::outlook::{Agreed, Front};
 use crate::scan::Scanner;
 use crate::source::{Landmark, Source};
 use crate::state::Record;
@@ -274,7 +275,7 @@ impl Running {
                 self.read_leads();
             }
             self.show();
-            let tip = self.front().map(|(height, _)| height);
+            let tip = self.front().map(|Front(height, _)| height);
             *self.pulse.lock() = self.follower.pulse(tip, self.last_error.clone());
             self.read_mempools();
             self.size_reserve();
@@ -409,22 +410,20 @@ impl Running {
         }
     }
 
-    fn tip(&self) -> Option<(Height, BlockHash)> {
-        self.journal.state().tip()
+    fn tip(&self) -> Option<Agreed> {
+        self.journal.state().tip().map(|(height, hash)| Agreed(height, hash))
     }
 
     /// Tells the shards what is new, and broadcasts what is due.
     fn review(&mut self) {
-        let Some((height, hash)) = self.tip().filter(|_| self.follower.height().is_some()) else {
-            return;
-        };
-        let front = self.front().unwrap_or((height, hash));
-        let resends = self.follower.take_recoveries(front.0);
+        let tips = self.tip().zip(self.front()).filter(|_| self.follower.height().is_some());
+        let Some((tip @ Agreed(height, hash), front)) = tips else { return };
+        let resends = self.follower.take_recoveries(front);
         let has_more = self.closes.end_rests();
         if self.reviewed.replace(hash) == Some(hash) && !resends && !has_more {
             return;
         }
-        for (key, finding) in self.fundings.review(&self.journal, height) {
+        for (key, finding) in self.fundings.review(&self.journal, tip) {
             self.journal.node.report(key, finding);
         }
         self.cancel_stranded_payments(height);
@@ -434,19 +433,17 @@ impl Running {
         let mempools = self.follower.mempools();
         let vacated = std::mem::take(&mut self.vacated);
         let rates = self.market.within_reason();
-        let spliced = self.spliced_in_proven_lead(height);
-        let mut review = Review { vacated, resends, rates, spliced, ..Review::default() };
+        let mut review = Review { vacated, resends, rates, ..Review::default() };
         self.advance_splices(front.1, &mut review);
-        self.closes.review(&self.fundings, &self.wallet, &mempools, height, &mut review);
-        let mut outlook = self.outlook(height);
-        self.defend(outlook.as_ref(), &mempools, front.0, &mut review);
+        self.heed_leads(&mut review);
+        self.closes.conclude(&self.fundings, &self.wallet, &mempools, tip, &mut review);
         self.drop_undone_cheats();
-        let (leased, spare) = (self.leased(), self.spare_for_fundings(height));
-        let (journal, wallet) = match &mut outlook {
-            Some(outlook) => (&outlook.journal, &mut outlook.wallet),
-            None => (&self.journal, &mut self.wallet),
-        };
-        let bidder = Bidder::new(journal, wallet, leased, &mempools, front.0, self.market);
+        let mut outlook = self.outlook().expect("the node has a tip");
+        let front = outlook.front;
+        self.closes.defend(&outlook, outlook.wallet(&self.wallet), &mempools, &mut review);
+        let (leased, spare) = (self.leased(), self.spare_for_fundings(front.0));
+        let wallet = outlook.wallet.as_mut().unwrap_or(&mut self.wallet);
+        let bidder = Bidder::new(&outlook.journal, wallet, leased, &mempools, front, self.market);
         let round = bidder.run(&review, spare, &self.fundings);
         // A commitment that went out ahead of its child would give the peer time to take its place.
         review.broadcasts.splice(..0, round.raised);

@@ -14,6 +14,7 @@ use tracing::{debug, warn};
 use super::Running;
 use crate::Quorum;
 use crate::node::Command;
+use crate::outlook::Agreed;
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(5);
 
@@ -36,7 +37,7 @@ impl Running {
         }
         let (sources, commands) = (self.follower.answering(), self.commands.clone());
         let missing = missing.clone();
-        let ask = move || match places(&sources, missing, tip) {
+        let ask = move || match places(&sources, missing, (tip.0, tip.1)) {
             Ok(found) => {
                 _ = commands.send(Command::Job(Box::new(move |it| it.take_up(found, tip))))
             }
@@ -46,7 +47,7 @@ impl Running {
     }
 
     /// Takes up the fundings that were `found` unspent at `tip`. A later block may have spent one.
-    fn take_up(&mut self, mut found: Vec<(Watch, ShortChannelId)>, tip: (Height, BlockHash)) {
+    fn take_up(&mut self, mut found: Vec<(Watch, ShortChannelId)>, tip: Agreed) {
         let state = self.journal.state();
         found.retain(|(it, _)| self.fundings.contains(it.key) && !state.is_funded(it.key));
         drop(state);

@@ -6,6 +6,7 @@ use picket_onchain::{Feerates, Market, Quote};
 use tracing::warn;
 
 use super::Running;
+use crate::outlook::Front;
 use crate::source::NEAR;
 use crate::state::Record;
 
@@ -34,7 +35,7 @@ impl Running {
     pub(super) fn read_market(&mut self) {
         let readings = self.follower.readings();
         let claimed = readings.iter().flatten().map(|it| it.info.blocks).max().unwrap_or(0);
-        let best = self.front().map_or(claimed, |(tip, _)| claimed.min(tip.0));
+        let best = self.front().map_or(claimed, |Front(tip, _)| claimed.min(tip.0));
         let current = readings.iter().flatten().filter(|it| it.info.blocks + NEAR >= best);
         let quotes =
             current.map(|it| Quote { rates: it.feerates, has_estimates: it.has_estimates });

@@ -30,18 +30,20 @@ impl Running {
     /// Returns the transaction that pays.
     pub(super) fn bump(&mut self, hurried: Hurried, rate: FeeRate) -> Result<Txid> {
         let rate = self.checked_rate(Some(rate))?;
-        let (height, hash) = self.tip().context("the node has not reached the chain yet")?;
+        let (tip, front) =
+            self.tip().zip(self.front()).context("the node has not reached the chain yet")?;
         let (spare, leased, mempools) = (self.spare(), self.leased(), self.follower.mempools());
         let is_payment = (self.journal.state().live_attempts())
             .any(|(txid, attempt)| *txid == hurried.txid && attempt.bid.is_none());
-        let is_agreed = self.front() == Some((height, hash));
         let mut bidder =
-            Bidder::new(&self.journal, &mut self.wallet, leased, &mempools, height, self.market);
+            Bidder::new(&self.journal, &mut self.wallet, leased, &mempools, front, self.market);
         if is_payment {
             return bidder.bump(hurried.txid, rate, spare, &self.fundings, &self.guard);
         }
-        let (_, claims) = (self.raisable.clone().filter(|(tip, _)| is_agreed && *tip == hash))
-            .context("the node is taking in a block, or its sources disagree on one; try again")?;
+        let (_, claims) = (self.raisable.clone().filter(|(at, _)| front.is(tip) && *at == tip.1))
+            .context(
+            "the node is taking in a block, or its sources disagree on one; try again",
+        )?;
         let claims = claims.into_iter().filter(|it| it.key.is_some_and(|key| self.closes.has(key)));
         let raised = bidder.hurry(hurried, claims.collect(), rate, spare, &self.guard);
         self.unsent.extend(bidder.raised());

@@ -6,6 +6,7 @@ use bitcoin::{Amount, FeeRate, TxOut};
 use picket_spending::Charge;
 
 use super::Running;
+use crate::outlook::Front;
 use crate::state::Attempt;
 
 impl Running {
@@ -16,8 +17,7 @@ impl Running {
     }
 
     pub(super) fn charge(&self, amount: Amount) -> Result<Charge> {
-        let (tip, _) =
-            self.front().or(self.tip()).context("the node has not reached the chain yet")?;
+        let Front(tip, _) = self.front().context("the node has not reached the chain yet")?;
         Ok(self.guard.charge(tip, amount.into())?)
     }
 

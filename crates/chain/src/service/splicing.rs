@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use bitcoin::{Amount, BlockHash, FeeRate, OutPoint, ScriptBuf, TxOut, Txid, Witness};
-use picket_channel::{ChannelKey, Coin, Contribution, Feerate, Height, Side, Splice, SpliceOrder};
+use picket_channel::{ChannelKey, Coin, Contribution, Feerate, Side, Splice, SpliceOrder};
 use picket_onchain::Finding;
 
 use super::Running;
@@ -150,12 +150,6 @@ impl Running {
             None => order.outputs.clear(),
         }
         Ok(order)
-    }
-
-    /// The newest fundings in a lead whose work is real. Our commitments must spend those.
-    pub(super) fn spliced_in_proven_lead(&self, tip: Height) -> HashMap<ChannelKey, OutPoint> {
-        let sifted = self.follower.proven_lead(tip).into_iter().flat_map(|lead| &lead.sifted);
-        sifted.flat_map(|it| it.splices.iter().copied()).collect()
     }
 
     /// Signs for our coins where that is awaited, and broadcasts what both sides have signed.

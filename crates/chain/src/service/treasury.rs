@@ -14,6 +14,7 @@ use super::Running;
 use crate::bidder::{Allowance, Lineage, Payment};
 use crate::books::{outputs, total};
 use crate::labels::Subject;
+use crate::outlook::Agreed;
 use crate::state::{Attempt, Record};
 use crate::{Balance, Estimate};
 
@@ -221,7 +222,7 @@ impl Running {
         outputs: &'a [TxOut],
         rate: FeeRate,
     ) -> Result<Payment<'a>> {
-        let (tip, _) = self.tip().context("the node has not reached the chain yet")?;
+        let Agreed(tip, _) = self.tip().context("the node has not reached the chain yet")?;
         for output in outputs.iter().filter(|_| key.is_none()) {
             self.journal.state().outside.check_payee(&output.script_pubkey)?;
         }

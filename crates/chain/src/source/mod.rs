@@ -187,6 +187,11 @@ impl Drop for Source {
 mod tests {
     use super::*;
     use crate::follower::Follower;
+    use crate::outlook::Front;
+
+    fn front() -> Front {
+        Front(Height(9), bitcoin::hashes::Hash::all_zeros())
+    }
 
     /// It is at block 9, is never called, and its reading does not age.
     fn claiming(headers: u32) -> Source {
@@ -231,7 +236,7 @@ mod tests {
             sources[0].mempool().watch(&[tx.input[0].previous_output].into());
             sources[0].mempool().note_accepted(std::slice::from_ref(&tx));
             let mut follower = Follower::new(sources.into(), Network::Bitcoin);
-            follower.is_fresh(Height(9));
+            follower.is_fresh(front());
             follower.mempools().hold(&tx)
         };
         assert_eq!([[6, 9], [7, 9], [5, 6], [9, 100]].map(is_held), [false, true, true, true]);
@@ -241,7 +246,7 @@ mod tests {
     fn false_headers_stop_forwards_only_if_too_few_sources_outvote_them() {
         let is_fresh = |headers: &[u32]| {
             let sources = headers.iter().copied().map(claiming).collect();
-            Follower::new(sources, Network::Bitcoin).is_fresh(Height(9))
+            Follower::new(sources, Network::Bitcoin).is_fresh(front())
         };
         assert!(is_fresh(&[9, 9, 9]) && is_fresh(&[100, 9, 9]));
         assert!(!is_fresh(&[100, 100, 9]) && !is_fresh(&[100, 9]));

@@ -292,6 +292,12 @@ pub(crate) fn funding_input_digest(
     digest((spend, input), &funding.script(), funding.capacity, EcdsaSighashType::All)
 }
 
+/// Whether `tx` has the shape of a commitment, of any channel.
+pub fn is_commitment(tx: &Transaction) -> bool {
+    let is_numbered = tx.lock_time.to_consensus_u32() >> 24 == 0x20;
+    is_numbered && matches!(&tx.input[..], [input] if input.sequence.0 >> 24 == 0x80)
+}
+
 /// Whether `tx` spends the `funding` output, which holds `capacity`, with a signature by `key`. A
 /// block may have that on any input, and with either value of S.
 pub fn has_signed(tx: &Transaction, funding: OutPoint, capacity: Amount, key: &PublicKey) -> bool {

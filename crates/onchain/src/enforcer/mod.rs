@@ -311,11 +311,11 @@ impl Enforcer {
         self.lookups.unasked().all(|it| Some(it) != layout.unexplained)
     }
 
-    /// The plan while no close has confirmed, with the `children` that can pay for one.
-    pub fn wait(&self, children: Vec<Claim>) -> Plan {
+    /// The plan while no close has confirmed.
+    pub fn wait(&self) -> Plan {
         let progress =
             Progress { limbo: self.channel.balances().local.floor(), ..Progress::default() };
-        Plan { claims: children, outcomes: Vec::new(), progress, is_resolved: false }
+        Plan { claims: Vec::new(), outcomes: Vec::new(), progress, is_resolved: false }
     }
 
     /// Whether the channel holds anything of ours that a funding could bring, however late it is. Our

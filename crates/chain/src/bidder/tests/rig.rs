@@ -18,6 +18,7 @@ use crate::bidder::Bidder;
 use crate::closes::{Closes, Review};
 use crate::fundings::Fundings;
 use crate::node::{Breaches, Journal, Node, Retired};
+use crate::outlook::{Agreed, Front, Outlook};
 use crate::scan::Scanner;
 use crate::source::Mempools;
 use crate::state::{Record, State};
@@ -147,9 +148,13 @@ impl Rig {
         }
         let mempools = Mempools::holding(self.chain.mempool().unwrap().into_iter().map(|it| it.tx));
         let mut review = Review { rates: self.market.rates, ..Review::default() };
-        self.closes.review(&self.fundings, &self.wallet, &mempools, height, &mut review);
+        let (_, hash) = self.journal.state().tip().unwrap();
+        let (tip, front) = (Agreed(height, hash), Front(height, hash));
+        self.closes.conclude(&self.fundings, &self.wallet, &mempools, tip, &mut review);
+        let outlook = Outlook { front, journal: self.journal.clone(), wallet: None };
+        self.closes.defend(&outlook, &self.wallet, &mempools, &mut review);
         let (wallet, leased) = (&mut self.wallet, HashSet::new());
-        let bidder = Bidder::new(&self.journal, wallet, leased, &mempools, height, self.market);
+        let bidder = Bidder::new(&self.journal, wallet, leased, &mempools, front, self.market);
         self.unsent.extend(bidder.run(&review, Amount::ZERO, &self.fundings).raised);
     }
 
