@@ -152,6 +152,7 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [status-page](status-page.md) | Earnings, liquidity and failures on the page, behind a credential |
 | [seeing-closes](seeing-closes.md) | Alerts for a cheat and a forced close, and why balances need a token |
 | [treasury](treasury.md) | What an operator chooses of openings and withdrawals, and where labels are kept |
+| [required-tools](required-tools.md) | An interceptor or an acceptor that has connected stays required |
 | [spending-policy](spending-policy.md) | What a stolen admin token can take, and where that is checked |
 | [closes](closes.md) | Where the reason for a close is kept, and how a close or a sweep is raised by hand |
 | [macaroons](macaroons.md), [rest](rest.md), [streams](streams.md) | LND's credentials, its REST paths and its subscriptions |

@@ -1,6 +1,7 @@
 # edge 22: a takeover bypasses the interceptor and the acceptor
 
-Rank 1 for a tool that pays out or filters. Fixed.
+Rank 1 for a tool that pays out or filters. Fixed for takeovers in 0.9.0, as below. The waits of 3 s and 90 s still failed open,
+and have since given way to [required tools](../required-tools.md).
 
 **Found** by a model that read the code and the journal. It was first left as LND's behaviour. But LND restarts when its operator says so, and a takeover comes unasked.
 

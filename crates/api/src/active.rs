@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use bitcoin::OutPoint;
-use picket_router::OpenRequest;
+use picket_router::{OpenRequest, Tool};
 use picket_suspects::{contain, on_behalf};
 use tokio::sync::{Mutex, OnceCell, Semaphore, watch};
 
@@ -58,7 +58,7 @@ type Kept<T> = Arc<Mutex<Option<(Arc<T>, Instant, u64)>>>;
 
 impl Active {
     pub fn new(node: Arc<dyn Node>) -> Self {
-        let (changes, view, measuring, activity, acceptor, interceptor) = Default::default();
+        let (changes, view, measuring, activity) = Default::default();
         let [reading, preparing, listing, changing, waiting, spending] =
             [READS, READS, LISTS, CHANGES, WAITS_FOR_PEERS, SPENDS]
                 .map(|threads| Arc::new(Semaphore::new(threads)));
@@ -76,8 +76,8 @@ impl Active {
             view,
             measuring,
             activity,
-            acceptor,
-            interceptor,
+            acceptor: Seat::new(Tool::Acceptor),
+            interceptor: Seat::new(Tool::Interceptor),
             feeds: Feeds::default(),
             overview: KeptOverview::default(),
             stop_permitted: OnceCell::new(),

@@ -43,7 +43,7 @@ use crate::resend::{
 };
 use crate::spending::rules;
 use crate::stamp::{CALLERS_STAMP, Stamp, TOO_LATE};
-use crate::streams::{heard_while, until};
+use crate::streams::{HangUp, heard_while, until};
 
 /// Holds the [`Stamp`] of a call that a standby passed on. That is never passed on again.
 const PASSED_ON: &str = "picket-passed-on";
@@ -168,6 +168,10 @@ impl Dispatcher {
         if outlasts_call_timeout(call, request.uri().path()) {
             holder.grant.caveats = holder.grant.caveats.lasting();
         }
+        let hang_up = HangUp::default();
+        if call == Call::Duplex && caller.is_some() {
+            request = hang_up.mark(request);
+        }
         let response = self.deliver(call, holder.access, request, budget).await?;
         let epoch = self.epoch();
         let end = async move {
@@ -183,7 +187,7 @@ impl Dispatcher {
                 }
             }
         };
-        Ok(response.map(|body| until(body, advice, end)))
+        Ok(response.map(|body| hang_up.heed(until(body, advice, end))))
     }
 
     fn epoch(&self) -> Option<Epoch> {

@@ -65,6 +65,13 @@ impl Instance {
         self.member.status().head.map_or(Level::OLDEST_LIVE, |head| head.level)
     }
 
+    /// The one order in which an instance leaves. Only the lease's holder can finish the calls in
+    /// progress, and whatever takes long belongs before this, while tools can still call.
+    pub async fn leave(&self, give_up_lease: impl FnOnce()) {
+        self.door.close().await;
+        give_up_lease();
+    }
+
     pub fn active(&self) -> Result<&Active, tonic::Status> {
         self.attached.get().ok_or_else(|| tonic::Status::unavailable("this host is not active"))
     }

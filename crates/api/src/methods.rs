@@ -141,6 +141,7 @@ pub const METHODS: &[(&str, Call, &str)] = &[
     ("/picket.Operator/OpenChannels", Spend, "onchain:write offchain:write"),
     ("/picket.Operator/OpenPresent", Spend, "onchain:write offchain:write"),
     ("/picket.Operator/ProposeChannels", Spend, "onchain:write offchain:write"),
+    ("/picket.Operator/ReleaseTool", Set, "onchain:write offchain:write"),
     ("/picket.Operator/RemoveTower", Set, WHOLE_NODE),
     ("/picket.Operator/RevokeToken", Set, SEED),
     ("/picket.Operator/SetFees", Set, "offchain:write"),
@@ -306,7 +307,7 @@ mod tests {
     fn every_change_needs_its_callers_consent_unless_it_is_named_here() {
         let exempt = "AddInvoice AddHoldInvoice SettleInvoice NewAddress SignMessage \
                       DeriveSharedKey BakeMacaroon DeleteMacaroonID AddToken RevokeToken \
-                      ChannelAcceptor HtlcInterceptor DisconnectPeer UpdateChannelPolicy \
+                      ChannelAcceptor HtlcInterceptor ReleaseTool DisconnectPeer UpdateChannelPolicy \
                       UpdateChanStatus SetFees SetPeerLimits ChangeSettings ResetMissionControl \
                       ChangeSpendingPolicy ApproveLoosening CancelLoosening \
                       ReleaseOutput BookDeposit WriteOffHistory FinishUpgrade Handover Import \

@@ -182,8 +182,8 @@ pub trait Node: Send + Sync {
     fn disconnect(&self, peer: NodeId) -> Result<(), Failure>;
     /// The channels offered since the last call. From the first call on, each waits for a verdict.
     fn applicants(&self) -> Vec<Applicant>;
-    /// Soon lets the settings alone decide again, unless applicants are asked for. It never blocks.
-    fn end_screening(&self);
+    /// Says that the tool that asked for those has left. It never blocks.
+    fn miss_acceptor(&self);
     /// Accepts an applicant, or refuses it for a reason. It never blocks.
     fn judge(
         &self,
@@ -193,6 +193,8 @@ pub trait Node: Send + Sync {
     );
     /// Has every forward wait for the ruling of a tool, or says that the tool has left. It never blocks.
     fn set_interceptor(&self, tool: Option<Interceptor>);
+    /// Goes on without a tool that has left, until one comes again. It never blocks.
+    fn release(&self, tool: picket_router::Tool);
     /// Waits until all that the workers have done so far has committed.
     fn commit_turns(&self) -> Result<(), Failure>;
     /// Passes on that tool's ruling on an incoming HTLC. It never blocks.

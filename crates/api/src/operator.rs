@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures_util::future::select_ok;
 use picket_channel::Msat;
 use picket_config::{HostId, SharedSettings};
-use picket_format::Level;
+use picket_format::{ClusterLevel, Level};
 use tonic::{Request, Response, Status};
 
 use crate::close::{close, locate};
@@ -28,13 +28,10 @@ impl Operations {
         self.0.member.status().head.map_or(0, |head| head.epoch.0)
     }
 
-    /// Only the lease's holder can finish the calls in progress, and this is one of them.
+    /// It does not wait, since this call is among those that must finish first.
     fn leave(&self, how: impl FnOnce(&dyn Node) + Send + 'static) -> Answer<Empty> {
-        let (door, node) = (self.0.door.clone(), self.0.active()?.node.clone());
-        tokio::spawn(async move {
-            door.close().await;
-            how(&*node);
-        });
+        let (instance, node) = (self.0.clone(), self.0.active()?.node.clone());
+        tokio::spawn(async move { instance.leave(move || how(&*node)).await });
         Ok(Response::new(Empty {}))
     }
 
@@ -247,6 +244,21 @@ impl Operator for Operations {
         Ok(chosen.await?.peer_limits.list().into())
     }
 
+    async fn release_tool(&self, request: Request<ReleaseToolRequest>) -> Answer<Empty> {
+        let active = self.0.active()?;
+        match request.get_ref().tool() {
+            release_tool_request::Tool::Interceptor => {
+                active.interceptor.release(&*active.node).await
+            }
+            release_tool_request::Tool::Acceptor => active.acceptor.release(&*active.node).await,
+            release_tool_request::Tool::Unnamed => {
+                return Err(Status::invalid_argument("`tool` is INTERCEPTOR or ACCEPTOR"));
+            }
+        }
+        active.change(|node| node.commit_turns()).await?;
+        Ok(Response::new(Empty {}))
+    }
+
     async fn list_towers(&self, _: Request<Empty>) -> Answer<TowerList> {
         Ok(towers::list(&self.0, &*self.0.active()?.read(|node| node.choices()).await?)?.into())
     }
@@ -296,6 +308,10 @@ impl Operator for Operations {
     async fn change_settings(&self, request: Request<SettingChanges>) -> Answer<SettingList> {
         let changes = request.into_inner().changes.into_iter();
         let changes: Vec<_> = changes.map(|change| (change.key, change.value)).collect();
+        if changes.iter().any(|(key, value)| key.starts_with("tools.") && value.is_some()) {
+            let level = ClusterLevel::from(self.0.level()).require(Level::FIVE, "that setting");
+            level.map_err(|it| Status::failed_precondition(it.to_string()))?;
+        }
         let config = self.0.config.clone();
         let change = move |choices: &mut Choices| {
             let checked = choices.settings().funds.copy_code;

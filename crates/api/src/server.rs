@@ -116,9 +116,10 @@ impl Api {
         self.instance.attached.get_or_init(|| Active::new(node));
     }
 
-    /// Takes no more calls, and blocks for a moment while those in progress finish.
-    pub fn close(&self) {
-        self.runtime.block_on(self.instance.door.close());
+    /// Takes no more calls, blocks for a moment while those in progress finish, and then has
+    /// `give_up_lease` do that.
+    pub fn leave(&self, give_up_lease: impl FnOnce()) {
+        self.runtime.block_on(self.instance.leave(give_up_lease));
     }
 }
 

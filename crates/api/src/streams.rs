@@ -2,16 +2,23 @@
 
 use std::convert::Infallible;
 use std::pin::Pin;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex};
 use std::task::{Poll, ready};
 
 use axum::body::Body;
-use axum::http::HeaderMap;
+use axum::extract::Request;
+use axum::http::{HeaderMap, HeaderValue};
 use futures_util::{FutureExt, StreamExt, stream};
 use http_body::{Body as _, Frame};
-use http_body_util::{BodyStream, StreamBody};
+use http_body_util::{BodyExt, BodyStream, StreamBody};
+use picket_mesh::Caller;
 use tokio::sync::oneshot;
-use tonic::Status;
+use tonic::{Code, Status};
+
+/// The trailer of a caller's stream which that caller has ended itself.
+pub const HUNG_UP: &str = "picket-hung-up";
 
 /// `body`, which ends with the status that `end` gives if that comes first. The error of a body that
 /// breaks off ends with `advice`.
@@ -75,4 +82,49 @@ pub fn heard_while(
             false => std::future::pending().right_future(),
         }
     })))
+}
+
+/// Marks a stream that its caller ends. To the active, a standby that gives up on a call looks just
+/// like a caller that does, so only the host that took the call can tell.
+#[derive(Clone, Default)]
+pub struct HangUp {
+    has_answer_ended: Arc<AtomicBool>,
+}
+
+impl HangUp {
+    /// `request`, whose body then ends with [`HUNG_UP`].
+    pub fn mark(&self, request: Request) -> Request {
+        let (caller, this) = (request.extensions().get::<Caller>().cloned(), self.clone());
+        let is_callers = move |error: Option<&Status>| {
+            let has_left = caller.as_ref().is_some_and(Caller::has_disconnected);
+            !this.has_answer_ended.load(SeqCst)
+                && error.is_none_or(|it| it.code() == Code::Cancelled || has_left)
+        };
+        request.map(|body| {
+            let start = Some((tonic::body::Body::new(body), is_callers));
+            let frames = stream::unfold(start, async |state| {
+                let (mut body, is_callers) = state?;
+                let error = match body.frame().await {
+                    Some(Ok(frame)) if frame.is_data() => {
+                        return Some((Ok(frame), Some((body, is_callers))));
+                    }
+                    end => end.and_then(Result::err),
+                };
+                let mark = (HUNG_UP.parse().ok()?, HeaderValue::from_static("1"));
+                match is_callers(error.as_ref()) {
+                    true => Some((Ok(Frame::trailers(HeaderMap::from_iter([mark]))), None)),
+                    false => Some((Err(error?), None)),
+                }
+            });
+            Body::new(StreamBody::new(frames.fuse()))
+        })
+    }
+
+    /// `answer`, after whose end the caller's is no hang-up.
+    pub fn heed(self, answer: Body) -> Body {
+        Body::new(answer.map_frame(move |frame| {
+            self.has_answer_ended.fetch_or(frame.is_trailers(), SeqCst);
+            frame
+        }))
+    }
 }

@@ -25,6 +25,17 @@ pub struct SharedSettings {
     pub funds: FundsSettings,
     /// Likewise.
     pub receive: ReceiveSettings,
+    /// Likewise, from level 5.
+    pub tools: ToolSettings,
+}
+
+/// What becomes of an interceptor or an acceptor that has left.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ToolSettings {
+    /// As in LND, the node goes on without a tool that hangs up, so one that is run now and then
+    /// needs no `picket release`. It is off because the tool's own crash then lets everything pass.
+    /// See `journal/required-tools.md`.
+    pub release_on_hang_up: bool,
 }
 
 /// Which payments the node takes.
@@ -93,7 +104,8 @@ impl SharedSettings {
     /// In words, each change from `old` that trusts a peer further, or raises a bound on losses.
     pub fn loosenings(&self, old: &Self, network: Network) -> Vec<String> {
         // Fees and keysends bear only on income. No expiry delta that is allowed is unsafe.
-        let Self { fees: _, receive: _, channels: _, funds } = self;
+        // A token that could release a tool could as well take its seat.
+        let Self { fees: _, receive: _, tools: _, channels: _, funds } = self;
         let ceiling = |funds: &FundsSettings| funds.ceiling(network).unwrap_or(Amount::MAX);
         let channels = self.limits(network).looser_than(&old.limits(network));
         let keys = channels.map(|key| format!("channels.{key}"));
@@ -141,6 +153,7 @@ mod tests {
     /// Each key with a change from its default that is no loosening, and one that is.
     const CHANGES: &str = "\
         fees.base_msat 0 -, fees.rate_ppm 0 -, fees.expiry_delta 40 -, fees.max_expiry 4000 -, \
+        tools.release_on_hang_up true -, \
         receive.keysend true -, funds.copy_code any -, funds.ceiling_sat 49_999_999 50_000_001, \
         channels.min_capacity_sat 20_000 -, channels.max_capacity_sat 20_000 -, \
         channels.allow_peers NODE -, channels.deny_peers NODE -, channels.min_htlc_msat 5 -, \

@@ -10,6 +10,8 @@
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::task::{Context, Poll, Waker, ready};
 use std::time::{Duration, Instant};
 
@@ -36,6 +38,7 @@ struct Shared {
     /// The number of the latest question, and the task that sends it.
     asked: Mutex<(u32, Option<Waker>)>,
     answered: watch::Sender<u32>,
+    has_disconnected: AtomicBool,
     /// When it was accepted, if it speaks HTTP/1.
     unaskable_since: Option<Instant>,
 }
@@ -43,6 +46,17 @@ struct Shared {
 impl Caller {
     pub(crate) fn unaskable(accepted: Instant) -> Self {
         Self(Arc::new(Shared { unaskable_since: Some(accepted), ..Shared::default() }))
+    }
+
+    /// Whether it has closed or reset the connection, as against this side giving up on it.
+    pub fn has_disconnected(&self) -> bool {
+        self.0.has_disconnected.load(SeqCst)
+    }
+
+    fn note_failure(&self, error: &io::Error) {
+        use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+        let is_callers = matches!(error.kind(), BrokenPipe | ConnectionReset | UnexpectedEof);
+        self.0.has_disconnected.fetch_or(is_callers, SeqCst);
     }
 
     /// A moment at which it still wanted its request, if it [answers](Self::answers_within) in time.
@@ -177,7 +191,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncRead for Questioned<S> {
         answered.send_if_modified(|told| std::mem::replace(told, this.heard) != this.heard);
         _ = this.poll_question(context)?;
         let before = buffer.filled().len();
-        ready!(Pin::new(&mut this.stream).poll_read(context, buffer))?;
+        ready!(Pin::new(&mut this.stream).poll_read(context, buffer))
+            .inspect_err(|it| this.caller.note_failure(it))?;
+        if buffer.filled().len() == before && buffer.remaining() > 0 {
+            this.caller.note_failure(&io::ErrorKind::UnexpectedEof.into());
+        }
         this.incoming.pass(&buffer.filled()[before..], |frame| {
             if let Some(&[a, b, c, d]) = frame.strip_prefix(ANSWER) {
                 this.heard = u32::from_be_bytes([a, b, c, d]).min(this.begun).max(this.heard);
@@ -195,7 +213,8 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Questioned<S> {
     ) -> Poll<io::Result<usize>> {
         let this = self.get_mut();
         ready!(this.poll_question(context))?;
-        let written = ready!(Pin::new(&mut this.stream).poll_write(context, bytes))?;
+        let written = ready!(Pin::new(&mut this.stream).poll_write(context, bytes))
+            .inspect_err(|it| this.caller.note_failure(it))?;
         this.outgoing.pass(&bytes[..written], |_| {});
         Poll::Ready(Ok(written))
     }

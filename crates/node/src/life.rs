@@ -153,16 +153,19 @@ fn live(args: Args) -> Result<()> {
     Ok(())
 }
 
-/// Finishes the API's calls. An active instance then moves the routed address, and hands over. It
-/// waits only so long for a store that does not answer.
+/// An active instance moves the routed address, and hands over. It waits only so long for a store
+/// that does not answer.
 fn stop_on_signal(instance: &Instance, mut signals: Signals) {
     signals.forever().next();
-    instance.api.close();
-    if let Some(active) = instance.active.get() {
+    if instance.active.get().is_some() {
         instance.entry.vacate();
-        active.hand_over(Cause::Shutdown, None);
-        thread::sleep(instance.config.timings().offline_after);
     }
+    instance.api.leave(|| {
+        if let Some(active) = instance.active.get() {
+            active.hand_over(Cause::Shutdown, None);
+            thread::sleep(instance.config.timings().offline_after);
+        }
+    });
     finish(0);
 }
 

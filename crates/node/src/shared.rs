@@ -157,7 +157,7 @@ impl SettingsKeeper {
         self.logged.lock().tools
     }
 
-    /// Logs which tools the shards have, after all that they have been told so far. One shard's thread
+    /// Logs which tools the shards require, after all that they have been told so far. One shard's thread
     /// does it, so an older note never follows a newer one.
     pub fn note_tools(self: &Arc<Self>, active: &Active) {
         if !active.journal.log.level().allows(Level::FOUR) {

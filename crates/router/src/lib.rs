@@ -48,7 +48,7 @@ pub use record::{Item, Record, RecordError};
 pub use replays::Replays;
 pub use replica::{Many, Replica};
 pub use resume::Share;
-pub use settings::{Backlog, Now, Settings, Store, Tools};
+pub use settings::{Backlog, Now, Settings, Store, Tool, Tools};
 pub use shard::{
     Applicant, HtlcEvent, HtlcStep, InDoubt, Legs, Logging, OpenChoices, OpenRequest, Paused,
     PolicyChange, SCREENING_WITHIN, Shard, SpliceOutcome, Stats, Stock, Testimony,

@@ -39,7 +39,7 @@ pub struct Settings {
     pub accepts_keysend: bool,
     /// The longest that a payment waits for its outgoing channel.
     pub reconnect_wait: Duration,
-    /// The tools that the last active had. This one waits for them to call again.
+    /// The tools that the last active required. So does this one.
     pub tools_at_takeover: Tools,
     /// Whether peers call through a TCP proxy.
     pub is_behind_proxy: bool,
@@ -51,7 +51,16 @@ pub struct Settings {
     pub level: ClusterLevel,
 }
 
-/// Which of an operator's tools the node has, or still waits for.
+/// An operator's tool whose word the node can require.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Tool {
+    /// It rules on forwards.
+    Interceptor,
+    /// It decides on offered channels.
+    Acceptor,
+}
+
+/// Which of them have come, and have not been released.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Tools {
@@ -59,13 +68,16 @@ pub struct Tools {
     pub interceptor: bool,
     /// One that decides on offered channels.
     pub acceptor: bool,
+    /// Whether there may have been others.
+    #[serde(skip)]
+    pub are_unknown: bool,
 }
 
 impl Tools {
     /// Those to wait for, if these are what a log of that `level` says. Only level 4 can say that
-    /// there was no acceptor.
+    /// there were none.
     pub fn as_noted_at(self, level: picket_format::Level) -> Tools {
-        Tools { acceptor: self.acceptor || level < picket_format::Level::FOUR, ..self }
+        Tools { are_unknown: level < picket_format::Level::FOUR, ..self }
     }
 }
 

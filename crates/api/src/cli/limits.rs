@@ -1,4 +1,4 @@
-//! `limits`, and what `status` says of limits.
+//! `limits` and `release`, and what `status` says of limits.
 
 use std::cmp::Reverse;
 
@@ -7,7 +7,7 @@ use anyhow::Result;
 use super::output::{Printer, printable, row};
 use super::session::Session;
 use crate::access::Access;
-use crate::proto::picket::{Empty, PeerLimits, Refusals};
+use crate::proto::picket::{Empty, PeerLimits, Refusals, ReleaseToolRequest, release_tool_request};
 
 /// `picket failures --summary` has all.
 const COSTLIEST_SHOWN: usize = 3;
@@ -97,6 +97,31 @@ impl Limits {
             "needs_interceptor",
         ];
         printer.print(columns, list.into_inner().peers.into_iter().map(row))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Release {
+    tool: Tool,
+}
+
+#[derive(Clone, clap::ValueEnum)]
+enum Tool {
+    /// Forwards then pass unasked, but for those that it was asked about, and `limits --needs-interceptor`
+    Interceptor,
+    /// The settings alone then decide who may open a channel
+    Acceptor,
+}
+
+impl Release {
+    pub async fn run(self, mut session: Session) -> Result<()> {
+        let tool = match self.tool {
+            Tool::Interceptor => release_tool_request::Tool::Interceptor,
+            Tool::Acceptor => release_tool_request::Tool::Acceptor,
+        };
+        session.operator.release_tool(ReleaseToolRequest { tool: tool.into() }).await?;
+        eprintln!("The node goes on without it, until one connects again.");
+        Ok(())
     }
 }
 

@@ -80,6 +80,10 @@ pub enum Command {
     Fees(With<money::Fees>),
     /// Show or change the limits on the forwards that a peer sends, or stop them
     Limits(With<limits::Limits>),
+    /// Go on without the interceptor or the channel acceptor, until one connects again
+    ///
+    /// A tool that has connected is required from then on. This also ends its stream, if it has one.
+    Release(With<limits::Release>),
     /// Show balances, get an address, withdraw, or raise a fee
     Wallet(With<money::Wallet>),
     /// List settled forwards
@@ -218,6 +222,7 @@ async fn execute(command: Command, out: &mut dyn Write) -> Result<()> {
         | Command::Fund(With { common, .. })
         | Command::Splice(With { common, .. })
         | Command::Vouch(With { common, .. })
+        | Command::Release(With { common, .. })
         | Command::BookDeposit(With { common, .. })
         | Command::WriteOffHistory(With { common, .. })
         | Command::Close(With { common, .. }) => (common, Access::Admin),
@@ -265,6 +270,7 @@ async fn execute(command: Command, out: &mut dyn Write) -> Result<()> {
         Command::Vouch(with) => with.own.run(session, printer).await,
         Command::Fees(with) => with.own.run(session, printer).await,
         Command::Limits(with) => with.own.run(session, printer).await,
+        Command::Release(with) => with.own.run(session).await,
         Command::Wallet(with) => with.own.run(session, printer).await,
         Command::Forwards(with) => with.own.run(session, printer).await,
         Command::Pay(with) => with.own.run(session, printer).await,

@@ -11,7 +11,7 @@ use picket_router::{Applicant, SCREENING_WITHIN};
 use tokio::sync::mpsc::{self, Sender};
 use tonic::{Request, Status, Streaming};
 
-use super::seat::UNSEATED;
+use super::seat::{End, UNSEATED};
 use crate::callers::Line;
 use crate::instance::Instance;
 use crate::proto::lnrpc::{ChannelAcceptRequest, ChannelAcceptResponse, CommitmentType};
@@ -37,7 +37,8 @@ pub async fn start(
     let (questions, asked) = mpsc::channel(MAX_UNREAD);
     tokio::spawn(async move {
         let outcome = converse(&instance, &line, &mut open, answers, &questions).await;
-        node.end_screening();
+        node.miss_acceptor();
+        instance.active().iter().for_each(|it| it.acceptor.note_end(&instance, &outcome));
         drop(open);
         if let Err(status) = outcome {
             questions.send(Err(status)).await.ok();
@@ -52,7 +53,7 @@ async fn converse(
     open: &mut Open,
     mut answers: Streaming<ChannelAcceptResponse>,
     questions: &Sender<Result<ChannelAcceptRequest, Status>>,
-) -> Result<(), Status> {
+) -> Result<End, Status> {
     let (active, mut ticks) = (instance.active()?, tokio::time::interval(ASK_EVERY));
     let seat = &active.acceptor;
     // A tool that does not read has not accepted.
@@ -64,9 +65,11 @@ async fn converse(
     let mut silent_since = (!open.is_empty()).then(Instant::now);
     let mut rival = pin!(seat.rival_came.notified());
     let mut frozen = pin!(seat.until_frozen(instance, line));
+    let (mut unheard, mut dismissed) = (pin!(End::unheard(questions)), pin!(seat.dismissed()));
     loop {
         let should_go = tokio::select! {
-            () = questions.closed() => return Ok(()),
+            end = &mut unheard => return Ok(end),
+            status = &mut dismissed => return Err(status),
             () = &mut frozen => {
                 frozen.set(seat.until_frozen(instance, line));
                 true
@@ -86,7 +89,7 @@ async fn converse(
                 false
             }
             answer = answers.message() => {
-                let Some(answer) = answer? else { return Ok(()) };
+                let Some(answer) = answer? else { return Ok(End::of(&mut answers).await) };
                 silent_since = None;
                 if let Some((applicant, _)) = open.remove(&*answer.pending_chan_id) {
                     active.node.judge(applicant.peer, applicant.key, verdict(answer));
@@ -94,7 +97,7 @@ async fn converse(
                 false
             }
         };
-        // With the seat empty, the settings alone would decide.
+        // With the seat empty, every offer would be refused.
         if should_go && seat.has_rival() {
             return Err(Status::aborted(UNSEATED));
         }

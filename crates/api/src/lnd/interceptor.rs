@@ -10,7 +10,7 @@ use tokio::sync::mpsc::{self, Receiver, Sender};
 use tokio::time::{Instant, timeout};
 use tonic::{Request, Status, Streaming};
 
-use super::seat::UNSEATED;
+use super::seat::{End, UNSEATED};
 use crate::active::Active;
 use crate::callers::Line;
 use crate::instance::Instance;
@@ -46,6 +46,7 @@ pub async fn start(
     tokio::spawn(async move {
         let outcome = converse(&instance, &line, intercepted, answers, &questions).await;
         node.set_interceptor(None);
+        instance.active().iter().for_each(|it| it.interceptor.note_end(&instance, &outcome));
         drop(seat);
         if let Err(status) = outcome {
             questions.send(Err(status)).await.ok();
@@ -68,7 +69,7 @@ async fn converse(
     intercepted: Receiver<Dated>,
     mut answers: Streaming<Answer>,
     questions: &Sender<Result<Dated, Status>>,
-) -> Result<(), Status> {
+) -> Result<End, Status> {
     let active = instance.active()?;
     let listen = async {
         while let Some(answer) = answers.message().await? {
@@ -77,7 +78,7 @@ async fn converse(
                 key.and_then(|key| Ok((key, ruling(answer)?))).map_err(Status::invalid_argument)?;
             active.node.rule(ShortChannelId(key.chan_id), HtlcId(key.htlc_id), ruling);
         }
-        Ok(())
+        Ok(End::of(&mut answers).await)
     };
     let give_way = async {
         loop {
@@ -88,8 +89,9 @@ async fn converse(
         }
     };
     tokio::select! {
-        () = questions.closed() => Ok(()),
-        outcome = ask(active, intercepted, questions) => outcome,
+        end = End::unheard(questions) => Ok(end),
+        status = active.interceptor.dismissed() => Err(status),
+        outcome = ask(active, intercepted, questions) => outcome.map(|()| End::CutOff),
         outcome = listen => outcome,
         status = give_way => Err(status),
     }

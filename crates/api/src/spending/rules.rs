@@ -33,7 +33,7 @@ pub const RULES: &[(Rule, &str)] = &[
     // No forward sends on more than it brought, whatever the fees and whatever a tool rules.
     (Rule::Free, "SetFees UpdateChannelPolicy UpdateChanStatus SetPeerLimits HtlcInterceptor"),
     // Under a policy its tool cannot trust a peer that the settings do not.
-    (Rule::Free, "ChannelAcceptor"),
+    (Rule::Free, "ChannelAcceptor ReleaseTool"),
     (Rule::Free, "AddInvoice AddHoldInvoice SettleInvoice CancelInvoice NewAddress"),
     // A forced close may need the first, and must never be held back.
     (Rule::Free, "Vouch EndPayment ResetMissionControl ConnectPeer DisconnectPeer SignMessage"),

@@ -56,7 +56,7 @@ fn a_tool_that_runs_behind_a_standby_keeps_its_seat_until_it_leaves() {
     drop(stays);
     let left = Instant::now();
     while cluster.world.lock().is_screening {
-        assert!(left.elapsed() < SCREENING_WITHIN, "offers still wait for the tool");
+        assert!(left.elapsed() < SCREENING_WITHIN, "the tool still has the seat");
         std::thread::sleep(Duration::from_millis(5));
     }
 }
@@ -86,7 +86,7 @@ fn a_tool_is_asked_about_every_offer_of_a_burst_and_so_is_the_next() {
     (0..BURST).for_each(|_| await_question(&cluster, &mut next));
 }
 
-/// With the seat empty, the settings alone would decide.
+/// With the seat empty, every offer would be refused.
 #[test]
 fn a_rival_that_has_left_unseats_nobody() {
     let cluster = Cluster::start(&[]);
@@ -105,20 +105,6 @@ fn a_rival_that_has_left_unseats_nobody() {
         let end = timeout(Duration::from_secs(3), frozen.message()).await;
         assert!(end.is_err(), "{end:?}");
     });
-}
-
-/// A tool that has ended behind a frozen standby looks just like this.
-#[test]
-#[should_panic(expected = "known bug stack 1")]
-fn the_settings_decide_again_once_nothing_answers_on_the_tools_connection() {
-    let cluster = Cluster::start(&[]);
-    let (relay, mut lnd) = Relay::to(&cluster, 0);
-    let mut gone = cluster.wait(lnd.channel_acceptor(pending())).unwrap();
-    relay.pass_only(relay.received());
-    offer_channel(&cluster);
-    await_question(&cluster, &mut gone);
-    let end = cluster.runtime.block_on(async { timeout(SCREENING_WITHIN, gone.message()).await });
-    assert!(end.is_ok() && !cluster.world.lock().is_screening, "known bug stack 1");
 }
 
 fn offer_channel(cluster: &Cluster) {

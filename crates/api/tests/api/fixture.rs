@@ -74,6 +74,7 @@ pub struct World {
     pub is_peer_slow: bool,
     pub applicants: Vec<Applicant>,
     pub is_screening: bool,
+    pub released: Vec<picket_router::Tool>,
     pub wallet: Funds,
     pub closes: BTreeMap<ChannelKey, Close>,
     pub blocks: Vec<(Height, BlockHash)>,
@@ -672,12 +673,16 @@ impl Node for Scripted {
         std::mem::take(&mut world.applicants)
     }
 
-    fn end_screening(&self) {
+    fn miss_acceptor(&self) {
         self.1.lock().is_screening = false;
     }
 
     fn set_interceptor(&self, tool: Option<picket_router::Interceptor>) {
         self.1.lock().interceptor = tool;
+    }
+
+    fn release(&self, tool: picket_router::Tool) {
+        self.1.lock().released.push(tool);
     }
 
     fn commit_turns(&self) -> Result<(), Failure> {

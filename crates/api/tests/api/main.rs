@@ -22,6 +22,7 @@ mod paying;
 mod planned_stop;
 mod queries;
 mod relay;
+mod releasing;
 mod rest;
 mod splices;
 mod subscriptions;

@@ -12,6 +12,7 @@ pub struct Relay {
     /// How many of the caller's bytes may go on to the host, and how many have come.
     allowed: watch::Sender<usize>,
     received: watch::Receiver<usize>,
+    task: tokio::task::JoinHandle<std::io::Result<()>>,
 }
 
 impl Relay {
@@ -27,7 +28,7 @@ impl Relay {
         let url = format!("https://{}", listener.local_addr().unwrap());
         let ((allowed, mut limit), (count, received)) =
             (watch::channel(usize::MAX), watch::channel(0));
-        cluster.runtime.spawn(async move {
+        let task = cluster.runtime.spawn(async move {
             let (mut from_caller, mut to_caller) = listener.accept().await?.0.into_split();
             let (mut from_host, mut to_host) = TcpStream::connect(target).await?.into_split();
             tokio::spawn(async move { copy(&mut from_host, &mut to_caller).await });
@@ -43,7 +44,12 @@ impl Relay {
                 to_host.write_all(&bytes[std::mem::replace(&mut passed, end)..end]).await?;
             }
         });
-        (Self { allowed, received }, url)
+        (Self { allowed, received, task }, url)
+    }
+
+    /// Closes the connection to the host, as the end of the caller's process would.
+    pub fn disconnect(&self) {
+        self.task.abort();
     }
 
     pub fn received(&self) -> usize {

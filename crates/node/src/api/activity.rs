@@ -8,7 +8,7 @@ use picket_api::model::Stage;
 use picket_api::proto::picket::{Activity, HeldUp, Refusals};
 use picket_channel::{ChannelKey, Height, Msat};
 use picket_onchain::Standing;
-use picket_router::{Losses, NoRoom, Shard, own};
+use picket_router::{Losses, NoRoom, Shard, Tool, own};
 use picket_transport::floating::Floating;
 
 use super::snapshot::stage;
@@ -147,6 +147,7 @@ pub async fn measure(instance: &Instance, active: &Active) -> Activity {
     ];
     let raised = alerts.into_iter().filter(|(count, threshold, _)| count >= threshold);
     activity.alerts = raised.map(|(count, _, text)| format!("{count} {text}")).collect();
+    activity.alerts.extend(active.workers.ask(0, missing_tools).await);
     activity.alerts.extend(crate::importing::Importer::new(instance).alert());
     activity.alerts.extend(match instance.shared.ceiling.check(Msat::ZERO) {
         // Alerts are shown without a token.
@@ -157,6 +158,22 @@ pub async fn measure(instance: &Instance, active: &Active) -> Activity {
         Ok(()) | Err(NoRoom::Uncounted) => None,
     });
     activity
+}
+
+fn missing_tools(shard: &mut Shard) -> Vec<String> {
+    let alerts = [
+        (
+            Tool::Interceptor,
+            "the interceptor is missing, so every forward waits and then fails; connect it, or run \
+             `picket release interceptor`",
+        ),
+        (
+            Tool::Acceptor,
+            "the channel acceptor is missing, so offered channels are refused; connect it, or run \
+             `picket release acceptor`",
+        ),
+    ];
+    alerts.into_iter().filter(|(tool, _)| shard.misses(*tool)).map(|it| it.1.into()).collect()
 }
 
 /// What each limit has refused, with the most fees first.

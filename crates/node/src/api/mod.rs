@@ -31,7 +31,7 @@ use picket_config::HostId;
 use picket_history::{Archive, Forward, History};
 use picket_log::{Cause, StopId};
 use picket_onchain::{Feerates, Outlay, PendingHtlc};
-use picket_router::{Applicant, InDoubt, Interceptor, OpenRequest, Ruling, Shard};
+use picket_router::{Applicant, InDoubt, Interceptor, OpenRequest, Ruling, Shard, Tool};
 
 pub use self::member::Member;
 pub use self::payments::Cashier;
@@ -281,9 +281,9 @@ impl Node for Ties {
         each.into_iter().flatten().collect()
     }
 
-    fn end_screening(&self) {
+    fn miss_acceptor(&self) {
         let workers = &self.active().workers;
-        workers.shards().for_each(|shard| workers.tell(shard, Shard::end_screening));
+        workers.shards().for_each(|shard| workers.tell(shard, Shard::miss_acceptor));
     }
 
     fn judge(
@@ -302,6 +302,12 @@ impl Node for Ties {
         for (shard, tool) in workers.shards().zip(std::iter::repeat(tool)) {
             workers.tell(shard, |shard| shard.set_interceptor(tool));
         }
+        self.0.shared.note_tools(self.active());
+    }
+
+    fn release(&self, tool: Tool) {
+        let workers = &self.active().workers;
+        workers.shards().for_each(|shard| workers.tell(shard, move |shard| shard.release(tool)));
         self.0.shared.note_tools(self.active());
     }
 

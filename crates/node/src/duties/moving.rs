@@ -26,8 +26,7 @@ pub fn keep(instance: &Arc<Instance>) {
             // Only a takeover gives the shards channels.
             (Some(active), Some(Phase::Committed)) => {
                 instance.runtime.block_on(active.journal.confirm(()));
-                instance.api.close();
-                return active.hand_over(Cause::Handover, None);
+                return instance.api.leave(|| active.hand_over(Cause::Handover, None));
             }
             (active, Some(phase)) => {
                 let path = &instance.config.files.imported_keys;

@@ -83,6 +83,7 @@ pub fn keep(instance: &Arc<Instance>) {
             found(instance, active);
             found_network(instance, active);
             remove_expired_keys(instance, active);
+            // The level may have risen to one that can say so.
             keeper.note_tools(active);
         }
         let warnings = match keeper.logged_choices() {

@@ -3,6 +3,8 @@
 //! A tool may pay out on a question. So it is asked only about what the node could collect, and from
 //! then on only its ruling, the question's own time or the chain's deadline ends the forward.
 //!
+//! A tool that has come stays required until it is released. Its absence is no consent.
+//!
 //! Questions are logged, and rulings are not. A successor keeps those that have not been offered until
 //! it can ask again, since the tool may have failed or settled them.
 
@@ -20,8 +22,6 @@ use super::{Admission, Cause, Context, Limit, longest_wait};
 use crate::own::Invoice;
 use crate::{Directory, Legs, Settings};
 
-/// Forwards wait for a tool that has left, or that a takeover has cut off, in case it calls again within this time.
-const TOOL_GONE_AFTER: Duration = Duration::from_secs(3);
 /// A forward with no ruling is failed this long before it expires. None with so little left could be
 /// offered.
 const FAIL_AHEAD_BLOCKS: u32 = 40;
@@ -74,8 +74,7 @@ pub(super) struct Interception {
     tool: Option<Interceptor>,
     /// How many tools have come.
     number: u64,
-    /// Until when one that has left is waited for.
-    awaited_until: Duration,
+    is_required: bool,
 }
 
 impl Unrouted {
@@ -99,12 +98,7 @@ impl Unrouted {
 
 impl Interception {
     pub fn new(settings: &Settings) -> Self {
-        let awaited_until = settings.tools_at_takeover.interceptor.then_some(TOOL_GONE_AFTER);
-        Self { tool: None, number: 0, awaited_until: awaited_until.unwrap_or_default() }
-    }
-
-    fn awaits_tool(&self, now: Duration) -> bool {
-        self.has_tool() || now < self.awaited_until
+        Self { tool: None, number: 0, is_required: settings.tools_at_takeover.interceptor }
     }
 
     pub fn has_tool(&self) -> bool {
@@ -143,8 +137,8 @@ impl Interception {
         let may_have_been_asked = it.may_have_been_asked(context);
         let may_have_lost_ruling = it.may_have_lost_ruling(context);
         // Routing fails a forward from a closed channel.
-        let is_wanted = (self.awaits_tool(now) || needs_tool(context) || may_have_lost_ruling)
-            && (may_have_been_asked || !channel.is_closed());
+        let is_wanted = may_have_been_asked
+            || (self.is_required || needs_tool(context)) && !channel.is_closed();
         let Some(mut question) = is_wanted.then(|| question(channel, htlc)).flatten() else {
             return resumed;
         };
@@ -207,14 +201,26 @@ fn question(channel: &Channel, htlc: &IncomingHtlc) -> Option<Intercepted> {
 
 impl Admission {
     /// Whether new forwards wait for a tool, whatever their peer's limits.
-    pub fn awaits_interceptor(&self, now: Duration) -> bool {
-        self.interception.awaits_tool(now)
+    pub fn requires_interceptor(&self) -> bool {
+        self.interception.is_required
+    }
+
+    /// Whether they wait for one that is not there.
+    pub fn misses_interceptor(&self) -> bool {
+        self.interception.is_required && !self.interception.has_tool()
     }
 
     /// A tool has come, or has left.
-    pub fn set_interceptor(&mut self, tool: Option<Interceptor>, now: Duration) {
-        let number = self.interception.number + 1;
-        self.interception = Interception { tool, number, awaited_until: now + TOOL_GONE_AFTER };
+    pub fn set_interceptor(&mut self, tool: Option<Interceptor>) {
+        let is_required = self.interception.is_required || tool.is_some();
+        self.interception =
+            Interception { tool, number: self.interception.number + 1, is_required };
+        self.changed.extend(self.inward.keys());
+    }
+
+    /// Lets go the forwards that no tool was asked about, unless one is there.
+    pub fn release_interceptor(&mut self) {
+        self.interception.is_required = self.interception.has_tool();
         self.changed.extend(self.inward.keys());
     }
 

@@ -8,7 +8,7 @@ use picket_onchain::reserve;
 use super::Shard;
 use crate::admission::{Admission, Context};
 use crate::mail::Letter;
-use crate::{Interceptor, Item, Limit, Losses, Ruling, Tools};
+use crate::{Interceptor, Item, Limit, Losses, Ruling, Tool, Tools};
 
 impl Shard {
     /// How many forwards wait for their outgoing channel.
@@ -40,15 +40,32 @@ impl Shard {
             .map(|(limit, it)| (*limit, *it, it.are_recent(self.now.online)))
     }
 
-    /// Has every forward wait for the ruling of a tool, or says that the tool has left.
+    /// Has every forward wait for the ruling of a tool, or says that the tool has left. They then
+    /// wait for the next.
     pub fn set_interceptor(&mut self, tool: Option<Interceptor>) {
-        self.admission.set_interceptor(tool, self.now.online);
+        self.admission.set_interceptor(tool);
     }
 
-    /// The tools that it has or still waits for, and that a successor must wait for too.
+    /// The tools that it requires, and that a successor must require too.
     pub fn tools(&self) -> Tools {
-        let interceptor = self.admission.awaits_interceptor(self.now.online);
-        Tools { interceptor, acceptor: self.awaits_acceptor() }
+        let interceptor = self.admission.requires_interceptor();
+        Tools { interceptor, acceptor: self.requires_acceptor(), ..Tools::default() }
+    }
+
+    /// Whether it requires `tool`, and that is not there.
+    pub fn misses(&self, tool: Tool) -> bool {
+        match tool {
+            Tool::Interceptor => self.admission.misses_interceptor(),
+            Tool::Acceptor => self.misses_acceptor(),
+        }
+    }
+
+    /// Goes on without a tool that has left, until one comes again.
+    pub fn release(&mut self, tool: Tool) {
+        match tool {
+            Tool::Interceptor => self.admission.release_interceptor(),
+            Tool::Acceptor => self.release_acceptor(),
+        }
     }
 
     /// Takes the tool's ruling. One that is late, or has another's preimage, changes nothing.

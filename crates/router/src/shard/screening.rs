@@ -1,4 +1,6 @@
 //! Offers of channels that wait for the word of an operator's tool.
+//!
+//! A tool that has come stays required until it is released. Its absence is no consent.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -12,8 +14,6 @@ use crate::admission::longest_wait;
 
 /// An offer that has no verdict by then is refused.
 pub const SCREENING_WITHIN: Duration = Duration::from_secs(15);
-/// Offers wait for a tool that has left, in case it calls again within this time.
-const TOOL_GONE_AFTER: Duration = Duration::from_secs(3);
 
 /// A channel that a peer offers, and that the settings allow.
 pub struct Applicant {
@@ -27,11 +27,20 @@ pub struct Applicant {
 
 #[derive(Default)]
 pub(super) struct Screening {
-    /// `None` until a tool has called this instance.
-    until: Option<Duration>,
+    acceptor: Acceptor,
     unseen: Vec<Applicant>,
     /// Each opening is with its peer's others, and so within their limits.
     held: BTreeMap<ChannelKey, Held>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Acceptor {
+    /// None has called this instance, so the takeover decides.
+    #[default]
+    Inherited,
+    Present,
+    Missing,
+    Released,
 }
 
 struct Held {
@@ -41,23 +50,41 @@ struct Held {
 }
 
 impl Shard {
-    /// The offers since the last call. Until [`end_screening`](Self::end_screening), each offer needs a verdict.
+    /// The offers since the last call. Until the tool is [released](Self::release), each needs a verdict.
     pub fn applicants(&mut self) -> Vec<Applicant> {
-        self.openings.screening.until = Some(Duration::MAX);
+        self.openings.screening.acceptor = Acceptor::Present;
         mem::take(&mut self.openings.screening.unseen)
     }
 
-    /// The tool has left.
-    pub fn end_screening(&mut self) {
-        self.openings.screening.until = Some(self.now.online + TOOL_GONE_AFTER);
+    /// The tool has left. Offers wait for the next.
+    pub fn miss_acceptor(&mut self) {
+        self.openings.screening.acceptor = Acceptor::Missing;
     }
 
-    /// A tool that a takeover has cut off gets as long as a peer to call again. A refused offer can be
-    /// repeated, and an accepted one cannot be taken back.
+    pub(super) fn release_acceptor(&mut self) {
+        if self.openings.screening.acceptor != Acceptor::Present {
+            self.openings.screening.acceptor = Acceptor::Released;
+        }
+    }
+
+    pub(super) fn requires_acceptor(&self) -> bool {
+        self.openings.screening.acceptor == Acceptor::Present || self.misses_acceptor()
+    }
+
+    pub(super) fn misses_acceptor(&self) -> bool {
+        match self.openings.screening.acceptor {
+            Acceptor::Inherited => self.settings.tools_at_takeover.acceptor,
+            known => known == Acceptor::Missing,
+        }
+    }
+
+    /// Where the log cannot say whether there was a tool, one gets as long as a peer to call again.
+    /// A refused offer can be repeated, and an accepted one cannot be taken back.
     pub(super) fn awaits_acceptor(&self) -> bool {
-        let inherited = self.settings.tools_at_takeover.acceptor;
-        let inherited = inherited.then(|| longest_wait(self.settings.reconnect_wait));
-        self.openings.screening.until.or(inherited).is_some_and(|until| self.now.online < until)
+        self.requires_acceptor()
+            || self.settings.tools_at_takeover.are_unknown
+                && self.openings.screening.acceptor == Acceptor::Inherited
+                && self.now.online < longest_wait(self.settings.reconnect_wait)
     }
 
     /// Accepts an offer, or refuses it with a reason for the peer.

@@ -148,9 +148,9 @@ fn no_offer_passes_the_acceptor_however_long_it_has_not_been_asked_for() {
     assert!(!node.accepts_opening(peer, &opens[0]));
     node.turn(PAYER, |shard| {
         assert_eq!(shard.applicants().len(), 1);
-        shard.end_screening();
+        shard.miss_acceptor();
+        shard.release(picket_router::Tool::Acceptor);
     });
-    node.wait(3);
     assert!(node.accepts_opening(peer, &opens[1]));
 }
 

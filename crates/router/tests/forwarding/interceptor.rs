@@ -6,7 +6,7 @@ use std::sync::mpsc::{Receiver, channel};
 
 use picket_channel::*;
 use picket_onchain::Finding;
-use picket_router::{Intercepted, Limit, PeerLimits, Ruling, Shard};
+use picket_router::{Intercepted, Limit, PeerLimits, Ruling, Shard, Tool};
 
 use crate::fixture::*;
 use crate::peer_limits::limited;
@@ -69,15 +69,16 @@ fn a_forward_without_a_ruling_fails_by_the_clock_or_well_before_its_expiry() {
 }
 
 #[test]
-fn the_next_tool_is_asked_again_and_with_none_the_forward_goes_on() {
+fn the_next_tool_is_asked_again_and_with_none_the_forward_fails_even_after_a_release() {
     let mut node = Fixture::new();
     intercept(&mut node, Payment::new(2));
     node.turn(PAYER, |shard| shard.set_interceptor(None));
     node.wait(2);
     assert_eq!(seat_tool(&mut node).try_iter().count(), 1);
     node.turn(PAYER, |shard| shard.set_interceptor(None));
-    node.wait(4);
-    assert_eq!(node.ledger().len(), 1);
+    node.turn(PAYER, |shard| shard.release(Tool::Interceptor));
+    node.wait(91);
+    assert_eq!((limits(&node), node.peers[RECEIVER].received.len()), (vec![Limit::Interceptor], 0));
 }
 
 #[test]
@@ -111,27 +112,30 @@ pub fn take_over_with_tools(node: &mut Fixture) {
 }
 
 #[test]
-fn new_forwards_wait_briefly_for_a_tool_that_a_takeover_cut_off() {
+fn new_forwards_wait_for_a_missing_tool_until_it_is_back_or_released() {
     for is_back in [true, false] {
         let mut node = Fixture::new();
         seat_tool(&mut node);
         (0..2).for_each(|_| take_over_with_tools(&mut node));
         node.pay(Payment::new(2));
-        node.wait(2);
+        node.wait(80);
+        assert!(node.shards[PAYER].misses(Tool::Interceptor) && node.ledger().is_empty());
         let questions = is_back.then(|| seat_tool(&mut node));
-        node.wait(2);
+        node.turn(PAYER, |shard| shard.release(Tool::Interceptor));
+        node.settle();
         assert_eq!(questions.iter().flat_map(Receiver::try_iter).count(), usize::from(is_back));
         assert_eq!(node.ledger().is_empty(), is_back);
         assert_eq!(node.shards[PAYER].tools().interceptor, is_back);
+        assert!(!node.shards[PAYER].misses(Tool::Interceptor));
     }
 }
 
 #[test]
-fn a_tool_that_left_before_the_takeover_holds_nothing_up() {
+fn a_tool_that_was_released_before_the_takeover_holds_nothing_up() {
     let mut node = Fixture::new();
     seat_tool(&mut node);
     node.turn(PAYER, |shard| shard.set_interceptor(None));
-    node.wait(4);
+    node.turn(PAYER, |shard| shard.release(Tool::Interceptor));
     take_over_with_tools(&mut node);
     node.pay(Payment::new(2));
     node.settle();

@@ -35,6 +35,7 @@ mod quarrels;
 mod queries;
 mod relaying;
 mod reorganised;
+mod required_tools;
 mod resuming;
 mod room;
 mod settlements;

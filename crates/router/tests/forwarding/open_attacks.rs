@@ -45,13 +45,14 @@ fn nor_below_the_level_that_notes_an_acceptor() {
 }
 
 #[test]
-fn the_settings_decide_again_if_the_acceptor_never_calls_the_successor() {
-    let mut node = Fixture::new();
+fn at_that_level_a_node_that_had_no_acceptor_comes_to_require_none() {
+    let mut node = Fixture::configured(|it| it.level = picket_format::Level::THREE.into());
     let (peer, open) = (node.channel(PAYER).peer(), node.open_channel(1_001));
-    node.turn(PAYER, |shard| assert!(shard.applicants().is_empty()));
-    crate::interceptor::take_over_with_tools(&mut node);
+    node.reconfigure(|it| it.tools_at_takeover = Tools::default().as_noted_at(it.level.get()));
+    crate::take_over_and_reconnect(&mut node);
+    assert_eq!(node.shards[PAYER].tools(), Tools::default());
     node.wait(91);
-    assert!(node.accepts_opening(peer, &open) && !node.shards[PAYER].tools().acceptor);
+    assert!(node.accepts_opening(peer, &open));
 }
 
 #[test]
