@@ -155,6 +155,7 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [required-tools](required-tools.md) | An interceptor or an acceptor that has connected stays required |
 | [spending-policy](spending-policy.md) | What a stolen admin token can take, and where that is checked |
 | [closes](closes.md) | Where the reason for a close is kept, and how a close or a sweep is raised by hand |
+| [deadlines-of-closed-channels](deadlines-of-closed-channels.md) | Why an HTLC keeps its deadline until a close has confirmed |
 | [macaroons](macaroons.md), [rest](rest.md), [streams](streams.md) | LND's credentials, its REST paths and its subscriptions |
 | [everyday-calls](everyday-calls.md) | What `lncli` needs each day, and closes to an address |
 | [psbt-funding](psbt-funding.md) | Funding channels from an outside wallet |
