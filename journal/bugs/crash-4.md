@@ -22,3 +22,5 @@ The market goes by the blocks that the node has been given. A bound by the clock
 **Cost.** None.
 
 **Test of the rest.** `false_headers_stop_forwards_only_if_too_few_sources_outvote_them`.
+
+**Since 0.10.0** mainnet refuses two sources, as the risk `two-chain-sources`. The test is `mainnet_needs_three_different_chain_sources_or_a_waiver_that_stays_out_of_the_settings`.

@@ -48,7 +48,7 @@ pub use machines::{Machines, NOWHERE, News};
 pub use member::MemberConfig;
 pub use names::ApiName;
 pub use picket_kv::{Machine, MemberId, Members};
-pub use risks::{Risk, lacks_generation_id};
+pub use risks::{KERNEL_LOG, Risk, lacks_generation_id, misses_reverts};
 pub use sealed::{CREDENTIAL, Sealed};
 pub use secrets::{Files, Opened, Secret, Seed};
 pub use seed::write_seal_keys;

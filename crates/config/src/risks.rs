@@ -1,25 +1,34 @@
-//! The two ways of setting a machine up that mainnet refuses, unless the operator waives them by name.
+//! The ways of setting a machine up that mainnet refuses, unless the operator waives them by name.
 //!
 //! The waivers are a file beside `picket.toml`, which refuses keys that its release does not know.
 
 use std::collections::HashSet;
-use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
-use std::sync::LazyLock;
+use std::sync::{LazyLock, OnceLock};
+use std::{env, fs};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::ValueEnum;
+use url::{Host, Url};
 
 use crate::{Config, Network};
 
 pub(crate) const WAIVERS: &str = "waivers";
+/// Names the kernel's log. Reading that takes a privilege, so whoever grants it sets this.
+pub const KERNEL_LOG: &str = "PICKET_KERNEL_LOG";
 
 /// A way to lose money that an operator can end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Risk {
     /// One bitcoind, which can hide a cheat or make up a block
     OneChainSource,
+    /// Two bitcoinds, of which either can stop all credit
+    TwoChainSources,
+    /// Plain HTTP to a bitcoind on another machine, which anyone on the path can forge
+    PlainRpc,
+    /// No arbiters, so that a power cut at two hosts puts every channel in doubt
+    NoArbiters,
     /// A virtual machine whose revert to a snapshot goes unnoticed
     NoGenerationId,
 }
@@ -35,14 +44,32 @@ impl Risk {
         match self {
             Self::OneChainSource => format!(
                 "{machine} has only one chain source, which could hide a cheat or make up a \
-                 block. Give it another bitcoind"
+                 block. Give it three"
             ),
+            Self::TwoChainSources => format!(
+                "{machine} has only two chain sources, so either can stop all credit, and delay \
+                 forwards. Give it a third bitcoind"
+            ),
+            Self::PlainRpc => format!(
+                "{machine} calls another machine's bitcoind over plain HTTP, so anyone on the path \
+                 can read the password and forge blocks. Put a TLS proxy in front of it, and use \
+                 https://"
+            ),
+            Self::NoArbiters => "the cluster has no arbiters, so a power cut at two hosts puts \
+                                 every channel in doubt, and can lose their HTLCs. Add two"
+                .into(),
             Self::NoGenerationId => format!(
-                "{machine} is a virtual machine with no generation id, so a revert to a snapshot \
-                 would go unnoticed and can lose channels. Give it one, and a kernel with \
-                 CONFIG_VMGENID"
+                "{machine} may be a virtual machine whose revert to a snapshot would go unnoticed, \
+                 which can lose channels. Give it a generation id and a kernel with CONFIG_VMGENID, \
+                 and let its services read the log that {KERNEL_LOG} names"
             ),
         }
+    }
+
+    /// Whoever accepts one source is not refused for adding another.
+    fn is_waived_by(self, waivers: &[Risk]) -> bool {
+        waivers.contains(&self)
+            || self == Self::TwoChainSources && waivers.contains(&Self::OneChainSource)
     }
 
     /// The same for a machine of a running cluster, with the way to go on regardless.
@@ -56,20 +83,38 @@ impl Risk {
     }
 }
 
-/// Whether this is a virtual machine that would not notice a revert.
+/// Whether this may be a virtual machine that has no generation id.
 pub fn lacks_generation_id() -> bool {
-    static LACKS: LazyLock<bool> = LazyLock::new(|| lacks_generation_id_under(Path::new("/")));
+    static LACKS: LazyLock<bool> = LazyLock::new(|| misses_reverts_under(Path::new("/"), true));
     *LACKS
 }
 
-/// Only x86 says that it runs under a hypervisor.
-fn lacks_generation_id_under(root: &Path) -> bool {
+/// Whether a revert would go unnoticed by this service, which needs the kernel's log too.
+pub fn misses_reverts() -> bool {
+    let reads_log = || env::var_os(KERNEL_LOG).is_some_and(|path| fs::File::open(path).is_ok());
+    static MISSES: OnceLock<bool> = OnceLock::new();
+    *MISSES.get_or_init(|| misses_reverts_under(Path::new("/"), reads_log()))
+}
+
+/// Only x86 can say that it runs under no hypervisor, and only x86 has `flags`.
+fn misses_reverts_under(root: &Path, reads_log: bool) -> bool {
     let entries = |folder: PathBuf| fs::read_dir(folder).into_iter().flatten().flatten();
     let buses = entries(root.join("sys/bus"));
     let mut bound = buses.flat_map(|bus| entries(bus.path().join("drivers/vmgenid")));
-    !bound.any(|it| it.file_name().as_encoded_bytes().contains(&b':'))
-        && fs::read_to_string(root.join("proc/cpuinfo"))
-            .is_ok_and(|cpus| cpus.split_whitespace().any(|flag| flag == "hypervisor"))
+    let has_id = bound.any(|it| it.file_name().as_encoded_bytes().contains(&b':'));
+    let cpus = fs::read_to_string(root.join("proc/cpuinfo")).unwrap_or_default();
+    let says = |word| cpus.split_whitespace().any(|it| it == word);
+    let is_bare = says("flags") && !says("hypervisor");
+    !(is_bare || has_id && reads_log)
+}
+
+fn is_plain_and_remote(url: &Url) -> bool {
+    let is_local = match url.host() {
+        Some(Host::Ipv4(ip)) => ip.is_loopback(),
+        Some(Host::Ipv6(ip)) => ip.to_canonical().is_loopback(),
+        name => name == Some(Host::Domain("localhost")),
+    };
+    url.scheme() != "https" && !is_local
 }
 
 impl Config {
@@ -97,34 +142,43 @@ impl Config {
     }
 
     /// What mainnet refuses of this host, whatever is waived.
-    pub fn risks(&self, lacks_generation_id: bool) -> Vec<Risk> {
+    pub fn risks(&self, misses_reverts: bool) -> Vec<Risk> {
         let places = self.chain.iter().map(|it| (it.url.host(), it.url.port_or_known_default()));
+        let sources = HashSet::<_>::from_iter(places).len();
         let risks = [
-            (Risk::OneChainSource, HashSet::<_>::from_iter(places).len() < 2),
-            (Risk::NoGenerationId, lacks_generation_id),
+            (Risk::OneChainSource, sources < 2),
+            (Risk::TwoChainSources, sources == 2),
+            (Risk::PlainRpc, self.chain.iter().any(|it| is_plain_and_remote(&it.url))),
+            (Risk::NoArbiters, self.cluster.arbiter_ids().is_empty()),
+            (Risk::NoGenerationId, misses_reverts),
         ];
         let applies = |(risk, applies): (_, bool)| applies.then_some(risk);
         risks.into_iter().filter_map(applies).filter(|_| self.network == Network::Mainnet).collect()
     }
 
     /// Says what to do about each of this host's risks that is not waived.
-    pub fn unwaived(&self) -> Result<Vec<String>> {
+    pub fn unwaived(&self, misses_reverts: bool) -> Result<Vec<String>> {
         let waivers = self.waivers()?;
-        let risks = self.risks(lacks_generation_id()).into_iter();
-        let unwaived = risks.filter(|risk| !waivers.contains(risk));
+        let risks = self.risks(misses_reverts).into_iter();
+        let unwaived = risks.filter(|risk| !risk.is_waived_by(&waivers));
         Ok(unwaived.map(|risk| risk.advice(&self.host.to_string())).collect())
     }
 }
 
 /// For `picket init`. A reverted machine can also repeat the random numbers of a seed.
 pub(crate) fn ensure_waived(risks: &[Risk], waivers: &[Risk]) -> Result<()> {
-    let Some(&risk) = risks.iter().find(|risk| !waivers.contains(risk)) else { return Ok(()) };
-    let machine = if risk == Risk::OneChainSource { "each host" } else { "this machine" };
-    bail!(
-        "mainnet is refused: {}. Only if you accept that risk for every host, give --waive {}",
-        risk.fault_of(machine),
-        risk.name()
-    )
+    let unwaived = Vec::from_iter(risks.iter().filter(|risk| !risk.is_waived_by(waivers)));
+    let fault = |&&risk: &&Risk| {
+        let machine = if risk == Risk::NoGenerationId { "this machine" } else { "each host" };
+        format!("- {}.\n", risk.fault_of(machine))
+    };
+    ensure!(
+        unwaived.is_empty(),
+        "mainnet is refused:\n{}Only if you accept that for every host, give --waive {}",
+        String::from_iter(unwaived.iter().map(fault)),
+        Vec::from_iter(unwaived.iter().map(|risk| risk.name())).join(",")
+    );
+    Ok(())
 }
 
 #[cfg(test)]
@@ -132,16 +186,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_virtual_machine_needs_both_the_driver_and_its_device() {
+    fn what_may_be_a_virtual_machine_needs_the_driver_its_device_and_the_kernels_log() {
         let root = tempfile::tempdir().unwrap();
-        let lacks_after = |folder: &str, flags: &str| {
+        let misses_after = |folder: &str, cpus: &str, reads_log| {
             fs::create_dir_all(root.path().join(folder)).unwrap();
-            fs::write(root.path().join("proc/cpuinfo"), format!("flags : fpu {flags}\n")).unwrap();
-            lacks_generation_id_under(root.path())
+            fs::write(root.path().join("proc/cpuinfo"), cpus).unwrap();
+            misses_reverts_under(root.path(), reads_log)
         };
-        assert!(!lacks_after("proc", "") && lacks_after("proc", "hypervisor"));
-        assert!(lacks_after("sys/bus/acpi/drivers/vmgenid/module", "hypervisor"));
-        assert!(!lacks_after("sys/bus/acpi/drivers/vmgenid/QEMUVGID:00", "hypervisor"));
+        assert!(!misses_after("proc", "flags : fpu\n", false));
+        let guests = ["flags : fpu hypervisor\n", "Features : fp asimd\n"];
+        let [driver, device] =
+            ["module", "QEMUVGID:00"].map(|it| format!("sys/bus/acpi/drivers/vmgenid/{it}"));
+        assert!(guests.iter().all(|cpus| misses_after(&driver, cpus, true)));
+        assert!(guests.iter().all(|cpus| !misses_after(&device, cpus, true)));
+        assert!(guests.iter().all(|cpus| misses_after(&device, cpus, false)));
     }
 
     #[test]

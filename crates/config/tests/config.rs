@@ -70,7 +70,7 @@ fn init_writes_nothing_over_a_cluster_or_from_bad_flags() {
 #[test]
 fn mainnet_needs_a_word_on_the_spending_policy_and_its_key_is_on_no_host() {
     let folder = tempfile::tempdir().unwrap();
-    let waive = vec![Risk::OneChainSource, Risk::NoGenerationId];
+    let waive = <Risk as clap::ValueEnum>::value_variants().into();
     let (network, spending) = (Network::Mainnet, Default::default());
     let mut args = init::Args { network, waive, spending, ..arguments(&folder) };
     assert!(init::write(&args).unwrap_err().to_string().ends_with("--no-spending-policy"));
@@ -94,12 +94,12 @@ fn mainnet_needs_a_word_on_the_spending_policy_and_its_key_is_on_no_host() {
 }
 
 #[test]
-fn mainnet_needs_two_different_chain_sources_or_a_waiver_that_stays_out_of_the_settings() {
+fn mainnet_needs_three_different_chain_sources_or_a_waiver_that_stays_out_of_the_settings() {
     let write = |more: &[&str], waived: &[Risk]| {
         let folder = tempfile::tempdir().unwrap();
         let mut args = init::Args { network: Network::Mainnet, ..arguments(&folder) };
         args.chain.extend(more.iter().map(ToString::to_string));
-        args.waive = [waived, &[Risk::NoGenerationId]].concat();
+        args.waive = [waived, &[Risk::PlainRpc, Risk::NoArbiters, Risk::NoGenerationId]].concat();
         let written = init::write(&args).map_err(|error| error.to_string());
         assert_eq!(written.is_err(), fs::read_dir(folder.path()).unwrap().next().is_none());
         written.map(|[config, ..]| (folder, config))
@@ -107,17 +107,20 @@ fn mainnet_needs_two_different_chain_sources_or_a_waiver_that_stays_out_of_the_s
     for more in [&[][..], &["http://other:user@192.0.2.9:18443/"]] {
         assert!(write(more, &[]).unwrap_err().ends_with("--waive one-chain-source"));
     }
-    let (_folder, two) = write(&["http://192.0.2.10:18443"], &[]).unwrap();
-    assert_eq!([two.risks(false), two.risks(true)], [vec![], vec![Risk::NoGenerationId]]);
+    let (second, third) = ("http://192.0.2.10:18443", "http://192.0.2.11:18443");
+    assert!(write(&[second], &[]).unwrap_err().ends_with("--waive two-chain-sources"));
+    write(&[second], &[Risk::OneChainSource]).unwrap();
+    let (_folder, three) = write(&[second, third], &[]).unwrap();
+    assert_eq!(three.risks(true), [Risk::PlainRpc, Risk::NoArbiters, Risk::NoGenerationId]);
     assert_eq!(cluster().1[0].risks(true), []);
 
     let (_folder, one) = write(&[], &[Risk::OneChainSource]).unwrap();
-    assert!(one.unwaived().unwrap().is_empty());
+    assert!(one.unwaived(false).unwrap().is_empty());
     assert!(!fs::read_to_string(&one.path).unwrap().contains("one-chain-source"));
     fs::write(one.waivers_path(), "\u{feff}# Ours\r\n no-generation-id\r\n\r\n").unwrap();
-    assert!(one.unwaived().unwrap()[0].contains("add the line `one-chain-source`"));
+    assert!(one.unwaived(false).unwrap()[0].contains("add the line `one-chain-source`"));
     fs::write(one.waivers_path(), "all").unwrap();
-    assert!(one.unwaived().unwrap_err().to_string().contains("is not `one-chain-source` or"));
+    assert!(one.unwaived(false).unwrap_err().to_string().contains("is not `one-chain-source` or"));
 }
 
 #[test]
@@ -355,4 +358,20 @@ fn an_https_source_gets_a_copy_of_its_ca_and_one_that_is_listed_twice_counts_onc
     let [config, ..] = init::write(&args(Some(ca))).unwrap();
     let authorities = config.chain.iter().map(|it| it.authorities().unwrap().map(|it| it.len()));
     assert_eq!(Vec::from_iter(authorities), [Some(1), None]);
+}
+
+#[test]
+fn mainnet_needs_arbiters_and_takes_plain_http_only_within_a_machine() {
+    let refusal = |third: &str, arbiters: &[&str]| {
+        let folder = tempfile::tempdir().unwrap();
+        let mut args = init::Args { network: Network::Mainnet, ..arguments(&folder) };
+        args.chain = ["127.0.0.1:1", "[::1]:2", third].map(|it| format!("http://a:b@{it}")).into();
+        args.arbiters = arbiters.iter().map(|it| it.parse().unwrap()).collect();
+        args.waive = vec![Risk::NoGenerationId];
+        init::write(&args).err().map(|it| it.to_string().rsplit(' ').next().unwrap().to_owned())
+    };
+    let arbiters = ["192.0.2.44", "192.0.2.45"];
+    assert_eq!(refusal("localhost:3", &arbiters), None);
+    assert_eq!(refusal("bitcoind.example:3", &arbiters).unwrap(), "plain-rpc");
+    assert_eq!(refusal("10.0.0.1:3", &[]).unwrap(), "plain-rpc,no-arbiters");
 }

@@ -37,7 +37,7 @@ const GIVES_KEY: &str = "cat unseal.key";
 fn a_mainnet_hosts_folder_holds_neither_the_seed_nor_a_key_to_it() {
     let cluster = Cluster::new(|args| {
         (args.network, args.waive) =
-            (Network::Mainnet, vec![Risk::OneChainSource, Risk::NoGenerationId]);
+            (Network::Mainnet, <Risk as clap::ValueEnum>::value_variants().into());
     });
     let seed = hex::encode(cluster.host(GIVES_KEY).seed().unwrap().expose());
     for file in fs::read_dir(cluster.path("host-1")).unwrap() {

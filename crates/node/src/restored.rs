@@ -9,8 +9,8 @@ use std::io::{BufRead, BufReader, ErrorKind, Seek, SeekFrom};
 use std::time::Duration;
 use std::{env, io, thread};
 
-/// Names the kernel's log. Reading that takes a privilege, so whoever grants it sets this.
-const KERNEL_LOG: &str = "PICKET_KERNEL_LOG";
+use picket_config::KERNEL_LOG;
+
 /// A notice of the kernel's own facility, which no process can write.
 const PRIORITY: &str = "5,";
 const MESSAGE: &str = "random: crng reseeded due to virtual machine fork";
@@ -23,7 +23,7 @@ pub fn watch() {
     let Some(path) = env::var_os(KERNEL_LOG) else { return };
     if picket_config::lacks_generation_id() {
         tracing::warn!(
-            "this virtual machine has no generation id, or its kernel lacks CONFIG_VMGENID, so a \
+            "this may be a virtual machine that has no generation id, or its kernel lacks CONFIG_VMGENID, so a \
              revert to a snapshot goes unnoticed and can lose a write"
         );
     }

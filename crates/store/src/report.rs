@@ -56,7 +56,7 @@ impl Report {
             reads_level: Level::NEWEST,
             members,
             generation,
-            lacks_generation_id: picket_config::lacks_generation_id(),
+            lacks_generation_id: picket_config::misses_reverts(),
             ..Self::default()
         }
     }

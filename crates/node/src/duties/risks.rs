@@ -2,7 +2,7 @@
 //!
 //! Any host may be the next active, so each looks at all. Nothing here stops a node that has channels.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::thread::sleep;
 use std::time::Duration;
@@ -17,7 +17,10 @@ const CHECK_EVERY: Duration = Duration::from_secs(1);
 
 /// What to do about this host's risks.
 pub fn own(instance: &Instance) -> Vec<String> {
-    instance.config.unwaived().unwrap_or_else(|error| vec![format!("{error:#}")])
+    instance
+        .config
+        .unwaived(picket_config::misses_reverts())
+        .unwrap_or_else(|error| vec![format!("{error:#}")])
 }
 
 pub fn start(instance: &Arc<Instance>, client: &Client) {
@@ -48,7 +51,8 @@ fn keep(instance: &Instance, client: &Client) {
             }
         }
         known.retain(|id, _| config.cluster.machines().members().contains(*id));
-        instance.shared.ceiling.set_risks(known.values().flatten().cloned().collect());
+        let all = BTreeSet::from_iter(known.values().flatten().cloned());
+        instance.shared.ceiling.set_risks(all.into_iter().collect());
         sleep(CHECK_EVERY);
     }
 }

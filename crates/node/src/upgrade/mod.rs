@@ -93,7 +93,7 @@ fn check(args: Check) -> Result<()> {
     config.check_floating_certificate()?;
     check_secrets(&config)?;
     access::check(&config.store_dir(), [&*config.waivers_path()])?;
-    let risks = config.unwaived()?;
+    let risks = config.unwaived(picket_config::lacks_generation_id())?;
     ensure!(risks.is_empty(), "this release would take no new channel:\n{}", risks.join("\n"));
     crate::fencing::check(&config).context("run this check as root; if you did, mend the host")?;
     picket_store::check_cluster(&config)?;

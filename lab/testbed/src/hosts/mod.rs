@@ -61,7 +61,10 @@ impl Hosts {
         init.args(["--hosts", &addresses, "--data-dir", "data", "--network"]);
         match options.mainnet {
             true => init
-                .args(["mainnet", "--waive=one-chain-source,no-generation-id"])
+                .args([
+                    "mainnet",
+                    "--waive=one-chain-source,plain-rpc,no-arbiters,no-generation-id",
+                ])
                 .args(["--no-spending-policy", "--unseal-command"])
                 .arg(crate::key_service(&folder)?),
             false => init.arg("regtest"),
