@@ -1,6 +1,6 @@
 # The reserve waits behind a payment of many coins
 
-Rank 1. Fixed for the reserve at the time of the payment. Open for later HTLCs. 0.8.0 has both.
+Rank 1. Fixed: in 0.9.0 for the reserve at the time of the payment, and afterwards for later HTLCs.
 
 **Found** by a model's review of the sweep, and shown in `crates/chain/tests/chain/withdrawals.rs`.
 
@@ -17,8 +17,9 @@ cover the reserve, and counts all unconfirmed payments that have change, so that
 before that. They use withdrawals: openings, drafts and splices of many coins have no test in a spike.
 The node splits its own coins when it has many channels, so the case is an ordinary one: an older test, which withdrew all but 200,000 sat after such a split, now has to leave the margin too.
 
-**Open,** from reading. The cover for forwards counts unconfirmed change in full, margin included, so HTLCs that are accepted after the
-payment can rely on money that raising it will take.
+**The second half.** The cover for forwards still counted change in full, margin included. A tester, a model, had forwards accepted behind a
+sweep of 200 coins, and lost them at 140 sat/vB. [One sum](../one-cover.md) now serves both, and has replaced the margin. Its test is
+`no_order_that_the_wallet_takes_leaves_an_htlc_without_a_coin` in `crates/chain`.
 
 **A cost.** A drafted funding is checked again once its peers have signed. If the reserve has passed the confirmed coins by then, the margin
 now holds it back too, until the wallet has more or the HTLCs end.

@@ -75,7 +75,7 @@ pub fn parse_outlay(
             .map_err(|_| Status::invalid_argument(format!("{text:?} is not a coin (TXID:0)")))
     };
     let coins = coins.iter().map(coin).collect::<Result<_, _>>()?;
-    Ok(Outlay { feerate, coins, label: parse_label(label)? })
+    Ok(Outlay { feerate, coins, label: parse_label(label)?, ..Outlay::default() })
 }
 
 pub fn parse_opening(it: &picket::OpenRequest, instance: &Instance) -> Result<OpenRequest, Status> {

@@ -179,11 +179,14 @@ impl Fundings {
 
     /// The fundings of peers' zero-conf channels that are in no block, and whose coins are unknown.
     pub fn unseen_on_trust(&self, state: &State) -> Vec<(ChannelKey, Txid)> {
-        let awaited = self.unsettled.iter().map(|key| &self.all[key].watch);
-        let unseen = awaited.filter(|it| {
-            it.is_trusted && !state.is_funded(it.key) && !state.knows_coins_of(it.key)
-        });
+        let unseen = self.on_trust(state).filter(|it| !state.knows_coins_of(it.key));
         unseen.map(|it| (it.key, it.outpoint.txid)).collect()
+    }
+
+    /// Peers' zero-conf channels whose fundings are in no block.
+    pub fn on_trust(&self, state: &State) -> impl Iterator<Item = &Watch> {
+        let awaited = self.unsettled.iter().map(|key| &self.all[key].watch);
+        awaited.filter(|it| it.is_trusted && !state.is_funded(it.key))
     }
 
     /// The fundings of peers that have never been seen in a block.

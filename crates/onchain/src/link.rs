@@ -62,6 +62,8 @@ pub struct Outlay {
     pub coins: BTreeSet<OutPoint>,
     /// What the books say of it.
     pub label: String,
+    /// Whether HTLCs will wait for it, so that its change must be able to raise it.
+    pub is_zero_conf: bool,
 }
 
 impl Outlay {

@@ -1,5 +1,8 @@
 //! What the wallet must hold so that every channel with an HTLC can close at once in a fee spike.
 
+use std::iter::repeat_n;
+
+use bitcoin::transaction::{InputWeightPrediction, predict_weight};
 use bitcoin::{Amount, FeeRate, Transaction, Weight};
 use picket_channel::{Channel, HtlcId};
 
@@ -15,10 +18,10 @@ const CLOSE: Weight = Weight::from_wu(1_124 + CHILD.to_wu());
 const HTLC: Weight = Weight::from_wu(172 + 706 + 400);
 /// One of the wallet's coins, as an input.
 const COIN: Weight = Weight::from_wu(272);
-/// The part of that which signing adds.
-const WITNESS: Weight = Weight::from_wu(108);
-/// The room to overshoot pays for raising a payment of this many coins.
-const RAISED_WITHIN_RESERVE: usize = 4;
+/// The child that spends a payment's change to raise it.
+pub const RAISING_CHILD: Weight = Weight::from_wu(440);
+/// A payment of more coins costs more to raise than many an HTLC is worth, so no claim counts on its change.
+pub const MOST_COINS_TO_RAISE: usize = 16;
 /// HTLCs come and go faster than an operator can deposit, so one channel in this many counts as busy.
 const BUSY_ONE_IN: usize = 8;
 
@@ -51,17 +54,23 @@ pub fn coin_worth(amount: Amount, market: &Feerates) -> Amount {
     if funds([amount], market) < amount { amount + discount(market) } else { amount }
 }
 
-/// What change must hold beside the reserve, to raise its own payment of so many `coins` from the `paid`
-/// rate in a spike. No claim can use it before that confirms.
-pub fn for_raising(coins: usize, paid: FeeRate, market: &Feerates) -> Amount {
-    let weight = COIN * coins.saturating_sub(RAISED_WITHIN_RESERVE) as u64;
-    (rate(market) * weight).checked_sub(paid * weight).unwrap_or_default()
+/// What it costs to raise `payment` in a spike, if so much is `paid` already. No claim can use its change
+/// before that. `None` if it is too large to be worth it.
+pub fn for_raising(payment: &Transaction, paid: Amount, market: &Feerates) -> Option<Amount> {
+    let scripts = payment.output.iter().map(|output| output.script_pubkey.len());
+    for_raising_shape(payment.input.len(), scripts, paid, market)
 }
 
-/// The rate of a payment from the wallet's coins with this `fee`, whether or not it is signed yet.
-pub fn rate_paid(tx: &Transaction, fee: Amount) -> FeeRate {
-    let unsigned = tx.input.iter().filter(|input| input.witness.is_empty()).count();
-    fee / (tx.weight() + WITNESS * unsigned as u64)
+/// The same for a payment of so many `coins` to `scripts` of these lengths.
+pub fn for_raising_shape(
+    coins: usize,
+    scripts: impl IntoIterator<Item = usize>,
+    paid: Amount,
+    market: &Feerates,
+) -> Option<Amount> {
+    let weight = predict_weight(repeat_n(InputWeightPrediction::P2WPKH_MAX, coins), scripts);
+    let cost = (rate(market) * (weight + RAISING_CHILD)).checked_sub(paid).unwrap_or_default();
+    (coins <= MOST_COINS_TO_RAISE).then_some(cost)
 }
 
 /// The most that a coin counts for less than its value.

@@ -46,9 +46,10 @@ impl<'a> Bidder<'a> {
         own: &BTreeSet<Txid>,
     ) -> Option<Built> {
         let siblings = self.purse.siblings(claim);
-        let mut at_hand: Vec<_> = (self.purse.coins_of(own).chain(self.purse.coins_of(&siblings)))
+        let (leased, mut at_hand): (Vec<_>, Vec<_>) = (self.purse.coins_of(own))
+            .chain(self.purse.coins_of(&siblings))
             .chain(self.purse.free_for(claim).take(MAX_COINS))
-            .collect();
+            .partition(|coin| self.purse.is_leased(coin));
         let rate_of = |plan: &Plan| self.rate_paid(claim, plan.fee, plan.coins.len(), 1);
         let mut plan = self.plan(claim, rate, own, &at_hand);
         // The peer may have filled the parent's cluster around the child that this one replaces.
@@ -61,6 +62,12 @@ impl<'a> Bidder<'a> {
         if plan.as_ref().is_none_or(|plan| merit(plan) < (rate, true)) {
             // Its own coins may be so small that their weight is what holds it down.
             at_hand.sort_by_key(|coin| Reverse(coin.value));
+            plan = self.plan(claim, rate, own, &at_hand).into_iter().chain(plan).max_by_key(merit);
+        }
+        let is_short = |plan: &Plan| rate_of(plan) < rate && plan.fee < claim.limit();
+        if !leased.is_empty() && plan.as_ref().is_none_or(is_short) {
+            // A mempool may hold the splice that spends one, and then take no other spend of it.
+            at_hand.extend(leased);
             plan = self.plan(claim, rate, own, &at_hand).into_iter().chain(plan).max_by_key(merit);
         }
         let Plan { coins, spare, fee, mut replaces, rivals } = plan?;

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use bitcoin::{Amount, FeeRate, Txid};
-use picket_onchain::{Claim, Feerates, Market};
+use picket_onchain::{Claim, Feerates, Market, reserve};
 use picket_spending::Guard;
 
 use super::{Bidder, parent_weight};
@@ -28,6 +28,10 @@ impl Bidder<'_> {
             .context("that opening or withdrawal has no change to spend, or is not out yet")?;
         let claim = &mut child.claim;
         let paid = claim.parent.as_ref().map_or(Amount::ZERO, |parent| parent.fee);
+        // The cover leaves out this much of its change already.
+        let (parent, rates) = (claim.parent.as_ref(), &self.market.rates);
+        let in_a_spike = parent.and_then(|it| reserve::for_raising(&it.tx, paid, rates));
+        let spare = spare + in_a_spike.unwrap_or(Amount::MAX).min(claim.inputs[0].value);
         claim.budget = rate * self.package_weight(claim);
         let cost = claim.budget.checked_sub(paid).unwrap_or_default();
         ensure!(
@@ -46,6 +50,9 @@ impl Bidder<'_> {
             let with_coins = rate * (self.weight(claim, MORE_COINS, 1) + parent_weight(claim));
             claim.budget = with_coins.min(spare + paid);
             let built = self.build(claim, rate, &self.purse.attempts_for(claim));
+            // Another coin would then wait for the payment too.
+            let may_take_coins = in_a_spike.is_some_and(|cost| cost <= spare);
+            let built = built.filter(|built| may_take_coins || built.tx.input.len() == 1);
             ensure!(
                 built.is_some_and(|built| built.rate >= rate && built.fee <= spare),
                 "that costs {} sat, which its change and the wallet's free coins cannot pay",

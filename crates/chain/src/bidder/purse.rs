@@ -289,6 +289,10 @@ impl<'a> Purse<'a> {
         self.free().filter(move |coin| may_take || !self.leased.contains(&coin.outpoint))
     }
 
+    pub fn is_leased(&self, coin: &Input) -> bool {
+        self.leased.contains(&coin.outpoint)
+    }
+
     pub fn held(&self) -> impl Iterator<Item = &'a Input> {
         self.held.values().copied()
     }

@@ -1,7 +1,7 @@
 //! Decides which claims come first when coins or block space are short, and keeps coins available.
 
 use std::cmp::Reverse;
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use bitcoin::{Amount, FeeRate, Transaction, Txid, Weight};
 use picket_channel::Height;
@@ -78,7 +78,7 @@ impl Bidder<'_> {
         self.is_crowded = needy > self.purse.expected.max(1) || weight > MAX_WEIGHT_OUT;
 
         let (mut round, mut weight_out) = (Round::default(), Weight::ZERO);
-        for (rank, wanted @ Wanted { claim, .. }) in ranked {
+        for (turn, (rank, wanted @ Wanted { claim, .. })) in ranked.iter().enumerate() {
             let is_worth_it = rank.ceiling.0 >= self.market.within_reason().normal;
             round.overdue +=
                 u32::from(is_worth_it && claim.deadline.is_some_and(|by| by < self.height));
@@ -92,7 +92,8 @@ impl Bidder<'_> {
                 Outcome::Out => weight_out += self.package_weight(claim),
                 Outcome::Starved if is_worth_it => {
                     if round.starved == 0 && claim.deadline.is_some() && !rank.is_hopeless {
-                        self.free_a_coin(claim, &payments);
+                        let stake = self.stake_of_starved(&ranked[turn..]);
+                        self.free_a_coin(claim, stake, &payments);
                     }
                     round.starved += 1;
                 }
@@ -148,7 +149,9 @@ impl Bidder<'_> {
                 let parent = Parent { tx: tx.clone(), fee: payment.fee, behind: Weight::ZERO };
                 let since = state.waiting_since(tx);
                 let mut claim = Claim::child_of(parent, change.clone(), change.value);
-                if payment.key.is_some() {
+                // Another coin would then wait for the funding too, and count less its raise.
+                let cost = reserve::for_raising(tx, payment.fee, &self.market.rates);
+                if payment.key.is_some() && cost.is_some_and(|cost| cost <= share + change.value) {
                     let channels = total(tx.output.iter().filter(|it| !self.wallet.owns(it)));
                     claim.budget = claim.budget.max(price_of_patience(channels).min(share));
                 }
@@ -165,21 +168,40 @@ impl Bidder<'_> {
             || own.iter().any(|it| self.lineage.carries_payment(it))
     }
 
-    /// Hurries back a coin for `starved`: one that a less urgent claim holds, which `starved` may
-    /// not replace itself, or the largest change of a payment.
-    fn free_a_coin(&mut self, starved: &Claim, payments: &[Wanted]) {
+    /// What the first of `ranked`, which is starved, and the later ones that have no coin are worth.
+    fn stake_of_starved(&self, ranked: &[(Rank, &Wanted)]) -> Amount {
+        let later = ranked[1..].iter().filter(|(rank, Wanted { claim, .. })| {
+            !rank.is_hopeless && claim.needs_coin() && self.purse.attempts_for(claim).is_empty()
+        });
+        // The children of a channel's rival commitments are for the same HTLCs.
+        let mut has_child = HashSet::new();
+        let starved = ranked[..1].iter().chain(later).map(|(_, wanted)| wanted);
+        let starved = starved.filter(|it| it.claim.parent.is_none() || has_child.insert(it.key));
+        starved.map(|it| it.claim.stake).sum()
+    }
+
+    /// Hurries back a coin for claims of this `stake`, of which `starved` is the first: one that a less
+    /// urgent claim holds, which `starved` may not replace itself, or the largest change of a payment.
+    fn free_a_coin(&mut self, starved: &Claim, stake: Amount, payments: &[Wanted]) {
         let split = self.split();
         let has_split = !self.purse.attempts_for(&split.claim).is_empty();
         let held = self.purse.held().next().map(|coin| (coin.value, &split));
         let held = held
             .filter(|_| (has_split || starved.parent.is_some()) && !self.would_evict(&split.claim));
         let changes = payments.iter().map(|payment| (payment.claim.inputs[0].value, payment));
-        let Some((value, source)) = changes.chain(held).max_by_key(|(value, _)| *value) else {
-            return;
-        };
-        // The starved claim needs its own time after this one.
-        let claim = source.claim.clone().due_by(self.height, value.min(starved.stake));
-        self.pursue(&Wanted { claim, ..*source });
+        // The starved claims need their own time after this one.
+        let hurried = changes.chain(held).map(|(value, source)| {
+            let claim = source.claim.clone().due_by(self.height, value.min(stake));
+            (value, Wanted { claim, ..*source })
+        });
+        // A child that cannot reach the estimate frees nothing, and is paid for once fees fall.
+        let going = self.market.within_reason().normal;
+        let of_use = hurried.filter(|(_, Wanted { claim, .. })| {
+            claim.parent.is_none() || self.can_pay(claim, going, &BTreeSet::new())
+        });
+        if let Some((_, wanted)) = of_use.max_by_key(|(value, _)| *value) {
+            self.pursue(&wanted);
+        }
     }
 
     /// Splits the largest coin once half of those wanted are missing, and raises a split that is out.

@@ -1,6 +1,6 @@
 //! Fundings by PSBT out of the node's own wallet, as `bos open` makes them.
 //!
-//! A draft and the leases on its coins are only in memory, and hold back no claim. Once its channels
+//! A draft and the leases on its coins are only in memory, and yield to a claim that has no other. Once its channels
 //! have commitments and it is to go out, it is logged like any other funding of the wallet's.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
@@ -14,6 +14,7 @@ use picket_onchain::Outlay;
 use tracing::warn;
 
 use super::Running;
+use super::cover::Planned;
 use crate::bidder::{Allowance, Lineage};
 use crate::books::total;
 use crate::state::{Attempt, spent_by};
@@ -157,19 +158,20 @@ impl Running {
         Ok((psbt, leases))
     }
 
-    /// The coins of splices and drafts, also of one whose lease lapses while peers sign.
+    /// The drafts, also one whose lease lapses while peers sign.
+    pub(super) fn drafted(&self) -> HashMap<Txid, Transaction> {
+        let state = self.journal.state();
+        let signing = state.outside.live().map(|(_, it)| it).filter(|it| it.is_new(&state));
+        let signing = signing.map(|it| &it.tx).filter(|tx| self.spends_wallet(tx));
+        let all = self.drafts().map(|draft| &draft.tx).chain(signing);
+        all.map(|tx| (tx.compute_txid(), tx.clone())).collect()
+    }
+
+    /// The coins of those, and of splices.
     pub(super) fn leased(&self) -> HashSet<OutPoint> {
         let splices = self.contributions().into_iter().flat_map(|(_, it)| &it.coins);
         let splices = splices.map(picket_channel::Coin::outpoint);
-        let state = self.journal.state();
-        let signing =
-            state.outside.live().filter(|(_, it)| it.is_new(&state)).map(|(_, it)| &it.tx);
-        self.drafts()
-            .map(|draft| &draft.tx)
-            .chain(signing)
-            .flat_map(spent_by)
-            .chain(splices)
-            .collect()
+        self.drafted().values().flat_map(spent_by).chain(splices).collect()
     }
 
     /// What those hold of the [confirmed](Balance::confirmed) balance.
@@ -199,7 +201,7 @@ impl Running {
         let free = &coins - &self.reserved();
         let is_free = spent_by(tx).iter().all(|coin| free.contains(coin));
         ensure!(is_free, "the wallet has since spent a coin of this transaction");
-        self.check_reserve_after(tx, &[], channels)
+        self.check_reserve_after(Some(Planned { tx, paid: &[], channels }))
     }
 
     /// Logs the drafts that are due as payments of the wallet's. Returns why any is held back.

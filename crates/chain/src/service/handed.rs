@@ -142,7 +142,7 @@ impl Running {
         }
         let channels = self.journal.state().outside.paid_by(tx)?.len();
         let deposits = tx.output.iter().filter(|it| self.wallet.owns(it)).map(|it| it.value);
-        let funds = self.balance(0).1 + reserve::funds(deposits, &self.market.rates);
+        let funds = self.cover(None) + reserve::funds(deposits, &self.market.rates);
         let reserve = self.reserve(channels);
         ensure!(
             funds >= reserve,

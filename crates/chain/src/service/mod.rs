@@ -1,8 +1,10 @@
 //! The active's chain thread: take the shards' messages, catch up with the chain, then act.
 
 mod arrivals;
+mod awaited;
 mod batches;
 mod bookkeeping;
+mod cover;
 mod defence;
 mod drafts;
 mod early;
@@ -261,7 +263,7 @@ impl Running {
         self.take_commands();
         self.forget_strays();
         self.overlooked.missing = self.fundings.missing_of_peers(&self.journal.state());
-        self.funds = self.balance(0).1;
+        self.funds = self.cover(None);
         // The first turn can wait for a source, and no caller that asks for the reserve should.
         self.size_reserve();
         self.take_commands();

@@ -2,7 +2,8 @@
 //! children that the node makes by itself, never ask.
 
 use anyhow::{Context, Result};
-use bitcoin::{Amount, FeeRate, TxOut};
+use bitcoin::{Amount, TxOut};
+use picket_onchain::reserve::RAISING_CHILD;
 use picket_spending::Charge;
 
 use super::Running;
@@ -21,9 +22,9 @@ impl Running {
         Ok(self.guard.charge(tip, amount.into())?)
     }
 
-    /// What a payment's fee counts for. One that pays less than the estimate is later raised to that.
+    /// What a payment's fee counts for. One that pays less than the estimate is later raised to that, by a child.
     pub(super) fn counted_fee(&self, payment: &Attempt) -> Amount {
-        let going: FeeRate = self.market.within_reason().normal;
-        payment.fee.max(going * payment.tx().weight())
+        let (going, weight) = (self.market.within_reason().normal, payment.tx().weight());
+        if payment.fee < going * weight { going * (weight + RAISING_CHILD) } else { payment.fee }
     }
 }

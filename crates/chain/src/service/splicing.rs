@@ -107,7 +107,7 @@ impl Running {
         let plan = Contribution { coins, outputs, ..Contribution::default() };
         let before = self.splicing.plans.insert(key, (plan, Instant::now()));
         let affordable =
-            if order.coins.is_empty() { Ok(()) } else { self.check_reserve_after_splices() };
+            if order.coins.is_empty() { Ok(()) } else { self.check_reserve_after(None) };
         if let Err(why) = affordable.and_then(|()| self.charge(order.fee())) {
             self.splicing.plans.remove(&key);
             self.splicing.plans.extend(before.map(|it| (key, it)));
@@ -139,7 +139,10 @@ impl Running {
         let parents = HashMap::<_, _>::from_iter(parents);
         let can_show = |txid| parents.get(&txid).is_some_and(|it| Coin::can_show(it));
         let free = self.wallet.coins().iter().filter(|coin| !taken.contains(&coin.outpoint));
-        let (chosen, ..) = payment.plan(free.filter(|it| can_show(it.outpoint.txid)).collect())?;
+        let free = Vec::from_iter(free.filter(|it| can_show(it.outpoint.txid)));
+        // A replacement that took other coins would keep both sets from claims.
+        let same = free.iter().copied().filter(|coin| own.contains(&coin.outpoint));
+        let (chosen, ..) = payment.plan(same.collect()).or_else(|_| payment.plan(free))?;
         for OutPoint { txid, vout } in chosen.iter().map(|coin| coin.outpoint) {
             order.coins.push(Coin { parent: parents[&txid].clone(), vout });
         }

@@ -98,7 +98,7 @@ impl Running {
     ) -> Result<(Attempt, Amount)> {
         let (rate, change) = (self.market.within_reason().normal, self.wallet.payout_script());
         let coins = self.wallet.coins().iter().filter(|coin| inputs.contains(&coin.outpoint));
-        Payment { spends_all: false, key: None, outputs: &[], rate, change, tip }
+        Payment { spends_all: false, raised_in: None, key: None, outputs: &[], rate, change, tip }
             .sign(coins.collect())
     }
 

@@ -1,18 +1,18 @@
 //! Payments out of the wallet, and its balance.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use bitcoin::{Amount, FeeRate, OutPoint, Transaction, TxIn, TxOut};
-use picket_channel::{ChannelKey, Height};
-use picket_onchain::deadlines::COOPERATIVE;
-use picket_onchain::{Input, Outlay, reserve};
+use bitcoin::{Amount, FeeRate, OutPoint, TxOut};
+use picket_channel::ChannelKey;
+use picket_onchain::{Input, Outlay};
 use tracing::error;
 
 use super::Running;
+use super::awaited::Awaited;
+use super::cover::Planned;
 use crate::bidder::{Allowance, Lineage, Payment};
-use crate::books::{outputs, total};
 use crate::labels::Subject;
 use crate::outlook::Agreed;
 use crate::state::{Attempt, Record};
@@ -22,15 +22,6 @@ use crate::{Balance, Estimate};
 const SIZING_PERIOD: Duration = Duration::from_secs(1);
 /// Above this a rate is taken for a mistake, as by Bitcoin Core.
 const MAX_RATE: FeeRate = FeeRate::from_sat_per_kwu(10_000 * 250);
-
-/// What the wallet must keep after a payment.
-pub(super) struct Need {
-    pub(super) reserve: Amount,
-    /// Beside the reserve, if that would partly be unconfirmed change.
-    for_raising: Amount,
-    /// What it would lack of the two.
-    pub(super) shortfall: Amount,
-}
 
 /// A rate that the operator gave, if it is no mistake and a mempool with this `floor` takes it.
 pub fn check_rate(rate: FeeRate, floor: FeeRate) -> Result<FeeRate> {
@@ -52,15 +43,6 @@ fn worth(outputs: &[TxOut]) -> Result<Amount> {
     ensure!(!outputs.is_empty(), "there is nothing to pay");
     let sum = outputs.iter().try_fold(Amount::ZERO, |sum, it| sum.checked_add(it.value));
     sum.filter(|sum| *sum <= Amount::MAX_MONEY).context("that is more than all bitcoin")
-}
-
-/// A transaction that spends `coins`, and pays nobody.
-pub(super) fn spending(coins: impl IntoIterator<Item = OutPoint>) -> Transaction {
-    let (version, lock_time) =
-        (bitcoin::transaction::Version::TWO, bitcoin::absolute::LockTime::ZERO);
-    let input =
-        coins.into_iter().map(|previous_output| TxIn { previous_output, ..TxIn::default() });
-    Transaction { version, lock_time, input: input.collect(), output: Vec::new() }
 }
 
 impl Running {
@@ -104,7 +86,7 @@ impl Running {
     ) -> Result<(Attempt, Amount)> {
         let rate = self.checked_rate(outlay.feerate)?;
         let value = worth(outputs)?;
-        let (balance, sat) = (self.balance(0).0, value.to_sat());
+        let (balance, sat) = (self.balance(0), value.to_sat());
         ensure!(
             value <= balance.confirmed,
             "{sat} sat is more than the wallet's {} sat in free, confirmed coins",
@@ -112,96 +94,12 @@ impl Running {
         );
 
         let spends_all = !outlay.coins.is_empty();
-        let payment = Payment { spends_all, ..self.payment(key, outputs, rate)? };
+        let raised_in = outlay.is_zero_conf.then_some(self.market.rates);
+        let payment = Payment { spends_all, raised_in, ..self.payment(key, outputs, rate)? };
         let (attempt, fee) = payment.sign(self.coins_for(outlay)?)?;
-        self.check_reserve_after(attempt.tx(), outputs, key.map_or(0, |_| outputs.len()))?;
+        let channels = key.map_or(0, |_| outputs.len());
+        self.check_reserve_after(Some(Planned { tx: attempt.tx(), paid: outputs, channels }))?;
         Ok((attempt, fee))
-    }
-
-    /// Requires that all drafts and splices leave the reserve.
-    pub(super) fn check_reserve_after_splices(&self) -> Result<()> {
-        self.check_reserve_after(&spending([]), &[], 0)
-    }
-
-    /// Requires that `tx` and all drafts and splices leave the reserve, with so many `more` channels. Money that
-    /// is `paid` to one of the wallet's own addresses is not counted on.
-    pub(super) fn check_reserve_after(
-        &self,
-        tx: &Transaction,
-        paid: &[TxOut],
-        more: usize,
-    ) -> Result<()> {
-        let Need { shortfall, reserve, for_raising } = self.need_after(tx, paid, more);
-        let sent = tx.output.iter().filter(|it| !self.wallet.owns(it) || paid.contains(it));
-        let sent = total(sent).to_sat();
-        ensure!(
-            shortfall == Amount::ZERO,
-            "the wallet must keep {} sat to pay for claims{}; deposit more, or spend less{}",
-            reserve.to_sat(),
-            match for_raising.to_sat() {
-                0 => String::new(),
-                sat => format!(", and {sat} sat to raise payments of many coins in a fee spike"),
-            },
-            if sent > 0 { format!(" than {sent} sat") } else { String::new() }
-        );
-        Ok(())
-    }
-
-    /// What the wallet must keep after them.
-    pub(super) fn need_after(&self, tx: &Transaction, paid: &[TxOut], mut more: usize) -> Need {
-        let (txid, mut all) = (tx.compute_txid(), vec![tx]);
-        for draft in self.drafts().filter(|draft| draft.tx.compute_txid() != txid) {
-            all.push(&draft.tx);
-            if self.journal.state().outside.handed(&draft.tx.compute_txid()).is_none() {
-                more += draft.channels;
-            }
-        }
-        let inputs = all.iter().flat_map(|tx| &tx.input);
-        let mut coins = HashSet::<_>::from_iter(inputs.map(|input| input.previous_output));
-        // Of a channel's rival splices any may confirm, so all coins count, and the least change.
-        let mut returned = HashMap::<_, Amount>::new();
-        for (key, ours) in self.contributions().into_iter().filter(|(_, it)| !it.coins.is_empty()) {
-            coins.extend(ours.coins.iter().map(picket_channel::Coin::outpoint));
-            let change = total(ours.outputs.iter().filter(|it| self.wallet.owns(it)));
-            returned.entry(key).and_modify(|least| *least = change.min(*least)).or_insert(change);
-        }
-        let spent = coins.iter().filter_map(|coin| self.wallet.value_of(coin));
-        let is_change = |output: &&TxOut| self.wallet.owns(output) && !paid.contains(output);
-        let change = all.iter().flat_map(|tx| &tx.output).filter(is_change).map(|it| it.value);
-        let (change, reserve) = (change.chain(returned.into_values()), self.reserve(more));
-        let gone = &coins | &self.taken();
-        let confirmed = self.wallet.coins().iter().filter(|coin| !gone.contains(&coin.outpoint));
-        let confirmed = reserve::funds(confirmed.map(|coin| coin.value), &self.market.rates);
-        let for_raising = if confirmed < reserve {
-            self.cost_of_freeing_change(&all, paid)
-        } else {
-            Amount::ZERO
-        };
-        let left = self.balance(0).1 + reserve::funds(change, &self.market.rates);
-        let due = reserve::funds(spent, &self.market.rates) + reserve + for_raising;
-        Need { shortfall: due.checked_sub(left).unwrap_or_default(), reserve, for_raising }
-    }
-
-    /// What it takes to raise the `planned` payments, the unconfirmed ones and the splices in a spike.
-    /// No claim can use their change before that.
-    fn cost_of_freeing_change(&self, planned: &[&Transaction], paid: &[TxOut]) -> Amount {
-        let rates = &self.market.rates;
-        let mut splices = HashMap::<_, Amount>::new();
-        for (key, ours) in self.contributions() {
-            let most = splices.entry(key).or_default();
-            *most = reserve::for_raising(ours.coins.len(), rates.floor, rates).max(*most);
-        }
-        let state = self.journal.state();
-        let sent = state.live_attempts().filter(|(_, it)| it.bid.is_none()).map(|(_, it)| it.tx());
-        let payments = sent.chain(planned.iter().copied()).map(|tx| (tx.compute_txid(), tx));
-        let cost = |tx: &Transaction| {
-            tx.output.iter().find(|output| self.wallet.owns(output) && !paid.contains(output))?;
-            let coins = tx.input.iter().map(|it| self.wallet.value_of(&it.previous_output));
-            let fee = coins.sum::<Option<Amount>>()?.checked_sub(total(tx.output.iter()))?;
-            Some(reserve::for_raising(tx.input.len(), reserve::rate_paid(tx, fee), rates))
-        };
-        let payments = HashMap::<_, _>::from_iter(payments).into_values().filter_map(cost);
-        payments.chain(splices.into_values()).sum()
     }
 
     /// What a withdrawal of `outputs` would spend and pay. Nothing is signed.
@@ -227,7 +125,7 @@ impl Running {
             self.journal.state().outside.check_payee(&output.script_pubkey)?;
         }
         let change = self.wallet.payout_script();
-        Ok(Payment { key, outputs, rate, spends_all: false, change, tip })
+        Ok(Payment { key, outputs, rate, spends_all: false, raised_in: None, change, tip })
     }
 
     fn free_coins(&self) -> Vec<&Input> {
@@ -251,39 +149,6 @@ impl Running {
         &self.reserved() | &self.leased()
     }
 
-    /// What the wallet has above its reserve.
-    pub(super) fn spare(&self) -> Amount {
-        self.balance(0).1.checked_sub(self.reserve(0)).unwrap_or_default()
-    }
-
-    /// The same, but the shards are asked only if a funding has waited long enough to be raised.
-    pub(super) fn spare_for_fundings(&self, height: Height) -> Amount {
-        let state = self.journal.state();
-        let is_any_slow = state.live_attempts().any(|(_, it)| {
-            it.key.is_some()
-                && it.bid.is_none()
-                && state.waiting_since(it.tx()).plus(COOPERATIVE) <= height
-        });
-        drop(state);
-        if is_any_slow { self.spare() } else { Amount::ZERO }
-    }
-
-    /// The reserve with `more` channels. Anybody can open one and never fund it, so only those
-    /// count that have confirmed or that the operator pays for. One with nothing left to claim does not.
-    pub(super) fn reserve(&self, more: usize) -> Amount {
-        let state = self.journal.state();
-        let ours = state.live_attempts().filter(|(_, it)| it.key.is_some() && it.bid.is_none());
-        let handed = state.outside.live().filter(|(txid, _)| !state.attempts.contains_key(*txid));
-        let handed = handed.map(|(_, it)| self.expected_of(it, &state));
-        let opening: usize = ours.map(|(_, it)| it.channels()).chain(handed).sum();
-        let settled =
-            state.closes.iter().filter(|(key, it)| it.is_resolved && state.is_funded(**key));
-        let channels = state.fundings.len() - settled.count() + opening + more;
-        drop(state);
-        let rate = reserve::rate(&self.market.rates);
-        reserve::least(channels, rate).max(self.journal.node.htlc_fees(rate))
-    }
-
     pub(super) fn size_reserve(&mut self) {
         if self.sized_at.is_none_or(|at| at.elapsed() >= SIZING_PERIOD) {
             self.sized_at = Some(Instant::now());
@@ -296,8 +161,8 @@ impl Running {
     }
 
     pub(super) fn record_balance(&mut self, starved_claims: u32) {
-        let ((balance, funds), before) =
-            (self.balance(starved_claims), self.journal.state().balance);
+        let (balance, funds) = (self.balance(starved_claims), self.cover(None));
+        let before = self.journal.state().balance;
         (self.funds, self.needs.lock().funds) = (funds, funds);
         self.needs.lock().leased = self.leased_value();
         if balance.starved_claims > before.starved_claims {
@@ -315,9 +180,7 @@ impl Running {
         self.journal.state().live_attempts().flat_map(|(_, attempt)| attempt.inputs()).collect()
     }
 
-    /// Also what can be counted on to pay for claims. That takes in change, and not what an
-    /// unconfirmed claim would win, which the peer may yet take.
-    pub(super) fn balance(&self, starved_claims: u32) -> (Balance, Amount) {
+    fn balance(&self, starved_claims: u32) -> Balance {
         let (reserved, mut balance) =
             (self.reserved(), Balance { starved_claims, ..Balance::default() });
         for coin in self.wallet.coins() {
@@ -325,44 +188,12 @@ impl Running {
             *if is_reserved { &mut balance.reserved } else { &mut balance.confirmed } += coin.value;
         }
         let (stranded, state) = (self.stranded_payments(), self.journal.state());
-        // A child that raises a payment takes the place of that payment's change.
-        let raised: HashSet<_> = reserved.iter().map(|outpoint| outpoint.txid).collect();
-        let live = state.live_attempts().filter(|(_, it)| {
-            stranded.is_empty() || !stranded.contains(&it.package[0].compute_txid())
-        });
-        let (parents, mut last): (Vec<_>, Vec<_>) =
-            live.partition(|(txid, _)| raised.contains(*txid));
-        let payments = parents.iter().filter(|(_, it)| it.bid.is_none());
-        let beside = payments.flat_map(|(_, it)| outputs(it.tx()));
-        let beside =
-            beside.filter(|(at, output)| self.wallet.owns(output) && !reserved.contains(at));
-        balance.unconfirmed += total(beside.map(|(_, output)| output));
-        let own_value = |spent: OutPoint| match state.attempts.get(&spent.txid) {
-            Some(parent) if parent.bid.is_none() => {
-                Some(parent.tx().output[spent.vout as usize].value)
-            }
-            _ => self.wallet.value_of(&spent),
-        };
-        let free = self.wallet.coins().iter().filter(|coin| !reserved.contains(&coin.outpoint));
-        let mut funds = reserve::funds(free.map(|coin| coin.value), &self.market.rates);
-        let (mut spent, mempools) = (HashSet::new(), self.follower.mempools());
-        last.sort_by_cached_key(|(_, attempt)| mempools.replace_parent(&attempt.package));
-        for (_, attempt) in last {
-            // Of those that share a coin, only one can confirm.
-            if attempt.inputs().any(|input| spent.contains(&input)) {
-                continue;
-            }
-            spent.extend(attempt.inputs());
-            let received = attempt.tx().output.iter().filter(|output| self.wallet.owns(output));
-            let received = received.map(|output| output.value);
-            balance.unconfirmed += match mempools.replace_parent(&attempt.package) {
-                // Its coins come back once the rival confirms.
-                true => attempt.inputs().filter_map(|coin| self.wallet.value_of(&coin)).sum(),
-                false => received.clone().sum(),
-            };
-            let put_in = reserve::funds(attempt.inputs().filter_map(own_value), &self.market.rates);
-            funds += reserve::funds(received, &self.market.rates).min(put_in);
+        let mempools = self.follower.mempools();
+        for Awaited { attempt, put_in, unspent, .. } in self.awaited_attempts(&state, &stranded) {
+            // Its coins come back once the rival confirms.
+            let is_beaten = mempools.replace_parent(&attempt.package);
+            balance.unconfirmed += if is_beaten { put_in } else { unspent }.into_iter().sum();
         }
-        (balance, funds)
+        balance
     }
 }

@@ -1,12 +1,16 @@
 //! Withdrawals, and the most that the wallet can spare for one or for a channel.
 
-use anyhow::{Result, ensure};
-use bitcoin::{Amount, ScriptBuf, TxOut, Txid};
-use picket_onchain::{Outlay, reserve};
+use std::cmp::Reverse;
+
+use anyhow::{Context, Result, ensure};
+use bitcoin::{Amount, ScriptBuf, Transaction, TxIn, TxOut, Txid};
+use picket_onchain::reserve::{self, MOST_COINS_TO_RAISE};
+use picket_onchain::{Input, Outlay};
 
 use super::Running;
-use super::treasury::{Need, spending};
+use super::cover::Planned;
 use crate::Handle;
+use crate::bidder::Payment;
 
 /// Whom a withdrawal pays.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -15,6 +19,14 @@ pub enum Payees {
     Each(Vec<TxOut>),
     /// This script gets all that the coins bring, but for what the reserve needs.
     Most(ScriptBuf),
+}
+
+/// A transaction that spends `coins`, and pays nobody.
+fn spending(coins: &[&Input]) -> Transaction {
+    let (version, lock_time) =
+        (bitcoin::transaction::Version::TWO, bitcoin::absolute::LockTime::ZERO);
+    let input = coins.iter().map(|it| TxIn { previous_output: it.outpoint, ..TxIn::default() });
+    Transaction { version, lock_time, input: input.collect(), output: Vec::new() }
 }
 
 impl Handle {
@@ -55,30 +67,57 @@ impl Running {
     fn most(
         &mut self,
         script_pubkey: ScriptBuf,
-        mut outlay: Outlay,
+        outlay: Outlay,
         more: usize,
     ) -> Result<(Amount, Outlay)> {
-        let rate = self.checked_rate(outlay.feerate)?;
+        let (rate, rates) = (self.checked_rate(outlay.feerate)?, self.market.rates);
         let least = script_pubkey.minimal_non_dust();
         let outputs = [TxOut { value: Amount::ZERO, script_pubkey }];
-        let payment = self.payment(None, &outputs, rate)?;
+        let raised_in = outlay.is_zero_conf.then_some(rates);
+        let payment = Payment { raised_in, ..self.payment(None, &outputs, rate)? };
         let mut coins = self.coins_for(&outlay)?;
         if outlay.coins.is_empty() {
             coins.retain(|coin| reserve::once_spent(coin.value, rate) > Amount::ZERO);
-            outlay.coins.extend(coins.iter().map(|coin| coin.outpoint));
         }
-        let Need { shortfall, reserve, .. } =
-            self.need_after(&spending(outlay.coins.clone()), &[], more);
-        let kept = shortfall + reserve::for_raising(coins.len(), rate, &self.market.rates);
-        let change = (shortfall > Amount::ZERO)
-            .then(|| reserve::coin_worth(kept, &self.market.rates).max(payment.dust()));
-        let most = payment.yield_of(&coins, change.is_some())?;
-        let most = most.checked_sub(change.unwrap_or_default()).unwrap_or_default();
+        let tx = spending(&coins);
+        let of_all = Some(Planned { tx: &tx, paid: &[], channels: more });
+        let (reserve, beside) = (self.reserve_after(of_all), self.cover(of_all));
+        let lacking = reserve.checked_sub(beside).unwrap_or_default();
+
+        // What the reserve lacks stays in the smallest coins, or in change that is cheap to raise.
+        coins.sort_by_key(|coin| Reverse(coin.value));
+        let lacking_after = |spent: usize| {
+            let kept = reserve::funds(coins[spent..].iter().map(|it| it.value), &rates);
+            lacking.checked_sub(kept).filter(|left| *left > Amount::ZERO)
+        };
+        let few = coins.len().min(MOST_COINS_TO_RAISE);
+        let allowed = if outlay.is_zero_conf { few } else { coins.len() };
+        let without_change = (1..=allowed).rev().find(|spent| lacking_after(*spent).is_none());
+        let choices = match outlay.coins.is_empty() {
+            true => Vec::from_iter(without_change.into_iter().chain([few])),
+            false => vec![coins.len()],
+        };
+        let mut best = (Amount::ZERO, 0);
+        for spent in choices {
+            let change = lacking_after(spent).map(|left| {
+                let cost = payment.cost_of_raising(spent, &rates).with_context(|| {
+                    format!(
+                        "the wallet must keep {} sat to pay for claims, and no claim can use the \
+                         change of more than {MOST_COINS_TO_RAISE} coins; choose fewer",
+                        reserve.to_sat()
+                    )
+                });
+                cost.map(|cost| reserve::coin_worth(left + cost, &rates))
+            });
+            best = best.max((payment.yield_of(&coins[..spent], change.transpose()?)?, spent));
+        }
+        let (most, count) = best;
         ensure!(
             most >= least,
             "nothing is left of the free, confirmed coins after the fee and the reserve of {} sat",
             reserve.to_sat()
         );
-        Ok((most, Outlay { feerate: Some(rate), ..outlay }))
+        let coins = coins[..count].iter().map(|coin| coin.outpoint).collect();
+        Ok((most, Outlay { feerate: Some(rate), coins, ..outlay }))
     }
 }

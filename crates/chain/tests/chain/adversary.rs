@@ -1,16 +1,20 @@
 //! A seeded peer that mixes every trick with fee spikes, a mempool that evicts, reorganisations and
-//! takeovers. `PICKET_SEEDS` sets how many are run.
+//! takeovers, and a seeded operator whose orders are stuck when a spike comes. `PICKET_SEEDS` sets how
+//! many are run.
 
-use bitcoin::{Amount, FeeRate, Transaction, Txid, Weight};
-use picket_channel::{Height, Limits, Outcome};
-use picket_onchain::deadlines::must_close;
-use picket_onchain::exposure::{Burden, Exposure, Shape, Sums};
+use bitcoin::{Amount, FeeRate, ScriptBuf, Transaction, TxOut, Txid, Weight};
+use picket_chain::{Payees, Resize};
+use picket_channel::{ChannelKey, Height, Limits, Outcome};
+use picket_onchain::deadlines::{GRACE, must_close};
+use picket_onchain::exposure::{Burden, Cover, Exposure, Shape, Sums};
+use picket_onchain::{Outlay, ToChain};
 use picket_simchain::{Fees, Room, Service};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::host::KEY;
 use crate::random::for_each_seed;
+use crate::splicer::carry_out;
 use crate::tricks::child;
 use crate::world::{CAPACITY, DEPOSIT, PEER, Payment, US, World};
 
@@ -281,4 +285,112 @@ fn nor_do_those_for_which_the_channel_has_borrowed_room() {
 #[test]
 fn nor_do_small_coins_withdrawals_and_a_second_mempool() {
     for_each_seed(6, |seed| play(seed, Limits::uniform(), true));
+}
+
+/// What the operator asks of the wallet.
+#[derive(Clone, Copy, Debug)]
+enum Order {
+    SendAll,
+    /// As much as the wallet allows, out of every coin.
+    SendAmount,
+    SpliceIn,
+    /// A zero-conf channel of the most that the largest coin can fund.
+    OpenMost,
+}
+
+impl Order {
+    /// Returns the channel that it has opened. It may be refused.
+    fn give(self, world: &mut World) -> Option<ChannelKey> {
+        let (us, vault) = (world.hosts[US].service().clone(), ScriptBuf::new().to_p2wsh());
+        let mut coins = us.purse().unwrap().coins;
+        coins.sort_by_key(|coin| coin.output.value);
+        let spending = |coins| Outlay { coins, ..Outlay::default() };
+        let falling = |most: Amount| (1..200).rev().map(move |steps| most * steps / 200);
+        match self {
+            Order::SendAll => _ = us.pay_out(Payees::Most(vault), Outlay::default()),
+            Order::SendAmount => {
+                _ = falling(world.hosts[US].wallet()).any(|value| {
+                    let payees = Payees::Each(vec![TxOut { value, script_pubkey: vault.clone() }]);
+                    us.pay_out(payees, spending(coins.iter().map(|it| it.outpoint).collect()))
+                        .is_ok()
+                });
+            }
+            Order::SpliceIn => {
+                let mut amounts = falling(coins.last()?.output.value);
+                let order =
+                    amounts.find_map(|it| us.plan_splice(KEY, Resize::In(it), None).ok())?;
+                world.select(KEY);
+                carry_out(world, US, order);
+            }
+            Order::OpenMost => {
+                let outlay =
+                    Outlay { is_zero_conf: true, ..spending([coins.last()?.outpoint].into()) };
+                let (capacity, outlay) = us.largest_channel(outlay).ok()?;
+                let key = ChannelKey(200);
+                world.select(key);
+                (world.zero_conf, world.push) = (true, Amount::ZERO);
+                world.fund_with(capacity, |world, output| {
+                    us.send(ToChain::Fund { key: KEY, output, outlay, batch: None });
+                    world.until("the wallet", |world| world.hosts[US].funded.is_some());
+                    world.hosts[US].funded.take().unwrap().unwrap()
+                });
+                world.exchange();
+                return Some(key);
+            }
+        }
+        None
+    }
+}
+
+/// Offers an HTLC on each of `channels`, for as long as the wallet is said to cover them.
+fn admit(world: &mut World, channels: &[ChannelKey], sat: u64) -> Vec<Payment> {
+    world.settle();
+    let view = world.hosts[US].view().unwrap();
+    let cover = Cover { undefended: Amount::ZERO, ..Cover::new(&Limits::default(), &view) };
+    let each = Burden::of(&[Amount::from_sat(sat)], Amount::ZERO, &view.feerates);
+    let totals = std::iter::successors(Some(each), |total| Some(*total + each));
+    let covered = totals.take_while(|total| cover.bears(*total)).zip(channels);
+    let offer = |(_, key): (_, &ChannelKey)| {
+        world.select(*key);
+        world.lock_in(US, sat, 20)
+    };
+    covered.map(offer).collect()
+}
+
+#[test]
+fn no_order_that_the_wallet_takes_leaves_an_htlc_without_a_coin() {
+    const ORDERS: [Order; 4] =
+        [Order::SendAll, Order::SendAmount, Order::SpliceIn, Order::OpenMost];
+    const WALLETS: [usize; 3] = [0, 12, 120];
+    for_each_seed(12, |seed| {
+        let (mut world, mut rng) = (World::open(false), ChaCha8Rng::seed_from_u64(seed));
+        let (order, coins) = (ORDERS[seed as usize % 4], WALLETS[seed as usize % 3]);
+        let mut channels = world.open_others(4, Amount::from_sat(CAPACITY));
+        if coins > 0 {
+            world.scatter(coins, rng.random_range(150_000..250_000));
+        }
+        let (sat, is_before) = (rng.random_range(200_000..600_000), rng.random_bool(0.5));
+        let mut payments = if is_before { admit(&mut world, &channels, sat) } else { Vec::new() };
+        world.set_fees(1, 100, 1);
+        match order.give(&mut world) {
+            Some(opened) => channels = vec![opened],
+            None if is_before => channels.clear(),
+            None => {}
+        }
+        payments.extend(admit(&mut world, &channels, sat));
+        assert!(!payments.is_empty(), "{order:?} has left no cover");
+
+        world.hosts[PEER].crash();
+        world.set_fees(1, 100, 100);
+        world.chain.mine(20 + GRACE).unwrap();
+        world.mine(0);
+        let close = |payment: &Payment| {
+            world.select(payment.key);
+            world.hosts[US].force_close();
+            World::output(&world.commitment_of(US), sat)
+        };
+        let htlcs = Vec::from_iter(payments.iter().map(close));
+        println!("seed {seed}: {order:?} of {coins} coins, {} HTLCs of {sat} sat", htlcs.len());
+        world.confirm_by(htlcs, payments[0].expiry.plus(DELTA / 2));
+    });
 }

@@ -41,7 +41,7 @@ fn a_small_htlc_is_taken_back() {
 #[should_panic(expected = "known bug edge 5")]
 fn an_htlc_is_taken_back_in_a_spike_that_the_reserve_does_not_cover() {
     let mut world = World::open(false);
-    world.withdraw((world.hosts[US].wallet() - Amount::from_sat(160_000)).to_sat(), None).unwrap();
+    world.withdraw((world.hosts[US].wallet() - Amount::from_sat(210_000)).to_sat(), None).unwrap();
     world.block();
     assert!(is_taken_back(world, 1_000_000, 0, 400), "known bug edge 5");
 }

@@ -14,7 +14,7 @@ use crate::forger::Forger;
 use crate::host::KEY;
 use crate::liars::with_forgers;
 use crate::random::for_each_seed;
-use crate::splicer::{order, splice};
+use crate::splicer::{order, splice, split_coin};
 use crate::world::{CAPACITY, PEER, US, World, eventually, with_and_without_takeovers};
 
 const AMOUNT: Amount = Amount::from_sat(1_000_000);
@@ -80,15 +80,14 @@ fn the_coins_of_a_splice_are_kept_through_a_takeover_and_it_leaves_the_reserve()
     let mut world = World::open(false);
     let withdraw = |world: &World| {
         let us = world.hosts[US].service();
-        us.withdraw(&us.new_address().unwrap(), Amount::from_sat(50_000), None)
+        us.withdraw(&us.new_address().unwrap(), AMOUNT, None)
     };
-    let all = world.hosts[US].wallet() - Amount::from_sat(5_000);
-    let refusal = world.hosts[US].service().plan_splice(KEY, Resize::In(all), None).unwrap_err();
-    assert!(refusal.to_string().contains("must keep"), "{refusal}");
+    let refusal = world.hosts[US].service().plan_splice(KEY, IN, None).unwrap_err().to_string();
+    assert!(refusal.contains("must keep") && refusal.contains("another coin"), "{refusal}");
 
     order(&mut world, US, IN, 2);
     for _ in 0..2 {
-        assert!(withdraw(&world).is_err(), "the wallet has one coin");
+        assert!(withdraw(&world).is_err(), "the wallet has one large coin");
         world.hosts[US].take_over();
         world.mine(0);
     }
@@ -334,6 +333,7 @@ fn our_forced_close_follows_a_splice_that_the_only_source_which_answers_has() {
 #[test]
 fn a_splice_is_aborted_if_its_coin_has_gone_before_the_wallet_signs() {
     let mut world = World::open(false);
+    split_coin(&mut world, US);
     let order = world.hosts[US].service().plan_splice(KEY, IN, None).unwrap();
     // A plan that was never ordered does not outlast its instance.
     world.hosts[US].take_over();

@@ -275,3 +275,27 @@ fn the_last_coin_is_hurried_back_from_a_fundings_child_when_a_close_needs_it() {
     world.hosts[US].force_close();
     world.confirm_by([htlc], payment.expiry.plus(18));
 }
+
+#[test]
+fn claims_in_a_row_that_only_one_source_has_confirmed_hide_none_of_the_wallet() {
+    let mut world = World::open(false);
+    let [silent] = crate::liars::with_forgers(&mut world, 1);
+    let payment = world.lock_in(US, 1_000_000, 20);
+    let (htlc, before) =
+        (World::output(&world.commitment_of(US), 1_000_000), world.hosts[US].wallet());
+    world.hosts[PEER].crash();
+    world.set_fees(1, 5, 5);
+    world.mine_to(payment.expiry.plus(2));
+    silent.lies.lock().is_silent = true;
+    world.hosts[US].force_close();
+    world.until_mempool_has(2);
+    for spent in [world.funding, htlc] {
+        world.until("a spend", |world| world.spender(spent).is_some());
+        world.chain.mine(1).unwrap();
+    }
+    let us = world.hosts[US].service();
+    us.wait_for_review();
+    let (shown, cover) = (us.funds().free + us.funds().unconfirmed, us.needs().funds);
+    let about = before - Amount::from_sat(10_000)..=before;
+    assert!(about.contains(&shown) && about.contains(&cover), "{shown} and {cover} of {before}");
+}

@@ -233,7 +233,9 @@ fn a_withdrawal_leaves_what_the_pending_htlcs_need() {
         world.hosts[US].service().withdraw(&to, sent, None)
     };
     assert!(leaving(1_000_000).unwrap_err().to_string().contains("must keep 1370200 sat"));
-    leaving(1_400_000).unwrap();
+    // Raising it in a spike would take 50,000 sat.
+    leaving(1_400_000).unwrap_err();
+    leaving(1_430_000).unwrap();
 }
 
 #[test]
@@ -335,7 +337,7 @@ fn a_claim_that_has_not_confirmed_is_no_money_to_defend_htlcs_with() {
     world.hosts[US].service().withdraw(&to, Amount::from_sat(1_000_000), None).unwrap();
     (0..2).for_each(|_| world.settle());
     let spent = before - world.hosts[US].view().unwrap().wallet;
-    assert!((1_000_000..1_001_000).contains(&spent.to_sat()), "a payment's change counts");
+    assert!((1_050_000..1_055_000).contains(&spent.to_sat()), "change counts, less its raise");
 }
 
 #[test]

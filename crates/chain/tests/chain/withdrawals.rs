@@ -42,7 +42,8 @@ fn coins(world: &World) -> Vec<OutPoint> {
 }
 
 #[test]
-fn a_sweep_leaves_nothing_without_a_channel_and_just_the_reserve_with_one() {
+fn a_sweep_leaves_nothing_without_a_channel_and_the_smallest_coin_that_holds_the_reserve_with_one()
+{
     for mut world in [World::new(false), World::open(false)] {
         world.scatter(3, 200_000);
         let reserve = world.hosts[US].service().reserve_with(0).unwrap();
@@ -54,8 +55,20 @@ fn a_sweep_leaves_nothing_without_a_channel_and_just_the_reserve_with_one() {
         is_done(&world);
         mined(&mut world, txid);
         is_done(&world);
-        assert_eq!(world.hosts[US].wallet(), reserve);
+        let kept = if reserve == Amount::ZERO { 0 } else { 200_000 };
+        assert_eq!(world.hosts[US].wallet().to_sat(), kept);
     }
+}
+
+#[test]
+fn a_sweep_takes_the_large_coin_although_it_is_among_many_that_cannot_hold_the_reserve() {
+    let mut world = World::open(false);
+    world.scatter(40, 3_000);
+    let refusal = pay(&world, Payees::Most(vault()), &coins(&world)).unwrap_err();
+    assert!(refusal.contains("more than 16 coins"), "{refusal}");
+    let txid = pay(&world, Payees::Most(vault()), &[]).unwrap();
+    assert_eq!(mined(&mut world, txid).input.len(), 16);
+    assert!(world.hosts[US].wallet() < Amount::from_sat(500_000));
 }
 
 #[test]
@@ -68,7 +81,9 @@ fn an_htlc_is_claimed_in_a_spike_although_the_largest_withdrawal_is_stuck() {
     claim_behind(|world| {
         let (all, whole) = (coins(world), world.hosts[US].wallet().to_sat());
         let mut amounts = (1..whole / 20_000).rev().map(|steps| exactly(steps * 20_000));
-        amounts.find_map(|amount| pay(world, amount, &all).ok()).unwrap()
+        let pay =
+            |amount: Payees| pay(world, amount.clone(), &all).or_else(|_| pay(world, amount, &[]));
+        amounts.find_map(|amount| pay(amount).ok()).unwrap()
     });
 }
 
@@ -144,7 +159,9 @@ fn the_largest_channel_leaves_its_own_reserve_and_one_sat_more_is_refused() {
     let mut world = World::new(false);
     let (most, _) = world.hosts[US].service().largest_channel(Outlay::default()).unwrap();
     let reserve = world.hosts[US].service().reserve_with(1).unwrap().to_sat();
-    assert!(reserve > 0 && (1..5_000).contains(&(DEPOSIT - reserve - most.to_sat())), "{most}");
+    // The change must also raise the funding in a spike.
+    let beside = DEPOSIT - reserve - most.to_sat();
+    assert!(reserve > 0 && (50_000..55_000).contains(&beside), "{most}");
     let output = |value| TxOut { value, script_pubkey: vault() };
     let refusal = world.ask_wallet(output(most + Amount::ONE_SAT)).unwrap_err();
     assert!(refusal.contains("must keep"), "{refusal}");
@@ -178,4 +195,27 @@ fn a_successor_drops_the_memo_of_a_channel_that_never_opened() {
     assert!(has_memo(&world));
     world.hosts[US].take_over();
     eventually("the memo to go", || (!has_memo(&world)).then_some(()));
+}
+
+#[test]
+fn a_payment_is_raised_for_claims_that_are_worth_that_only_together() {
+    let mut world = World::open(false);
+    let channels = world.open_others(4, Amount::from_sat(4_000_000));
+    let mut htlcs = Vec::new();
+    for key in &channels {
+        world.select(*key);
+        world.lock_in(US, 200_000, 20);
+        htlcs.push(World::output(&world.commitment_of(US), 200_000));
+    }
+    world.hosts[PEER].crash();
+    world.set_fees(1, 100, 10);
+    let small = TxOut { value: Amount::from_sat(1_000), script_pubkey: vault() };
+    pay(&world, Payees::Each(vec![small; 100]), &[]).unwrap();
+    world.set_fees(1, 100, 100);
+    world.mine(22);
+    for key in channels {
+        world.select(key);
+        world.hosts[US].force_close();
+    }
+    world.confirm_by(htlcs, world.height().plus(18));
 }

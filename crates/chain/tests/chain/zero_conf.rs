@@ -344,3 +344,9 @@ fn known_bug_a_funding_that_no_mempool_showed_is_taken_back_unseen() {
     take_back(&mut world, &funding);
     assert!(world.hosts[PEER].standing.is_missing(), "known bug listed 11");
 }
+
+#[test]
+fn a_peers_channel_needs_the_reserve_as_soon_as_it_is_trusted() {
+    let (world, _) = on_trust();
+    assert!(world.hosts[PEER].service().reserve_with(0).unwrap() > Amount::ZERO);
+}

@@ -11,6 +11,7 @@ impl Ties {
         self.ensure_live()?;
         let (chain, is_alone) = (&self.active().chain, requests.len() == 1);
         for OpenRequest { proposal, choices, .. } in requests {
+            choices.outlay.is_zero_conf = proposal.zero_conf;
             if let Some(to) = &choices.terms.close_script {
                 chain.with_state(|it| it.outside().check_payee(to)).map_err(refused)?;
                 self.check_payee(to)?;

@@ -44,6 +44,13 @@ fn notes(stage: &Stage, kind: &str) -> Vec<Value> {
     lines.map(|line| line["note"].clone()).collect()
 }
 
+/// Change also holds what it takes to raise its payment, of a few coins, in a spike.
+fn assert_only_the_reserve_is_left(stage: &Stage) {
+    let wallet = stage.rows("wallet").remove(0);
+    let [held, reserve] = ["confirmed_sat", "reserve_sat"].map(|it| wallet[it].as_u64().unwrap());
+    assert!((reserve + 45_000..reserve + 100_000).contains(&held), "{wallet}");
+}
+
 #[test]
 fn an_openings_choices_outlast_a_takeover_and_the_peers_close_pays_the_address() {
     with_peers(2, |stage| {
@@ -69,8 +76,7 @@ fn an_openings_choices_outlast_a_takeover_and_the_peers_close_pays_the_address()
         let fees = stage.rows("fees");
         let chosen = Vec::from_iter(fees.iter().filter(|it| it["rate_ppm"] == 2500));
         assert!(chosen.len() == 1 && chosen[0]["base_msat"] == 1000, "{fees:?}");
-        let wallet = stage.rows("wallet").remove(0);
-        assert_eq!(wallet["confirmed_sat"], wallet["reserve_sat"]);
+        assert_only_the_reserve_is_left(stage);
         assert_refused(stage, &format!("open {} max", peer(stage)), "nothing is left");
         let point = channel.channel_point;
         assert_refused(stage, &format!("close {point} --to {}", address(2)), "another address");
@@ -137,8 +143,7 @@ fn a_spending_policy_covers_a_close_address_a_contest_delay_and_a_sweep() {
         stage.mine(1);
         stage.eventually("its block", || is_listed(true));
         assert_eq!(notes(stage, "withdrawal"), [format!("{cold}; label: sweep")]);
-        let wallet = stage.rows("wallet").remove(0);
-        assert_eq!(wallet["confirmed_sat"], wallet["reserve_sat"]);
+        assert_only_the_reserve_is_left(stage);
 
         stage.rows(&format!("spending set --disallow {cold}"));
         assert_refused(stage, &format!("close {point}"), "spending policy");
