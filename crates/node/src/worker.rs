@@ -63,10 +63,10 @@ impl Worker {
     }
 
     pub fn run(mut self) -> ! {
-        let mut events = Vec::new();
+        let (mut resumed, mut read) = (Vec::new(), false);
         let (mut replies, mut looks) = (Vec::new(), Vec::new());
         self.follow_level();
-        self.endpoint.resume(|peer| self.shard.updates_under_way((*peer).into()), &mut events);
+        self.endpoint.resume(|peer| self.shard.updates_under_way((*peer).into()), &mut resumed);
         loop {
             self.advance_time();
             self.follow_level();
@@ -79,16 +79,7 @@ impl Worker {
                 is_short_of_room: log.is_short_of_room() || space >= Space::Scarce,
                 spare_bytes: log.spare_state_bytes(),
             });
-            if events.iter().any(|event| matches!(event, Event::Message { .. })) {
-                self.active.workers.note_heard();
-            }
-            for event in events.drain(..) {
-                if let Some(_blamed) =
-                    crate::crashes::admit(&event, &self.shard, &mut self.endpoint)
-                {
-                    self.handle_event(event);
-                }
-            }
+            self.handle_events(resumed.drain(..), read);
             while let Ok(task) = self.inbox.try_recv() {
                 match task {
                     Task::Mail(mail) => {
@@ -116,14 +107,25 @@ impl Worker {
             self.endpoint.follow_address(busiest);
 
             sleep(self.shard.shortest_turn().saturating_sub(self.last_turn.elapsed()));
-            let read = !must_wait(&self.active.journal.log)
+            read = !must_wait(&self.active.journal.log)
                 && !self.active.workers.are_backed_up()
                 && space != Space::Spent;
-            self.endpoint.poll(
-                if read { self.shard.patience() } else { HELD_BACK },
-                read,
-                &mut events,
-            );
+            self.endpoint.wait(if read { self.shard.patience() } else { HELD_BACK }, read);
+        }
+    }
+
+    fn handle_events(&mut self, resumed: impl Iterator<Item = Event>, read: bool) {
+        let mut has_heard = false;
+        let mut handle = |endpoint: &mut Endpoint, event: Event| {
+            has_heard |= matches!(event, Event::Message { .. });
+            if let Some(_blamed) = crate::crashes::admit(&event, &self.shard, endpoint) {
+                handle_event(&mut self.shard, endpoint, event);
+            }
+        };
+        resumed.for_each(|event| handle(&mut self.endpoint, event));
+        self.endpoint.serve(read, handle);
+        if has_heard {
+            self.active.workers.note_heard();
         }
     }
 
@@ -174,39 +176,6 @@ impl Worker {
         self.shard.advance(self.now);
     }
 
-    fn handle_event(&mut self, event: Event) {
-        let shard = &mut self.shard;
-        let offered = |conn| self.endpoint.offered_on(conn);
-        match event {
-            Event::Connected { conn, peer, address, inbound, dialled, features } => {
-                let connection = Connection(conn.data().as_ffi());
-                shard.handle_connected(peer.into(), connection, address, inbound, features);
-                offered(conn).into_iter().for_each(|it| shard.handle_offered(peer.into(), it));
-                if let Some(dialled) = dialled.and_then(picket_channel::PeerAddress::new) {
-                    shard.handle_reached(peer.into(), &dialled);
-                }
-            }
-            Event::Resumed { conn, peer, address, inbound, memo, notes, features } => {
-                let connection = Connection(conn.data().as_ffi());
-                shard.handle_resumed(
-                    peer.into(),
-                    (connection, address, inbound),
-                    features,
-                    (&memo, &notes),
-                );
-                offered(conn).into_iter().for_each(|it| shard.handle_offered(peer.into(), it));
-            }
-            Event::Outdated { peer } => shard.handle_outdated(peer.into()),
-            Event::Message { peer, bytes, .. } => shard.handle_message(peer.into(), &bytes),
-            Event::BackedUp { peer, backed_up, .. } => {
-                shard.handle_backed_up(peer.into(), backed_up)
-            }
-            Event::Disconnected { peer, by_us, .. } => {
-                shard.handle_disconnected(peer.into(), by_us)
-            }
-        }
-    }
-
     fn carry_out(&mut self, output: Output) {
         let log = &self.active.journal.log;
         if let Some(stale) = output.halt {
@@ -242,6 +211,34 @@ impl Worker {
                 None => self.endpoint.forget(&peer.key()),
             }
         }
+    }
+}
+
+fn handle_event(shard: &mut Shard, endpoint: &Endpoint, event: Event) {
+    let offered = |conn| endpoint.offered_on(conn);
+    match event {
+        Event::Connected { conn, peer, address, inbound, dialled, features } => {
+            let connection = Connection(conn.data().as_ffi());
+            shard.handle_connected(peer.into(), connection, address, inbound, features);
+            offered(conn).into_iter().for_each(|it| shard.handle_offered(peer.into(), it));
+            if let Some(dialled) = dialled.and_then(picket_channel::PeerAddress::new) {
+                shard.handle_reached(peer.into(), &dialled);
+            }
+        }
+        Event::Resumed { conn, peer, address, inbound, memo, notes, features } => {
+            let connection = Connection(conn.data().as_ffi());
+            shard.handle_resumed(
+                peer.into(),
+                (connection, address, inbound),
+                features,
+                (&memo, &notes),
+            );
+            offered(conn).into_iter().for_each(|it| shard.handle_offered(peer.into(), it));
+        }
+        Event::Outdated { peer } => shard.handle_outdated(peer.into()),
+        Event::Message { peer, bytes, .. } => shard.handle_message(peer.into(), &bytes),
+        Event::BackedUp { peer, backed_up, .. } => shard.handle_backed_up(peer.into(), backed_up),
+        Event::Disconnected { peer, by_us, .. } => shard.handle_disconnected(peer.into(), by_us),
     }
 }
 

@@ -321,6 +321,16 @@ impl Connection {
         Ok(decryptor.decrypt(input)?)
     }
 
+    /// Takes out of the kernel what has been [looked at](peek_some) and handled, which fills `input`.
+    pub fn consume(&mut self, input: &mut [u8]) -> Result<(), Ended> {
+        if read_some(&self.socket, input)?.len() < input.len() {
+            // Only a reset takes input back.
+            return Err(io::Error::from(io::ErrorKind::ConnectionAborted).into());
+        }
+        self.log_progress();
+        Ok(())
+    }
+
     pub fn flush(&mut self, gate: &Gate) -> Result<Flushed, Ended> {
         let waits = self.streaming().filter(|_| !self.outbox.is_empty());
         if let Some(wait) = waits.and_then(|streaming| streaming.wait(gate)) {
@@ -373,8 +383,17 @@ impl Handshake {
 }
 
 /// One read. Empty if the socket has nothing now.
-pub fn read_some<'a>(socket: &GatedSocket, buffer: &'a mut [u8]) -> Result<&'a [u8], Ended> {
-    match socket.read(buffer) {
+fn read_some<'a>(socket: &GatedSocket, buffer: &'a mut [u8]) -> Result<&'a [u8], Ended> {
+    filled(socket.read(buffer), buffer)
+}
+
+/// The same, but the kernel keeps the bytes until they are [consumed](Connection::consume).
+pub fn peek_some<'a>(socket: &GatedSocket, buffer: &'a mut [u8]) -> Result<&'a [u8], Ended> {
+    filled(socket.peek(buffer), buffer)
+}
+
+fn filled(outcome: io::Result<usize>, buffer: &[u8]) -> Result<&[u8], Ended> {
+    match outcome {
         Ok(0) => Err(Ended::ByPeer),
         Ok(length) => Ok(&buffer[..length]),
         Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(&[]),

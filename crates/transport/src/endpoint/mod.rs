@@ -51,6 +51,9 @@ const READINESS_PER_POLL: usize = 1024;
 const USUAL_TURN: Duration = Duration::from_millis(3);
 const MOST_POLLS_MISSED: f64 = 32.0;
 
+/// Takes each event as it comes.
+type Handler<'a> = dyn FnMut(&mut Endpoint, Event) + 'a;
+
 /// The connections of the peers that one worker owns.
 pub struct Endpoint {
     index: usize,
@@ -94,8 +97,11 @@ pub struct Endpoint {
     /// Whether the sockets' resets leave even when the floating address has gone.
     outlasts_address: bool,
     events: Vec<Event>,
-    /// When the last poll returned.
+    /// When the last poll returned, and how long the worker took over its events.
     returned: Instant,
+    handling: Duration,
+    /// How many polls the present one stands for.
+    polls: usize,
 }
 
 impl Endpoint {
@@ -136,13 +142,15 @@ impl Endpoint {
             watched: HashSet::new(),
             callers: Crowd::default(),
             strangers: Crowd::default(),
-            turns: Turns::default(),
+            turns: Turns::new(),
             to_flush: Vec::new(),
             held: BinaryHeap::new(),
             sweep: upkeep::Sweep::new(),
             outlasts_address: false,
             events: Vec::new(),
             returned: Instant::now(),
+            handling: Duration::ZERO,
+            polls: 1,
         };
         endpoint.listen()?;
         Ok(endpoint)
@@ -153,33 +161,52 @@ impl Endpoint {
         self.shared.workers[self.index].waker.clone()
     }
 
-    /// Writes what the gate has released, waits up to `timeout` for something to do, and appends
-    /// what happened to `events`. It may return early with none.
-    ///
-    /// One call does a bounded amount of reading, shared fairly among peers. With `read` false it
-    /// reads, accepts and dials nothing, so that TCP holds the peers back.
+    /// [Waits](Self::wait), [serves](Self::serve), and appends what happened to `events`.
     pub fn poll(&mut self, timeout: Duration, read: bool, events: &mut Vec<Event>) {
-        let turns = self.returned.elapsed().div_duration_f64(USUAL_TURN);
-        let polls = turns.clamp(1.0, MOST_POLLS_MISSED) as usize;
+        self.wait(timeout, read);
+        self.serve(read, |_, event| events.push(event));
+    }
+
+    /// Writes what the gate has released, and waits up to `timeout` for something to
+    /// [serve](Self::serve). It may return early with nothing.
+    pub fn wait(&mut self, timeout: Duration, read: bool) {
+        let away = self.returned.elapsed() + std::mem::take(&mut self.handling);
+        self.polls = away.div_duration_f64(USUAL_TURN).clamp(1.0, MOST_POLLS_MISSED) as usize;
         self.follow_gate();
         self.flush();
-        self.wait(timeout.min(self.idle_time(read)));
+        self.await_readiness(timeout.min(self.idle_time(read)));
         self.follow_gate();
         self.follow_entries();
         self.heed_verdicts();
         self.flush();
+    }
+
+    /// Has `handler` take each event. The time that it spends counts against the event's peer.
+    ///
+    /// One call does a bounded amount of work, shared fairly among peers. With `read` false it
+    /// reads, accepts and dials nothing, so that TCP holds the peers back.
+    pub fn serve(&mut self, read: bool, mut handler: impl FnMut(&mut Self, Event)) {
+        self.deliver(&mut handler);
         if read {
             self.adopt_arrivals();
-            self.serve_turns(polls);
+            self.serve_turns(self.polls, &mut handler);
             if self.is_open() {
-                self.accept(polls);
-                self.dial(polls);
+                self.accept(self.polls);
+                self.dial(self.polls);
             }
         }
         self.sweep(read);
         self.flush();
-        events.append(&mut self.events);
+        self.deliver(&mut handler);
         self.returned = Instant::now();
+    }
+
+    fn deliver(&mut self, handler: &mut Handler) {
+        while !self.events.is_empty() {
+            let began = Instant::now();
+            std::mem::take(&mut self.events).into_iter().for_each(|event| handler(self, event));
+            self.handling += began.elapsed();
+        }
     }
 
     /// Dials `peer` now and whenever it is not connected, trying `addresses` in turn. Peers are
@@ -252,17 +279,19 @@ impl Endpoint {
 
     /// How long the endpoint has nothing to do of its own accord.
     fn idle_time(&self, read: bool) -> Duration {
-        let can_read = read && !(self.turns.is_empty() && self.arrivals.is_empty());
+        let can_read = read && !self.arrivals.is_empty();
         let can_rest = self.resuming.as_ref().is_some_and(resuming::Resuming::has_work);
         if can_read || can_rest || self.streams.has_work() || !self.events.is_empty() {
             return Duration::ZERO;
         }
         let opening = [self.accept_at, self.plan.next_due()].into_iter().flatten();
         let next = opening.filter(|_| read && self.is_open()).fold(self.sweep.due, Instant::min);
-        next.saturating_duration_since(Instant::now())
+        let now = Instant::now();
+        let turn = self.turns.next_due(now).filter(|_| read);
+        turn.map_or(next, |turn| turn.min(next)).saturating_duration_since(now)
     }
 
-    fn wait(&mut self, timeout: Duration) {
+    fn await_readiness(&mut self, timeout: Duration) {
         let mut readiness =
             self.readiness.take().unwrap_or_else(|| Events::with_capacity(READINESS_PER_POLL));
         if let Err(error) = self.poll.poll(&mut readiness, Some(timeout)) {

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use super::Endpoint;
+use super::{Endpoint, Handler};
 use crate::connection::{self, Connection, Ended, Input, Phase};
 use crate::control::{self, Disposal};
-use crate::turns::Class;
+use crate::turns::{Class, worked};
 use crate::{ConnId, Event, Limits};
 
 /// The most that one connection reads before the next has its turn.
@@ -29,26 +29,46 @@ impl Endpoint {
         let class = match connection.phase {
             Phase::Opening if connection.kept => Class::Opening,
             _ if connection.kept => Class::Kept,
-            Phase::Opening => Class::Caller,
-            Phase::Live | Phase::Closing => Class::Stranger,
+            Phase::Opening if !connection.is_authenticated() => Class::Caller,
+            _ => Class::Stranger,
         };
         self.turns.join(class, conn);
     }
 
-    pub(super) fn serve_turns(&mut self, polls: usize) {
+    pub(super) fn serve_turns(&mut self, polls: usize, handler: &mut Handler) {
         let mut buffer = [0; TURN_BYTES];
-        for conn in self.turns.next_round(polls) {
-            let Some(connection) = self.connections.get_mut(conn) else { continue };
-            connection.input = Input::Drained;
-            let served = if connection.is_authenticated() {
-                self.read_messages(conn, &mut buffer)
-            } else {
-                self.shake_hands(conn)
-            };
-            if let Err(why) = served {
-                self.end(conn, why);
+        for (class, share) in self.turns.shares(polls).into_iter().filter(|(_, it)| *it > 0) {
+            let (began, mut taken) = (worked(), Duration::ZERO);
+            for _ in 0..share {
+                let conn = self.turns.next(class).expect("a share is of those that wait");
+                self.serve_turn(conn, began + taken + class.turn_time(), &mut buffer, handler);
+                taken = worked() - began;
+                if taken >= class.line_time() {
+                    break;
+                }
             }
+            self.turns.end_line(class, taken);
         }
+    }
+
+    fn serve_turn(
+        &mut self,
+        conn: ConnId,
+        until: Duration,
+        buffer: &mut [u8],
+        handler: &mut Handler,
+    ) {
+        let Some(connection) = self.connections.get_mut(conn) else { return };
+        connection.input = Input::Drained;
+        let served = if connection.is_authenticated() {
+            self.read_messages(conn, until, buffer, handler)
+        } else {
+            self.shake_hands(conn)
+        };
+        if let Err(why) = served {
+            self.end(conn, why);
+        }
+        self.deliver(handler);
     }
 
     fn shake_hands(&mut self, conn: ConnId) -> Result<(), Ended> {
@@ -71,7 +91,15 @@ impl Endpoint {
         Ok(())
     }
 
-    fn read_messages(&mut self, conn: ConnId, buffer: &mut [u8]) -> Result<(), Ended> {
+    /// What has not been handled when the worker has [`worked`] `until` then stays in the kernel. So a
+    /// turn's record never covers input without its effects.
+    fn read_messages(
+        &mut self,
+        conn: ConnId,
+        until: Duration,
+        buffer: &mut [u8],
+        handler: &mut Handler,
+    ) -> Result<(), Ended> {
         let is_left_unread = self.is_left_unread(conn);
         let connection = &mut self.connections[conn];
         let is_flooded = is_over_limit(connection, &self.shared.options.limits)
@@ -83,19 +111,25 @@ impl Endpoint {
         let mut counted_bytes = 0;
         for _ in 0..if connection.kept { MOST_READS } else { 1 } {
             let connection = &mut self.connections[conn];
-            let input = connection::read_some(&connection.socket, buffer)?;
+            let mut input = connection::peek_some(&connection.socket, buffer)?;
             if input.is_empty() {
                 return Ok(());
             }
             (connection.vitals.silent_for, connection.vitals.pinged) = (Duration::ZERO, false);
-            let has_more = input.len() == TURN_BYTES || connection.vitals.hung_up;
-            connection.log_progress();
-            counted_bytes =
-                (counted_bytes + input.len()).saturating_sub(self.take_in(conn, input)?);
-            if !has_more {
+            let (length, mut has_time) = (input.len(), true);
+            let has_more = length == TURN_BYTES || connection.vitals.hung_up;
+            let offered_bytes = self.take_in(conn, &mut input, |this| {
+                this.deliver(handler);
+                has_time = worked() < until;
+                has_time
+            })?;
+            let taken = length - input.len();
+            self.connections[conn].consume(&mut buffer[..taken])?;
+            counted_bytes = (counted_bytes + taken).saturating_sub(offered_bytes);
+            if !has_more && taken == length {
                 return Ok(());
             }
-            if counted_bytes >= TURN_BYTES || self.connections[conn].vitals.hung_up {
+            if !has_time || counted_bytes >= TURN_BYTES || self.connections[conn].vitals.hung_up {
                 break;
             }
         }
@@ -103,17 +137,26 @@ impl Endpoint {
         Ok(())
     }
 
-    /// Decrypts and delivers `input`. Returns the size of the offers of HTLCs that it completed.
-    pub(super) fn take_in(&mut self, conn: ConnId, mut input: &[u8]) -> Result<usize, Ended> {
+    /// Decrypts `input`, and asks after each message whether to `go_on`. Returns the size of the offers
+    /// of HTLCs that it completed.
+    pub(super) fn take_in(
+        &mut self,
+        conn: ConnId,
+        input: &mut &[u8],
+        mut go_on: impl FnMut(&mut Self) -> bool,
+    ) -> Result<usize, Ended> {
         let mut offered_bytes = 0;
         if !self.must_advance(conn) {
             self.connections[conn].stir();
         }
-        while let Some(message) = self.connections[conn].decrypt(&mut input)? {
+        while let Some(message) = self.connections[conn].decrypt(input)? {
             if message.starts_with(&UPDATE_ADD_HTLC) {
                 offered_bytes += message.len();
             }
             self.receive(conn, message)?;
+            if !go_on(self) {
+                break;
+            }
         }
         self.may_rest(conn);
         Ok(offered_bytes)

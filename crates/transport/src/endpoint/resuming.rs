@@ -92,7 +92,7 @@ impl Endpoint {
         self.report_if_outdated(conn);
         self.plan_flush(conn);
         if !unread.is_empty()
-            && let Err(why) = self.take_in(conn, unread)
+            && let Err(why) = self.take_in(conn, &mut &*unread, |_| true)
         {
             let text = why.to_string();
             self.end(conn, why);

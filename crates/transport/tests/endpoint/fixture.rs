@@ -25,6 +25,8 @@ pub const QUIET: Duration = Duration::from_millis(200);
 
 pub const EMPTY_INIT: [u8; 6] = [0, 16, 0, 0, 0, 0];
 pub const NOTE: [u8; 4] = [0x80, 0x01, b'h', b'i'];
+/// A message that takes a worker longer than any turn.
+pub const COSTLY: [u8; 2] = [0x80, 0x03];
 
 type Task = Box<dyn FnOnce(&mut Endpoint, &mut bool) + Send>;
 
@@ -227,6 +229,12 @@ impl Turns {
     }
 }
 
+fn work_for(span: Duration) {
+    let worked = || Duration::from(nix::time::ClockId::CLOCK_THREAD_CPUTIME_ID.now().unwrap());
+    let until = worked() + span;
+    while worked() < until {}
+}
+
 fn work(
     mut endpoint: Endpoint,
     tasks: &Receiver<Task>,
@@ -241,7 +249,15 @@ fn work(
         match tasks.try_recv() {
             Ok(task) => task(&mut endpoint, &mut read),
             Err(TryRecvError::Disconnected) => return,
-            Err(TryRecvError::Empty) => endpoint.poll(PATIENCE, read, &mut events),
+            Err(TryRecvError::Empty) => {
+                endpoint.wait(PATIENCE, read);
+                endpoint.serve(read, |_, event| {
+                    if matches!(&event, Event::Message { bytes, .. } if *bytes == COSTLY) {
+                        work_for(Duration::from_millis(25));
+                    }
+                    events.push(event);
+                });
+            }
         }
         events.drain(..).for_each(|event| drop(report.send(event)));
         turns.iter_mut().for_each(|turns| turns.finish(&mut endpoint));

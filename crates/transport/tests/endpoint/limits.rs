@@ -60,6 +60,35 @@ fn a_quiet_peer_waits_for_one_turn_of_a_flooding_one() {
 }
 
 #[test]
+fn a_turn_ends_by_its_time_however_few_its_bytes() {
+    assert!(delivered_ahead_of_a_quiet_peer(&COSTLY) <= 1);
+}
+
+/// Each sends costly messages right behind its `init`, and all of them get through in the end.
+#[test]
+fn a_crowd_of_callers_holds_a_kept_peer_up_for_one_strangers_turn() {
+    let node = Node::with(1, Limits::default());
+    let (mut quiet, _) = node.connect_kept();
+    let mut callers = Vec::from_iter((0..8).map(|_| Peer::dial(&node, &KeyPair::random())));
+    callers.iter_mut().for_each(|it| drop(it.receive().unwrap()));
+    for caller in &mut callers {
+        let frames = [&EMPTY_INIT[..], &COSTLY, &COSTLY, &COSTLY].map(|it| caller.frame(it));
+        caller.stream.write_all(&frames.concat()).unwrap();
+    }
+    let is_costly = |it: &Event| matches!(it, Event::Message { bytes, .. } if *bytes == COSTLY);
+    while !is_costly(&node.next()) {}
+    node.post(&quiet.id, Box::new(|_, read| *read = false));
+    node.on(&quiet.id, |_| ());
+    let mut handled = 1 + node.events.try_iter().filter(is_costly).count();
+    quiet.send(&NOTE).unwrap();
+    node.post(&quiet.id, Box::new(|_, read| *read = true));
+    let is_quiets = |it: &Event| matches!(it, Event::Message { peer, .. } if *peer == quiet.id);
+    handled += node.events.iter().take_while(|it| !is_quiets(it)).filter(is_costly).count();
+    assert!(handled < 12, "{handled} of 24 came first");
+    (handled..24).for_each(|_| while !is_costly(&node.next()) {});
+}
+
+#[test]
 fn offers_of_htlcs_do_not_use_up_a_turn() {
     assert!(delivered_ahead_of_a_quiet_peer(&[0, 128].repeat(512)) > 16);
 }
