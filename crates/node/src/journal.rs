@@ -15,7 +15,7 @@ use crate::history::Historian;
 pub struct Journal {
     pub log: Log,
     history: Arc<Historian>,
-    /// What a checkpoint would take beside the channels.
+    /// What a checkpoint would take beside the channels and the streams.
     other_bytes: Arc<AtomicUsize>,
 }
 
@@ -75,8 +75,8 @@ impl Journal {
         self.other_bytes.store(history_bytes + unmeasured_bytes, Ordering::Relaxed);
     }
 
-    /// Tells the log what a checkpoint would take now.
-    pub fn set_channel_bytes(&self, bytes: usize) {
+    /// Tells the log what a checkpoint would take now, given the size of those.
+    pub fn set_measured_bytes(&self, bytes: usize) {
         self.log.set_state_bytes((bytes + self.other_bytes.load(Ordering::Relaxed)) as u64);
     }
 

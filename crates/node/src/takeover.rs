@@ -74,7 +74,7 @@ impl Standing {
             proxy: config.node.tor_proxy,
             features: picket_router::features(Level::OLDEST_LIVE),
             chain_hash: settings.chain_hash,
-            limits: picket_transport::Limits::default(),
+            limits: picket_transport::Limits::for_store(config.store.quota_mb << 20),
             shard_of: Arc::new(move |peer| directory.wait().shard_of_peer(&(*peer).into())),
         };
         let endpoints = picket_transport::endpoints(options, config.node.workers())?;

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use picket_format::Level;
 use picket_log::{Gate, GateState, Held, Log, Position};
 use picket_router::{Connection, Now, Output, Shard, Store};
-use picket_transport::floating::Bequest;
+use picket_transport::floating::{Bequest, Floating};
 use picket_transport::{ConnId, Endpoint, Event};
 use slotmap::{Key, KeyData};
 
@@ -71,7 +71,10 @@ impl Worker {
             self.advance_time();
             self.follow_level();
             let (log, space) = (&self.active.journal.log, self.active.disks.of_quorum());
-            self.active.journal.set_channel_bytes(self.active.workers.directory.state_bytes());
+            let stream_bytes = self.active.floating.as_ref().map_or(0, Floating::stream_bytes);
+            self.active
+                .journal
+                .set_measured_bytes(self.active.workers.directory.state_bytes() + stream_bytes);
             self.shard.set_prompt_help(self.active.errands.are_prompt());
             self.shard.set_store(Store {
                 is_slow: log.is_store_slow(),

@@ -43,10 +43,20 @@ pub struct Limits {
     pub peer_queue_bytes: usize,
     /// The same for a stranger.
     pub stranger_queue_bytes: usize,
+    /// What the log may keep for all streams together.
+    pub stream_bytes: usize,
     /// How long a peer may say nothing before its `init`. It has three times as long in all.
     pub handshake_timeout: Duration,
     /// A peer that is silent for this long is pinged, and dropped after as long again.
     pub silence: Duration,
+}
+
+impl Limits {
+    /// The usual ones, with streams that leave a store of this quota its room for checkpoints.
+    pub fn for_store(quota_bytes: u64) -> Self {
+        let usual = Self::default();
+        Self { stream_bytes: usual.stream_bytes.min(quota_bytes as usize / 16), ..usual }
+    }
 }
 
 impl Default for Limits {
@@ -56,6 +66,7 @@ impl Default for Limits {
             strangers: 4096,
             peer_queue_bytes: 8 << 20,
             stranger_queue_bytes: 16 << 10,
+            stream_bytes: 64 << 20,
             handshake_timeout: Duration::from_secs(5),
             silence: Duration::from_secs(30),
         }

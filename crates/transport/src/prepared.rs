@@ -50,8 +50,6 @@ pub(crate) struct Shared {
     /// Descriptors that peers may use.
     pub sockets: usize,
     pub kept_peers: AtomicUsize,
-    /// What the log keeps for all workers' streams.
-    pub stream_bytes: AtomicUsize,
     pub resolver: Resolver,
     spare_keys: Receiver<KeyPair>,
 }
@@ -91,7 +89,6 @@ pub fn endpoints(options: Options, workers: usize) -> io::Result<Vec<Prepared>> 
         workers: handles,
         sockets: open_files()?.saturating_sub(RESERVED_FILES),
         kept_peers: AtomicUsize::new(0),
-        stream_bytes: AtomicUsize::new(0),
         resolver: Resolver::new(),
         spare_keys: keep_keys_ready()?,
         options,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use picket_log::{Extent, GateState, Position};
+use picket_log::{Extent, GateState, Log, Position};
 use picket_router::Shard;
 
 use super::saving;
@@ -29,7 +29,7 @@ const LONGEST_DELAY: Duration = Duration::from_millis(30);
 pub fn keep(instance: &Arc<Instance>) {
     let active = instance.active.wait();
     let (log, directory) = (&active.journal.log, &active.workers.directory);
-    // What the last whole checkpoint took, and what any takes beside its channels and the history.
+    // What the last whole checkpoint took, and what any takes beside its channels, streams and history.
     let (mut whole_bytes, mut fixed_bytes) = (0, 0);
     // The wallet's, the routes' and the replay table's count at their size in the last checkpoint.
     let mut unmeasured_bytes = 0;
@@ -59,15 +59,17 @@ pub fn keep(instance: &Arc<Instance>) {
         let history_bytes = active.journal.checkpoint_history();
         fixed_bytes = instance.shared.checkpoint(active)
             + instance.moving.checkpoint(&active.journal)
-            + active.chain.checkpoint() as usize
-            + active.floating.as_ref().map_or(0, |floating| floating.append_image() as usize);
+            + active.chain.checkpoint() as usize;
+        let (route_bytes, stream_bytes) = checkpoint_routes(active);
+        fixed_bytes += route_bytes;
         let bytes = fixed_bytes + checkpoint_shards(instance, active);
         if extent == Extent::Whole {
-            whole_bytes = history_bytes + bytes;
+            whole_bytes = history_bytes + stream_bytes + bytes;
             unmeasured_bytes = bytes.saturating_sub(channel_bytes.max(directory.state_bytes()));
         }
         log.finish_checkpoint(mark, whole_bytes as u64);
-        let (bytes, took_ms) = (history_bytes + bytes, began.elapsed().as_millis() as u64);
+        let (bytes, took_ms) =
+            (history_bytes + stream_bytes + bytes, began.elapsed().as_millis() as u64);
         tracing::info!(?extent, bytes, took_ms, "wrote a checkpoint");
     }
 }
@@ -76,6 +78,23 @@ pub fn keep(instance: &Arc<Instance>) {
 fn is_quiet(instance: &Instance, active: &Active) -> bool {
     let has_backlog = active.workers.ask_each(|shard| shard.has_backlog());
     !active.journal.log.is_behind() && !instance.runtime.block_on(has_backlog).contains(&true)
+}
+
+/// Returns the size of the routes themselves, and that of their streams, which come and go.
+fn checkpoint_routes(active: &Active) -> (usize, usize) {
+    let Some(floating) = &active.floating else { return (0, 0) };
+    let before = floating.stream_bytes();
+    let bytes = floating.append_image(|| await_ration(&active.journal.log)) as usize;
+    let stream_bytes = before.max(floating.stream_bytes()).min(bytes);
+    (bytes - stream_bytes, stream_bytes)
+}
+
+/// In a store that is pressed for room, little may stand ahead of a claim.
+fn await_ration(log: &Log) {
+    while log.image_ration_bytes() == Some(0) {
+        log.hurry();
+        sleep(STEP_EVERY);
+    }
 }
 
 fn checkpoint_shards(instance: &Instance, active: &Active) -> usize {

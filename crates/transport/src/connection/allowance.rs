@@ -1,4 +1,4 @@
-//! How much a peer may add to the log with input that changes no channel.
+//! How much a peer may add to the log with input that changes no channel, and have it keep.
 //!
 //! Beyond it the session is offered to no successor for a while, which costs only that peer.
 
@@ -13,6 +13,18 @@ const BYTES_PER_EFFECT: usize = 4 << 10;
 const PLACE_BYTES: usize = 40;
 const SAVED_BYTES: usize = 300;
 
+/// The log keeps so much of one session's output, and as much of its notes and half a frame.
+const LEAST_ROOM_BYTES: usize = 16 << 10;
+const MOST_ROOM_BYTES: usize = 2 << 20;
+
+/// The room of one session, while the `others` have so much of what `all` may have. Half of that is
+/// kept for sessions that need little.
+pub fn room(all_bytes: usize, others_bytes: usize) -> usize {
+    let share = (all_bytes / 2).saturating_sub(others_bytes) / 8;
+    if others_bytes < all_bytes { share.clamp(LEAST_ROOM_BYTES, MOST_ROOM_BYTES) } else { 0 }
+}
+
+/// It is the peer's, and lasts through its connections.
 pub struct Allowance {
     bytes: usize,
     earned_at: Instant,
@@ -38,5 +50,18 @@ impl Allowance {
         let saved_bytes = if has_saved { SAVED_BYTES } else { 0 };
         self.bytes = self.bytes.checked_sub(bytes + PLACE_BYTES + saved_bytes)?;
         Some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_number_of_sessions_that_fill_their_room_keep_about_what_all_may() {
+        for all_bytes in [1 << 20, 64 << 20] {
+            let kept_bytes = (0..10_000).fold(0, |sum, _| sum + 2 * room(all_bytes, sum));
+            assert!((all_bytes..=all_bytes + 2 * LEAST_ROOM_BYTES).contains(&kept_bytes));
+        }
     }
 }

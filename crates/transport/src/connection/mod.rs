@@ -14,6 +14,7 @@ use lightning::ln::msgs::SocketAddress;
 use lightning::types::features::InitFeatures;
 use picket_log::{Gate, Held, Position};
 
+pub use self::allowance::{Allowance, room};
 pub use self::streaming::Step;
 use self::streaming::Streaming;
 use crate::floating::{Floating, LoggedRoute};

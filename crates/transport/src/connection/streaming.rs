@@ -33,7 +33,6 @@ pub struct Streaming {
     offered: Option<Offered>,
     /// Where its last record ends.
     position: Position,
-    allowance: Allowance,
     /// Whether a channel of its peer has changed in this turn.
     pub has_effects: bool,
 }
@@ -73,7 +72,6 @@ impl Streaming {
             proof: Proof::Logged(Position::default()),
             offered: None,
             position: Position::default(),
-            allowance: Allowance::default(),
             has_effects: false,
         }
     }
@@ -135,9 +133,9 @@ impl Streaming {
         self.offered.is_some()
     }
 
-    /// What a checkpoint takes for it, roughly.
+    /// What a checkpoint takes for it, roughly, or more if it would cost a successor more.
     pub fn logged_bytes(&self) -> usize {
-        let output_bytes = self.transcript.stored_bytes();
+        let output_bytes = self.transcript.charged_bytes();
         self.offered.as_ref().map_or(0, |it| it.frame_bytes + output_bytes + size_of(&it.notes))
     }
 
@@ -208,7 +206,11 @@ impl Connection {
     /// Gives the turn's messages their places, and says what its record must hold. With no `bequest`,
     /// or one that takes more than `room` bytes, no successor may carry the session on. Output has as
     /// much room again, beyond which the oldest is forgotten.
-    pub fn advance(&mut self, bequest: Option<Bequest>, room: usize) -> Result<Step, Ended> {
+    pub fn advance(
+        &mut self,
+        bequest: Option<Bequest>,
+        (room, allowance): (usize, &mut Allowance),
+    ) -> Result<Step, Ended> {
         let Cipher::Stream(streaming, _) = &mut self.cipher else { return Ok(Step::Nothing) };
         let had_output = streaming.transcript.wire_bytes() > 0;
         let placed = streaming.place()?;
@@ -225,7 +227,7 @@ impl Connection {
         };
         let bequest = bequest.filter(|_| self.phase == Phase::Live && self.kept && is_held);
         let has_bequest = bequest.is_some();
-        let step = bequest.and_then(|bequest| self.offer(bequest, placed, room));
+        let step = bequest.and_then(|bequest| self.offer(bequest, placed, (room, allowance)));
         let streaming = self.streaming_mut().expect("it was just seen");
         streaming.has_effects = false;
         if let Some(step) = step {
@@ -243,7 +245,7 @@ impl Connection {
         &mut self,
         Bequest { memo, notes }: Bequest,
         placed: usize,
-        room: usize,
+        (room, allowance): (usize, &mut Allowance),
     ) -> Option<Step> {
         let Cipher::Stream(streaming, decryptor) = &self.cipher else { return None };
         let ((sending, sent), (receiving, received, frame)) =
@@ -275,7 +277,7 @@ impl Connection {
             output.clone().filter(|it| !streaming.has_effects && it.as_gossip().is_none());
         let cost = input_bytes
             + new_frame.bytes.len()
-            + answers.map(|it| it.stored_bytes()).sum::<usize>();
+            + answers.map(|it| it.charged_bytes()).sum::<usize>();
         let ended_notes = old.map_or(0, |it| it.notes.len().saturating_sub(notes.len()));
         let frame_bytes = frame.bytes.len();
         let advance = Advance {
@@ -287,10 +289,8 @@ impl Connection {
         };
 
         let streaming = self.streaming_mut()?;
-        streaming
-            .allowance
-            .earn(Instant::now(), if streaming.has_effects { 1 + ended_notes } else { 0 });
-        streaming.allowance.spend(cost, advance.saved.is_some())?;
+        allowance.earn(Instant::now(), if streaming.has_effects { 1 + ended_notes } else { 0 });
+        allowance.spend(cost, advance.saved.is_some())?;
         streaming.offered = Some(Offered { saved, place, frame_bytes, notes });
         Some(Step::Advance(advance))
     }

@@ -242,6 +242,7 @@ impl Endpoint {
             return;
         }
         self.shared.kept_peers.fetch_sub(1, Relaxed);
+        self.streams.allowances.remove(peer);
         if let Some(&conn) = self.live.get(peer) {
             let connection = &mut self.connections[conn];
             connection.set_kept(false);

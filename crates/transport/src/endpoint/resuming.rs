@@ -62,6 +62,7 @@ impl Endpoint {
                 Err(why) => tracing::debug!(%peer, %why, "cannot resume a session"),
             }
         }
+        self.measure_streams();
         floating.put_on_trial(inherited, trials);
         events.append(&mut self.events);
     }

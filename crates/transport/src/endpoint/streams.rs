@@ -3,8 +3,7 @@
 //! A turn [places](Endpoint::place) its messages, has the endpoint [advance](Endpoint::advance) its
 //! streams, appends that with its own record, and then [releases](Endpoint::release) them.
 
-use std::collections::HashSet;
-use std::sync::atomic::Ordering::Relaxed;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use bitcoin::secp256k1::PublicKey;
@@ -12,14 +11,8 @@ use picket_log::Position;
 
 use super::Endpoint;
 use crate::ConnId;
-use crate::connection::{Phase, Step};
+use crate::connection::{Allowance, Phase, Step, room};
 use crate::floating::{Advances, Bequest, Floating, Phrasebook};
-
-/// The log keeps at most this much of one session's output, and of its notes and half a frame.
-const SESSION_BYTES: usize = 2 << 20;
-/// While all sessions together have more than the first, each gets the second.
-const ALL_BYTES: usize = 32 << 20;
-const SESSION_BYTES_IF_SHORT: usize = 16 << 10;
 
 #[derive(Default)]
 pub(super) struct Streams {
@@ -31,8 +24,7 @@ pub(super) struct Streams {
     advanced: Vec<ConnId>,
     /// What the log keeps for them. Those that have ended count until the next sweep.
     logged_bytes: usize,
-    /// How much of that the other workers have been told of.
-    reported_bytes: usize,
+    pub allowances: HashMap<PublicKey, Allowance>,
     phrases: Phrasebook,
 }
 
@@ -78,7 +70,13 @@ impl Endpoint {
 
     pub(super) fn measure_streams(&mut self) {
         let streams = self.connections.values().filter_map(|it| it.streaming());
-        self.streams.logged_bytes = streams.map(|it| it.logged_bytes()).sum();
+        self.set_logged_bytes(streams.map(|it| it.logged_bytes()).sum());
+    }
+
+    /// Tells the other workers at once, since one turn of each can bring megabytes.
+    fn set_logged_bytes(&mut self, bytes: usize) {
+        let before = std::mem::replace(&mut self.streams.logged_bytes, bytes);
+        self.floating.iter().for_each(|it| it.count_stream_bytes(before, bytes));
     }
 
     /// Makes streams of the sessions that can be. Call it before a turn's messages are placed.
@@ -107,18 +105,18 @@ impl Endpoint {
     /// `bequest` says what a successor must be told of a peer, if one could carry its session on.
     pub fn advance(&mut self, bequest: impl Fn(&PublicKey) -> Option<Bequest>) -> Advances {
         let (mut steps, mut has_output) = (Vec::new(), false);
-        let Streams { logged_bytes, reported_bytes, phrases, .. } = &mut self.streams;
-        phrases.begin_turn(self.floating.as_ref().map_or(0, Floating::checkpoints));
-        let before = std::mem::replace(reported_bytes, *logged_bytes);
-        let growth = logged_bytes.wrapping_sub(before);
-        let of_others = self.shared.stream_bytes.fetch_add(growth, Relaxed) - before;
+        self.streams.phrases.begin_turn(self.floating.as_ref().map_or(0, Floating::checkpoints));
         for conn in Vec::from_iter(self.streams.moved.drain()) {
             let Some(connection) = self.connections.get_mut(conn) else { continue };
             let Some(before) = connection.streaming().map(|it| it.logged_bytes()) else { continue };
-            let is_short = of_others + self.streams.logged_bytes > ALL_BYTES;
-            let room = if is_short { SESSION_BYTES_IF_SHORT } else { SESSION_BYTES };
-            let bequest = connection.peer.as_ref().and_then(&bequest);
-            let advance = match connection.advance(bequest, room) {
+            let of_others =
+                self.floating.as_ref().map_or(0, Floating::stream_bytes).saturating_sub(before);
+            let room = room(self.shared.options.limits.stream_bytes, of_others);
+            let peer = connection.peer.expect("a stream has a peer");
+            let (allowances, unused) = (&mut self.streams.allowances, &mut Allowance::default());
+            let allowance =
+                if connection.kept { allowances.entry(peer).or_default() } else { unused };
+            let advance = match connection.advance(bequest(&peer), (room, allowance)) {
                 Ok(Step::Nothing) => None,
                 Ok(Step::Withdraw) => Some(None),
                 Ok(Step::Advance(mut advance)) => {
@@ -131,10 +129,10 @@ impl Endpoint {
                 }
             };
             let after = connection.streaming().map_or(0, |it| it.logged_bytes());
-            self.streams.logged_bytes = (self.streams.logged_bytes + after).saturating_sub(before);
             has_output |= advance.is_some() && !connection.outbox.is_empty();
             steps.extend(connection.route.as_ref().map(|route| route.id()).zip(advance));
             self.streams.advanced.push(conn);
+            self.set_logged_bytes((self.streams.logged_bytes + after).saturating_sub(before));
         }
         Advances::new(self.floating.as_ref(), (self.streams.phrases.end_turn(), steps), has_output)
     }

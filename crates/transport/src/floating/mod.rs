@@ -80,6 +80,8 @@ use crate::tunnel::Detour;
 
 /// A checkpoint logs this many connections at a time, about 16 KB, and this often.
 const ROUTES_PER_IMAGE: usize = 64;
+/// Or fewer, once their streams have this much.
+const STREAM_BYTES_PER_IMAGE: usize = 32 << 10;
 const IMAGE_EVERY: Duration = Duration::from_millis(2);
 
 /// Where the floating address keeps its records. A successor passes them to [`Routes::apply`].
@@ -143,6 +145,7 @@ struct Shared {
     detour: Option<Detour>,
     log: Box<dyn RouteLog>,
     checkpoints: AtomicU64,
+    stream_bytes: AtomicUsize,
     claimed: AtomicBool,
     wakers: Mutex<Vec<Arc<Waker>>>,
 
@@ -248,6 +251,7 @@ impl FloatingAddress {
             detour: detour.transpose()?,
             log: Box::new(log),
             checkpoints: AtomicU64::new(0),
+            stream_bytes: AtomicUsize::new(0),
             claimed: AtomicBool::new(false),
             wakers: Mutex::default(),
             resumes: self.resumes,
@@ -323,14 +327,15 @@ impl Floating {
     }
 
     /// Appends an image of all routes for a checkpoint, a few at a time, and returns its size in
-    /// bytes.
-    pub fn append_image(&self) -> u64 {
+    /// bytes. Each few first `await_room`.
+    pub fn append_image(&self, await_room: impl Fn()) -> u64 {
         let (mut next, mut bytes) = (Some(RouteId::default()), 0);
         self.0.shared.checkpoints.fetch_add(1, Ordering::SeqCst);
         while let Some(first) = next {
             std::thread::sleep(IMAGE_EVERY);
+            await_room();
             let routes = self.0.shared.routes.lock();
-            let (part, after) = routes.image(first, ROUTES_PER_IMAGE);
+            let (part, after) = routes.image(first, (ROUTES_PER_IMAGE, STREAM_BYTES_PER_IMAGE));
             for part in routes.image_of_ipv6(first, after).into_iter().chain([part]) {
                 let part = part.encode();
                 self.0.shared.log.append(&part);
@@ -339,6 +344,16 @@ impl Floating {
             next = after;
         }
         bytes
+    }
+
+    /// How much of an image would be the streams' notes and output now, at most.
+    pub fn stream_bytes(&self) -> usize {
+        self.0.shared.stream_bytes.load(Ordering::Relaxed)
+    }
+
+    /// One worker's part of that has changed.
+    pub(crate) fn count_stream_bytes(&self, before: usize, now: usize) {
+        self.0.shared.stream_bytes.fetch_add(now.wrapping_sub(before), Ordering::Relaxed);
     }
 
     /// How many images have been begun.

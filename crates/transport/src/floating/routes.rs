@@ -334,10 +334,21 @@ impl Routes {
         (between.end.checked_sub(between.start)? <= most).then_some(between)
     }
 
-    /// An image of up to `count` connections from `first` on, and where the next one starts.
-    pub(super) fn image(&self, first: RouteId, count: usize) -> (Record, Option<RouteId>) {
-        let mut entries = self.entries.range(first..).map(|(id, entry)| (*id, entry.clone()));
-        let part: Vec<_> = entries.by_ref().take(count).collect();
+    /// An image of up to `count` connections from `first` on, or of as many as have `stream_bytes`,
+    /// and where the next one starts.
+    pub(super) fn image(
+        &self,
+        first: RouteId,
+        (count, stream_bytes): (usize, usize),
+    ) -> (Record, Option<RouteId>) {
+        let (mut entries, mut part, mut bytes) = (self.entries.range(first..), Vec::new(), 0);
+        while part.len() < count
+            && bytes < stream_bytes
+            && let Some((id, entry)) = entries.next()
+        {
+            bytes += entry.stream.as_ref().map_or(0, |it| it.stored_bytes());
+            part.push((*id, entry.clone()));
+        }
         let epoch = self.epoch.expect("only the holder of an epoch makes images");
         let with_inner = |(id, entry): (_, Entry)| (id, entry.route.inner, entry);
         let with_stream = |(id, mut entry): (_, Entry)| {
@@ -351,7 +362,7 @@ impl Routes {
         } else {
             Record::Image(epoch, part)
         };
-        (image, entries.next().map(|(id, _)| id))
+        (image, entries.next().map(|(id, _)| *id))
     }
 
     /// What must precede the image of the connections from `first` until `after`, if anything.
@@ -406,8 +417,8 @@ mod tests {
             let opened = Record::opened(logged.unused_id(), route, Offsets::default());
             logged.apply(&opened.encode()).unwrap();
         }
-        assert!(matches!(logged.image(RouteId(0), 1).0, Record::Image(..)));
-        loaded.apply(&logged.image(RouteId(0), 2).0.encode()).unwrap();
+        assert!(matches!(logged.image(RouteId(0), (1, usize::MAX)).0, Record::Image(..)));
+        loaded.apply(&logged.image(RouteId(0), (2, usize::MAX)).0.encode()).unwrap();
         assert!(loaded.iter().map(|(_, entry)| entry.route).eq(routes) && loaded.lists(routes[1]));
         loaded.change(Record::Forgotten(vec![RouteId(1)]));
         assert!(!loaded.lists(routes[1]));

@@ -98,6 +98,12 @@ impl Piece {
 }
 
 impl Stream {
+    pub(super) fn stored_bytes(&self) -> usize {
+        let (output, notes) = (self.output.iter(), self.notes.iter());
+        self.frame.bytes.len()
+            + output.map(Said::stored_bytes).chain(notes.map(|it| it.len())).sum::<usize>()
+    }
+
     pub(super) fn at(place: Place) -> Self {
         Self { place, frame: Frame::default(), output: VecDeque::new(), notes: Vec::new() }
     }

@@ -13,6 +13,8 @@ use crate::noise::{self, Encryptor, FRAME_BYTES, KeyUses, Keys, Tag};
 
 /// What the log takes for a message, beside its text.
 const ENTRY_BYTES: usize = 4;
+/// Sealing even an empty message takes as long as so many bytes.
+const LEAST_CHARGED_BYTES: usize = 128;
 
 /// One message. Stored by variant position: add new variants only at the end.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +58,15 @@ impl Said {
         match self {
             Self::Text(text) | Self::Padded(text, _) => ENTRY_BYTES + text.len(),
             Self::Update { .. } | Self::Unknown => ENTRY_BYTES + size_of::<Tag>(),
+        }
+    }
+
+    /// What it counts for. A successor must encrypt all that is kept before it serves anyone, and a
+    /// peer can ask for any number of pongs, where slots bound the updates.
+    pub fn charged_bytes(&self) -> usize {
+        match self {
+            Self::Text(_) | Self::Padded(..) => self.wire_bytes().max(LEAST_CHARGED_BYTES),
+            Self::Update { .. } | Self::Unknown => self.stored_bytes(),
         }
     }
 
@@ -103,15 +114,15 @@ pub(crate) struct Transcript {
     next: Encryptor,
     messages: VecDeque<Said>,
     wire_bytes: usize,
-    stored_bytes: usize,
+    charged_bytes: usize,
     /// That of the last frame, whether or not its message is still kept.
     pub last_byte: Option<u8>,
 }
 
 impl Transcript {
     pub fn new(next: Encryptor) -> Self {
-        let (messages, wire_bytes, stored_bytes, last_byte) = Default::default();
-        Self { first: next.fork(), next, messages, wire_bytes, stored_bytes, last_byte }
+        let (messages, wire_bytes, charged_bytes, last_byte) = Default::default();
+        Self { first: next.fork(), next, messages, wire_bytes, charged_bytes, last_byte }
     }
 
     /// Goes on from a predecessor's `messages`, and gives their frames. Both begin after the last
@@ -149,17 +160,17 @@ impl Transcript {
 
     fn push(&mut self, said: Said) {
         self.wire_bytes += said.wire_bytes();
-        self.stored_bytes += said.stored_bytes();
+        self.charged_bytes += said.charged_bytes();
         self.messages.push_back(said);
     }
 
     /// Forgets the messages before the last `unacknowledged` bytes, and more until the rest fits the `room`.
     pub fn trim(&mut self, unacknowledged: usize, room: usize) {
         while let Some(said) = self.messages.pop_front_if(|first| {
-            self.wire_bytes - first.wire_bytes() >= unacknowledged || self.stored_bytes > room
+            self.wire_bytes - first.wire_bytes() >= unacknowledged || self.charged_bytes > room
         }) {
             self.wire_bytes -= said.wire_bytes();
-            self.stored_bytes -= said.stored_bytes();
+            self.charged_bytes -= said.charged_bytes();
             self.first.skip();
         }
         // A burst must not keep its memory.
@@ -179,8 +190,8 @@ impl Transcript {
         self.wire_bytes
     }
 
-    pub fn stored_bytes(&self) -> usize {
-        self.stored_bytes
+    pub fn charged_bytes(&self) -> usize {
+        self.charged_bytes
     }
 }
 
@@ -216,7 +227,7 @@ mod tests {
             _ => vec![1, n as u8],
         };
         let (mut logged, wire) = transcript_of(&Vec::from_iter((0..1_100).map(kinds)));
-        assert!(logged.stored_bytes() < wire.len() / 50);
+        assert!(logged.messages().iter().map(Said::stored_bytes).sum::<usize>() < wire.len() / 50);
         let updates = Vec::from_iter((0..=255).map(update));
         for unacknowledged in [wire.len() * 3 / 5, 2_000, 1, 0] {
             logged.trim(unacknowledged, usize::MAX);
@@ -224,6 +235,16 @@ mod tests {
             assert!(wire.ends_with(&again));
             assert!((unacknowledged..unacknowledged + 1_476).contains(&again.len()));
             assert_eq!(successor.next.state(), logged.next.state());
+        }
+    }
+
+    #[test]
+    fn unread_pongs_leave_a_successor_no_more_to_send_than_the_room() {
+        for (zeros, most) in [(60_000, 1), (0, 512)] {
+            let pong = [&[0, 19][..], &u16::to_be_bytes(zeros), &vec![0; zeros.into()]].concat();
+            let (mut logged, wire) = transcript_of(&vec![pong; 2 * most + 1]);
+            logged.trim(wire.len(), 64 << 10);
+            assert_eq!(logged.messages().len(), most);
         }
     }
 

@@ -484,7 +484,7 @@ fn a_log_trimmed_to_a_checkpoint_resumes_every_session() {
         let mark = log.tail();
         let (peer, conn) = &mut peers[0];
         talk(&first, peer, *conn);
-        first.floating.as_ref().unwrap().append_image();
+        first.floating.as_ref().unwrap().append_image(|| ());
         talk(&first, peer, *conn);
         wait_until("all rest", || log.replay().offered().count() == 150);
         unplug(1);

@@ -1,6 +1,7 @@
 //! Sessions whose every turn is logged. A peer of the fixture panics at a frame with
 //! a wrong nonce, and is behind a stateful firewall.
 
+use std::cell::Cell;
 use std::io::{ErrorKind, Write};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddrV4};
 use std::os::fd::AsRawFd;
@@ -15,6 +16,7 @@ use picket_entry::{Layout, Request};
 use picket_log::{Epoch, Gate, HolderId, Position};
 use picket_testbed::isolated;
 use picket_transport::floating::{Carrier, FloatingAddress, Inherited, Note, Succession};
+use picket_transport::noise::KeyPair;
 use picket_transport::tunnel::{Access, Key, Relay, RelayOptions, Tunnel, inner_addresses};
 use picket_transport::{ConnId, Event, Limits, Options};
 
@@ -33,6 +35,7 @@ const ALL: Position = Position(u64::MAX - 1);
 /// Each test has a process of its own.
 static IS_FLOATING: AtomicBool = AtomicBool::new(false);
 static IS_IPV6: AtomicBool = AtomicBool::new(false);
+static IS_STORE_SMALL: AtomicBool = AtomicBool::new(false);
 
 /// A message of a channel's kind, which is logged however large it is.
 fn update(size: usize, fill: u8) -> Vec<u8> {
@@ -171,7 +174,10 @@ fn start_instance(relay: Option<&Relay>, number: u8, log: &MemoryLog, logs_strea
         let options = Options {
             node_secret: SecretKey::from_slice(&[7; 32]).unwrap(),
             listen: (Ipv4Addr::new(192, 0, 2, listen), 9735).into(),
-            ..options(2, Limits::default())
+            ..options(
+                2,
+                Limits::for_store(if IS_STORE_SMALL.load(Relaxed) { 16 << 20 } else { 4 << 30 }),
+            )
         };
         let mut node =
             Node::logging(options, 2, keeper, Some(floating), logs_streams.then(|| log.clone()));
@@ -371,7 +377,7 @@ fn an_idle_peer_is_hurried_before_it_has_answered() {
         wait_for_acks(&peer);
         // An image has none of the last input, for which there are errors of another kind.
         let mark = cluster.log.tail();
-        cluster.node.floating.as_ref().unwrap().append_image();
+        cluster.node.floating.as_ref().unwrap().append_image(|| ());
         let committed = cluster.log.between(mark, cluster.log.tail());
         cluster.lose_host();
         nft(&format!(
@@ -468,7 +474,7 @@ fn half_a_frame_is_acknowledged_and_passed_on_with_the_notes_through_a_checkpoin
             *cluster.node.notes.lock() = Some(notes.to_vec());
             peer.stream.write_all(part).unwrap();
             wait_for_acks(&peer);
-            cluster.node.floating.as_ref().unwrap().append_image();
+            cluster.node.floating.as_ref().unwrap().append_image(|| ());
         }
         peer.stream.write_all(&frame[40_000..50_000]).unwrap();
         wait_for_acks(&peer);
@@ -574,6 +580,46 @@ fn junk_from_a_peer_does_not_fill_the_log() {
 }
 
 #[test]
+fn nor_does_it_from_one_that_keeps_calling_again() {
+    isolated(|| {
+        let (mut cluster, _first, _) = Cluster::start(true);
+        cluster.node.keeper.commit(ALL);
+        let (key, started) = (KeyPair::random(), std::time::Instant::now());
+        cluster.node.keep(key.public(), &[]);
+        for _ in 0..5 {
+            let (mut peer, conn) = cluster.node.connect_as(&key);
+            cluster.talk(&mut peer, conn);
+            for _ in 0..12 {
+                peer.send(&update(60_000, 4)).unwrap();
+                assert!(matches!(cluster.node.next(), Event::Message { .. }));
+                cluster.talk(&mut peer, conn);
+            }
+            drop(peer);
+            assert!(matches!(cluster.node.next(), Event::Disconnected { .. }));
+        }
+        let earned = started.elapsed() + Duration::from_secs(2);
+        assert!(cluster.log.bytes() < (1 << 20) + 16_384 * earned.as_secs() as usize);
+    });
+}
+
+#[test]
+fn the_notes_of_many_peers_take_a_small_part_of_a_small_store_and_are_imaged_in_steps() {
+    IS_STORE_SMALL.store(true, Relaxed);
+    isolated(|| {
+        let (mut cluster, _first, _) = Cluster::start(true);
+        cluster.node.keeper.commit(ALL);
+        *cluster.node.notes.lock() = Some(vec![vec![1; 40_000].into()]);
+        let mut peers = Vec::from_iter((0..40).map(|_| cluster.node.connect_kept()));
+        peers.iter_mut().for_each(|(peer, conn)| cluster.talk(peer, *conn));
+        let (floating, steps) = (cluster.node.floating.as_ref().unwrap(), Cell::new(0));
+        let image_bytes = floating.append_image(|| steps.set(steps.get() + 1)) as usize;
+        assert!((100_000..1 << 20).contains(&image_bytes), "{image_bytes}");
+        assert!(image_bytes < floating.stream_bytes() + 20_000);
+        assert!(steps.get() >= image_bytes / 50_000);
+    });
+}
+
+#[test]
 fn one_that_has_it_goes_on() {
     isolated(|| {
         let (mut cluster, mut peer, conn) = Cluster::start(true);
@@ -598,7 +644,7 @@ fn gossip_is_logged_once_however_often_it_is_sent_and_again_after_a_checkpoint()
         }
         assert!(cluster.log.bytes() < 64_000);
         let mark = cluster.log.tail();
-        cluster.node.floating.as_ref().unwrap().append_image();
+        cluster.node.floating.as_ref().unwrap().append_image(|| ());
         cut("input", FROM_NODE);
         cluster.node.send(&peer, conn, 0, &gossip);
         let end = cluster.commit(&peer).tail();
@@ -647,8 +693,7 @@ mod over_ipv6 {
             cut("input", "ip6 length > 1240");
             ip("link set lan gso_max_segs 1");
             let listener = std::net::TcpListener::bind((PEERS_ADDRESS_V6, 0)).unwrap();
-            let (key, listening) =
-                (picket_transport::noise::KeyPair::random(), listener.local_addr().unwrap());
+            let (key, listening) = (KeyPair::random(), listener.local_addr().unwrap());
             cluster.node.keep(key.public(), &[listening]);
             let mut peer = Peer::accept(&listener, &key).greet();
             assert_eq!(peer.stream.peer_addr().unwrap().ip(), ADDRESS_V6);
