@@ -10,10 +10,13 @@ use picket_channel::{ChannelKey, Direction, Msat};
 use picket_onchain::Feerates;
 use picket_onchain::exposure::{Burden, Cover, Sums};
 
+use super::tolls::Tolls;
+
 /// Both directions. Each has a cover and a pool of its own.
 #[derive(Debug, Default)]
 pub(crate) struct Burdens {
     lanes: [Lane; 2],
+    pub(super) tolls: Tolls,
     /// Of the channels that have confirmed and not closed. Anybody can claim to have funded one.
     capacities: HashMap<ChannelKey, Amount>,
     /// What those bring to each pool.
@@ -24,10 +27,10 @@ pub(crate) struct Burdens {
 
 #[derive(Debug, Default)]
 pub(super) struct Lane {
-    rates: Feerates,
+    pub rates: Feerates,
     /// The capacity and HTLCs are kept, so that all channels are weighed at a new rate at once.
     channels: HashMap<ChannelKey, (Amount, Vec<Amount>, Burden)>,
-    total: Burden,
+    pub total: Burden,
     /// The channels with an HTLC that waits for cover, the oldest first, and what it would add.
     line: BTreeMap<(Duration, ChannelKey), Burden>,
     places: HashMap<ChannelKey, Duration>,

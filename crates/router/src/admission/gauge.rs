@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use picket_channel::{Channel, ChannelKey, Direction, HtlcId, IncomingHtlc, Msat, Route, Source};
-use picket_onchain::exposure::{Bands, Burden, Exposure, Lack, Shape};
+use picket_onchain::exposure::{Bands, Burden, Cover, Exposure, Lack, Shape};
 
 use super::verdict::Verdict;
 use super::{Admission, Context, DIRECTIONS, Delays, Limit, Wait};
@@ -15,6 +15,7 @@ pub(super) struct Gauge {
     key: ChannelKey,
     direction: Direction,
     pub exposure: Exposure,
+    cover: Cover,
     /// What is pending, and the most that a splice allows.
     stake: Option<(Msat, Msat)>,
     /// Whether the wallet may hold more than is known.
@@ -70,6 +71,28 @@ impl Gauge {
             self.unfunded += 1;
         }
         Verdict::past(self.limit(lack), waits)
+    }
+
+    /// The same for an incoming forward, which would then hold its cover in the line for `next`.
+    pub fn admit_towards(&mut self, next: ChannelKey, amount: Msat, since: Duration) -> Verdict {
+        let (directory, caller) = (self.directory.clone(), (since, self.key));
+        let (capacity, with) = (self.exposure.capacity(), self.exposure.htlcs_with(amount));
+        let mut burdens = directory.burdens.lock();
+        let lane = burdens.lane(self.direction);
+        lane.set(self.key, capacity, self.exposure.htlcs());
+        let (total, need) = (lane.total, lane.would_add(self.key, capacity, &with));
+        let bar = burdens.tolls.bar(next, total, &self.cover);
+        if let Some(moved_at) = bar.filter(|_| need != Burden::default()) {
+            let waits = self.wait.for_room(since, moved_at);
+            burdens.tolls.set_waiting(next, caller, waits.then_some(need));
+            return Verdict::past(Limit::Line, waits);
+        }
+        drop(burdens);
+        let verdict = self.admit(amount, 100, since);
+        if verdict == Verdict::Go {
+            directory.burdens.lock().tolls.join(next, caller, need);
+        }
+        verdict
     }
 
     /// Whether [`admit`](Self::admit) would let it go. This takes nothing.
@@ -173,6 +196,7 @@ impl Admission {
             key,
             direction,
             exposure,
+            cover: Cover::new(limits, context.chain),
             stake,
             is_stale: !context.chain.is_fresh,
             directory: self.directory.clone(),

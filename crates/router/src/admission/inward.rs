@@ -233,6 +233,11 @@ fn is_for_awaited_peer(htlc: &IncomingHtlc, directory: &Directory) -> bool {
     matches!(htlc.route(), Some(Route::Forward { scid, .. }) if directory.is_awaited(*scid))
 }
 
+fn next_channel(htlc: &IncomingHtlc, directory: &Directory) -> Option<ChannelKey> {
+    let Route::Forward { scid, .. } = htlc.route()? else { return None };
+    directory.find(*scid).map(|(_, key)| key)
+}
+
 /// Why a forward of dust could not be offered now, if that is known.
 fn obstacle_ahead(htlc: &IncomingHtlc, directory: &Directory) -> Option<Cause> {
     let Some(&Route::Forward { scid, amount, .. }) = htlc.route() else { return None };
@@ -261,7 +266,11 @@ fn try_route(
             false => Verdict::Fail(Grounds(code, cause)),
         };
     }
-    match gauge.admit(htlc.amount, 100, since) {
+    let verdict = match next_channel(htlc, &gauge.directory) {
+        Some(next) => gauge.admit_towards(next, htlc.amount, since),
+        None => gauge.admit(htlc.amount, 100, since),
+    };
+    match verdict {
         Verdict::Go if context.link.is_some_and(|it| it.covers_burn(&context.settings.limits)) => {
             gauge.add(htlc.amount, since);
             Verdict::Go

@@ -21,6 +21,7 @@ mod peers;
 mod shares;
 mod siblings;
 mod storage;
+mod tolls;
 mod verdict;
 mod wait;
 mod window;
@@ -86,6 +87,7 @@ impl<'a> Context<'a> {
 
 /// The lines of one shard's channels, and what is remembered of them.
 pub(crate) struct Admission {
+    shard: ShardId,
     directory: Arc<Directory>,
     /// Incoming HTLCs that have not been routed.
     inward: BTreeMap<ChannelKey, inward::Line>,
@@ -124,6 +126,7 @@ impl Admission {
         let storage = Storage::new(shard, directory.clone());
         let (refilled_at, losses) = Default::default();
         Self {
+            shard,
             directory,
             refilled_at,
             interception: interceptor::Interception::new(settings),
@@ -181,7 +184,9 @@ impl Admission {
     /// looks only if some has come free.
     pub fn hand_on_cover(&self, cover: &Cover, is_forced: bool) -> Vec<ChannelKey> {
         let mut burdens = self.directory.burdens.lock();
-        DIRECTIONS.map(|direction| burdens.lane(direction).wake(cover, is_forced)).concat()
+        let woken = DIRECTIONS.map(|direction| burdens.lane(direction).wake(cover, is_forced));
+        let total = burdens.lane(Direction::Incoming).total;
+        [woken.concat(), burdens.tolls.wake(total, cover)].concat()
     }
 
     /// Counts those that have waited long, and forgets what no longer bears on any wait.
@@ -189,6 +194,13 @@ impl Admission {
         let inward = self.inward.values().flat_map(inward::Line::held_up_since);
         let outward = self.outward.values().flatten().filter_map(|it| it.limit.and(Some(it.since)));
         self.intake.tick(inward.chain(outward).filter(|since| now >= *since + LONG).count());
+        // An admitted forward may have been failed or held on its way to its line.
+        let lines = self.directory.burdens.lock().tolls.lines();
+        for key in lines {
+            if self.directory.shard_of_channel(key).is_none_or(|shard| shard == self.shard) {
+                self.count_line(key, None);
+            }
+        }
         self.awaiting.retain(|(_, key)| self.outward.contains_key(key));
         self.refilled_at.retain(|_, at| *at > now);
         self.paces.retain(|_, pace| !pace.is_over(now, longest_wait(settings.reconnect_wait)));

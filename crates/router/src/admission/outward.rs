@@ -1,10 +1,12 @@
 //! The second step: a forward waits until its outgoing channel can sign and has room, and is offered.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use bitcoin::Amount;
 use picket_channel::{Channel, ChannelKey, Direction, Env, FailureCode, Height, Refusal};
 use picket_history::Reason;
+use picket_onchain::exposure::Burden;
 
 use super::gauge::Gauge;
 use super::shares::Shares;
@@ -84,6 +86,9 @@ impl Admission {
     /// Puts a forward in the channel's line, or gives it back.
     pub fn enqueue(&mut self, context: &Context, forward: Forward) -> Option<Refused> {
         if let Err(grounds) = self.check_new(context, &forward) {
+            if self.waiting(context.key) == 0 {
+                self.count_line(context.key, None);
+            }
             return Some((forward, grounds));
         }
         let waiting = Waiting::new(forward, context.now.online);
@@ -148,9 +153,24 @@ impl Admission {
     }
 
     pub fn end_round(&mut self, round: Round) -> Offers {
+        let moved_at = (!round.outcome.source_expiries.is_empty()).then_some(round.gauge.now);
         self.put_down(round.gauge);
         self.outward.extend((!round.line.is_empty()).then_some((round.key, round.line)));
+        self.count_line(round.key, moved_at);
         round.outcome
+    }
+
+    /// Tells all shards how much incoming cover the channel's line holds.
+    pub(super) fn count_line(&self, key: ChannelKey, moved_at: Option<Duration>) {
+        let mut by_source = BTreeMap::<_, Vec<_>>::new();
+        let htlcs = self.outward.get(&key).into_iter().flatten().map(|it| &it.forward.htlc);
+        for htlc in htlcs.filter(|it| !it.source.is_own()) {
+            by_source.entry(htlc.source.channel).or_default().push(htlc.source_amount.floor());
+        }
+        let mut burdens = self.directory.burdens.lock();
+        let rates = burdens.lane(Direction::Incoming).rates;
+        let each = by_source.values().map(|amounts| Burden::of(amounts, Amount::ZERO, &rates));
+        burdens.tolls.set(key, each.fold(Burden::default(), |sum, it| sum + it), moved_at);
     }
 
     /// Takes the forwards that have run out of time or of hope out of the channel's line.

@@ -151,6 +151,9 @@ impl Admission {
             let forward = Forward { moves: it.moves + moves, ..it };
             self.outward.entry(to).or_default().push_back(Waiting::new(forward, now));
         }
+        if has_moved {
+            [full, to].into_iter().for_each(|key| self.count_line(key, None));
+        }
         self.awaiting.extend((has_moved && to == full).then_some((context.key, full)));
         Some(has_moved)
     }

@@ -2,6 +2,7 @@
 
 mod dust;
 
+use bitcoin::Amount;
 use picket_channel::*;
 use picket_history::Reason;
 use picket_router::{HtlcStep, Limit};
@@ -141,6 +142,36 @@ fn the_backlog_of_a_late_peer_waits_for_slots_while_it_moves_and_goes_oldest_fir
     assert_eq!(ends(&node), (6, vec![]));
     let in_order = Vec::from_iter((0..6).map(|half| payment(half, 0).preimage.hash()));
     assert_eq!(node.peers[RECEIVER].received, in_order);
+}
+
+/// The wallet covers eight forwards, and twelve wait. The payer's channel stands for another next one.
+#[test]
+fn the_line_for_one_channel_leaves_cover_to_the_others_and_loses_none_of_its_own() {
+    for is_away in [false, true] {
+        let receivers = Limits { max_htlcs: Some(1), ..usual_limits() };
+        let mut node = Fixture::with_peers([usual_limits(), receivers], |settings| {
+            settings.limits.max_undefended_sat = Some(0)
+        });
+        node.take_over();
+        let chain = picket_onchain::View { wallet: Amount::from_sat(600_000), ..view(TIP, true) };
+        (0..2).for_each(|shard| node.turn(shard, |shard| shard.set_chain(chain.clone())));
+        node.connect(PAYER);
+        node.peers[RECEIVER].holds = true;
+        if !is_away {
+            node.connect(RECEIVER);
+        }
+        (0..12).for_each(|half| node.pay(payment(half, 30_000)));
+        node.wait(2);
+        node.pay(Payment { scid: scid(PAYER), ..payment(12, 30_000) });
+        node.settle();
+        assert_eq!(ends(&node), (1, vec![]), "away: {is_away}");
+        if is_away {
+            node.wait(30);
+            node.connect(RECEIVER);
+        }
+        settle_slowly(&mut node, 12, 4);
+        assert_eq!(ends(&node), (13, vec![]), "away: {is_away}");
+    }
 }
 
 #[test]
