@@ -3,6 +3,7 @@
 //! It is the parent that refuses, before each instance. An upgrade replaces the program under a running
 //! parent, and must not be able to stop a host before its operator has checked it and restarted it.
 
+use std::io::ErrorKind;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -22,10 +23,18 @@ pub fn check(config: &Config) -> Result<()> {
         return Ok(());
     }
     Filter::check(crate::floating::address(config)).map_err(|error| {
+        let advice = match error.kind() {
+            ErrorKind::InvalidData => {
+                "If that `nft` is 1.0.1 or later, this is a bug in Picket: report it, and install \
+                 the nftables of Debian 12 or 13 meanwhile"
+            }
+            _ => {
+                "Only if no host can run otherwise, set `node.allow_unfenced = true`: a superseded \
+                 instance may then resend to peers"
+            }
+        };
         anyhow!(
-            "cannot set up the packet filter that silences a superseded instance: {error}. \
-             Only if no host can run otherwise, set `node.allow_unfenced = true`: a superseded \
-             instance may then resend to peers"
+            "cannot set up the packet filter that silences a superseded instance: {error}. {advice}"
         )
     })
 }

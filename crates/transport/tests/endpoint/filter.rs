@@ -102,10 +102,45 @@ fn a_saved_copy_of_the_hosts_rules_loads_again() {
         // The kernel keeps an element's first timeout, also when a later lease is longer.
         filter.pass_until(Time::now() + Duration::from_secs(20));
         filter.pass_until(Time::NEVER);
-        let reload = "set -o pipefail; nft list table ip picket && nft list ruleset | unshare --net nft -f -";
+        let reload = "set -o pipefail; nft list set inet picket held && nft list ruleset | unshare --net nft -f -";
         let output = Command::new("bash").args(["-c", reload]).output().unwrap();
         assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     });
+}
+
+#[test]
+fn a_host_takes_in_nothing_for_a_floating_address_past_the_deadline() {
+    isolated(|| {
+        let filter = Filter::install(Some(FLOATING)).unwrap();
+        ip(&format!("address add {FLOATING} dev lo"));
+        let hears = |address: Ipv4Addr| {
+            let socket = UdpSocket::bind((address, 0)).unwrap();
+            socket.set_read_timeout(Some(QUIET)).unwrap();
+            socket.send_to(&[7], socket.local_addr().unwrap()).unwrap();
+            socket.recv(&mut [0]).is_ok()
+        };
+        filter.pass_until(Time::NEVER);
+        assert!(hears(FLOATING));
+        filter.pass_until(Time::default());
+        sleep(Duration::from_millis(30));
+        assert_eq!([FLOATING, Ipv4Addr::LOCALHOST].map(hears), [false, true]);
+    });
+}
+
+/// This file's other tests, with the `nft` that `make test-tools` unpacks.
+#[test]
+fn the_filter_works_with_the_nft_of_debian_13() {
+    let path = std::env::var_os("PATH").unwrap();
+    let folders = Vec::from_iter(std::env::split_paths(&path));
+    let Some(nft) = folders.iter().find_map(|it| it.join("nft-trixie").canonicalize().ok()) else {
+        return println!("NOT RUN: it needs `nft-trixie`, from `make test-tools`");
+    };
+    let path = std::env::join_paths([nft.parent().unwrap().into()].into_iter().chain(folders));
+    let mut tests = Command::new(std::env::current_exe().unwrap());
+    let output =
+        tests.env("PATH", path.unwrap()).args(["filter::", "--skip", "debian_13"]).output();
+    let output = output.unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
 }
 
 #[test]
@@ -113,9 +148,12 @@ fn a_standby_which_renews_nothing_gets_each_of_its_tables_back() {
     isolated(|| {
         let _filter = Filter::install(Some(FLOATING)).unwrap();
         let tables = nft("list tables");
-        for loss in
-            ["flush ruleset", "flush ruleset arp", "delete table ip picket", "flush ruleset netdev"]
-        {
+        for loss in [
+            "flush ruleset",
+            "flush ruleset arp",
+            "delete table inet picket",
+            "flush ruleset netdev",
+        ] {
             nft(loss);
             wait_until("the tables are back", || nft("list tables").len() == tables.len());
         }

@@ -63,7 +63,8 @@ struct Request {
 }
 
 impl Filter {
-    /// Succeeds if [`install`](Self::install) would set the filter up, and changes no rule.
+    /// Succeeds if [`install`](Self::install) would set the filter up, and changes no rule. The error
+    /// is [`InvalidData`](io::ErrorKind::InvalidData) if this host's `nft` does not understand the rules.
     pub fn check(floating: Option<Ipv4Addr>) -> io::Result<()> {
         Self::open(floating, Tables::new(floating.is_some()))?.0.tables.check()?;
         check_loopback()

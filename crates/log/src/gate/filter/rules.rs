@@ -18,6 +18,7 @@ pub(super) const ADDRESS_BYTES: usize = 4;
 /// How long a floating address that nobody renews can stay on its host, with room to spare.
 const ADDRESS_LINGERS: Duration = Duration::from_secs(3);
 
+const GATE: &str = "table inet picket";
 const EGRESS: &str = "table netdev picket";
 
 /// The tables that a host needs beside [`EGRESS`]: the name of each, and its rules.
@@ -25,10 +26,10 @@ pub(super) struct Tables(Vec<(&'static str, String)>);
 
 impl Tables {
     pub(super) fn new(has_floating_address: bool) -> Self {
-        let mut tables = vec![("table inet picket", gate_rules())];
+        let mut tables = vec![(GATE, gate_rules())];
         if has_floating_address {
             tables.push(("table arp picket", ARP_RULES.into()));
-            tables.push(("table ip picket", address_rules()));
+            tables.push((GATE, address_rules()));
         }
         Self(tables)
     }
@@ -81,7 +82,10 @@ impl Tables {
 }
 
 fn explain(error: io::Error) -> io::Error {
-    io::Error::other(format!("{error}. It needs Linux 5.16 and nftables 1.0.1, or later"))
+    io::Error::new(
+        error.kind(),
+        format!("{error}. It needs Linux 5.16 and nftables 1.0.1, or later"),
+    )
 }
 
 pub(super) fn timeouts() -> impl Iterator<Item = Duration> {
@@ -133,26 +137,30 @@ add rule inet picket untag {is_tagged} tcp flags & rst == rst meta priority set 
     )
 }
 
-/// A renewal's first four bytes are `@th,64,32`. Both sets empty themselves, so the rules do nothing
-/// once the cluster is gone.
+/// A renewal's first four bytes are `@th,64,32`, and a packet's destination is `@nh,128,32`. Some releases
+/// of `nft` will not mix such integers with addresses, and in a table for IPv4 alone all list the second as
+/// one. Both sets empty themselves, so the rules do nothing once the cluster is gone.
 fn address_rules() -> String {
     let renewals = for_each_timeout(|length, ms| {
         let held = renew("held", "@th,64,32", ms);
         let floating = renew("floating", "@th,64,32", ms + ADDRESS_LINGERS.as_millis());
-        format!("add rule ip picket renew udp length {length} {held} {floating} accept\n")
+        format!("add rule inet picket hold udp length {length} {held} {floating} accept\n")
     });
     format!(
-        "add table ip picket
-add set ip picket held {{ type ipv4_addr; size 4096; flags dynamic, timeout; }}
-add set ip picket floating {{ type ipv4_addr; size 4096; flags dynamic, timeout; }}
-add chain ip picket renew
-add chain ip picket name {{ type filter hook output priority raw - 1; }}
-add chain ip picket deaf {{ type filter hook input priority raw; }}
-flush chain ip picket name
-flush chain ip picket deaf
-flush chain ip picket renew
-add rule ip picket name {} {IS_RENEWAL} @th,64,32 != 0 jump renew
-add rule ip picket deaf ip daddr @floating ip daddr != @held drop
+        "add table inet picket
+add set inet picket held {{ typeof @th,64,32; size 4096; flags dynamic, timeout; }}
+add set inet picket floating {{ typeof @th,64,32; size 4096; flags dynamic, timeout; }}
+add chain inet picket hold
+add chain inet picket deaf
+add chain inet picket name {{ type filter hook output priority raw - 1; }}
+add chain inet picket hear {{ type filter hook input priority raw; }}
+flush chain inet picket name
+flush chain inet picket hear
+flush chain inet picket deaf
+flush chain inet picket hold
+add rule inet picket name {} {IS_RENEWAL} @th,64,32 != 0 jump hold
+add rule inet picket hear meta nfproto ipv4 jump deaf
+add rule inet picket deaf @nh,128,32 @floating @nh,128,32 != @held drop
 {renewals}",
         is_tagged()
     )
@@ -213,7 +221,11 @@ fn nft(flags: &[&str], script: &str) -> io::Result<String> {
     if !output.status.success() {
         let (said, status) = (String::from_utf8_lossy(&output.stderr), output.status.to_string());
         let complaint = said.lines().next().unwrap_or(&status);
-        return Err(io::Error::other(format!("`nft` failed: {complaint}")));
+        // So it words whatever the kernel has refused. The rest is about our text.
+        let is_hosts =
+            complaint.contains("Could not process rule") || !complaint.starts_with("/dev/stdin");
+        let kind = if is_hosts { io::ErrorKind::Other } else { io::ErrorKind::InvalidData };
+        return Err(io::Error::new(kind, format!("`nft` failed: {complaint}")));
     }
     written.map(|()| String::from_utf8_lossy(&output.stdout).into_owned())
 }
