@@ -104,6 +104,7 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [hurrying-peers](hurrying-peers.md) | ICMP errors for idle peers ahead of their probes, a probe of one byte, and what bounds the waits after a takeover |
 | [early-release](early-release.md) | Releasing a crashed lease before the kernel has closed the sockets |
 | [logged-streams](logged-streams.md) | Keeping busy connections: held ACKs, logged output, and notes |
+| [turns-by-time](turns-by-time.md) | Ending a peer's turn by the time that its messages take |
 | [streams-with-real-peers](streams-with-real-peers.md) | Takeovers in mid-exchange with LND, Core Lightning and ldk-node, and what they found |
 | [finds-on-0.9.0](finds-on-0.9.0.md) | Earlier testers' scripts on 0.9.0, why some no longer apply, and its new features as an operator |
 | [packet-path](packet-path.md) | Packets share datagrams, and each direction of the tunnel gets a thread under load |
