@@ -19,7 +19,7 @@ The bounds are for a channel of 25,000,000 sat on the default settings.
 | [Former members run again](former-members-run-again.md) as a cluster of their own. All of them must start, out of reach of the present ones, with no file that knows of the change | Erase a replaced machine's `/etc/picket`, and restore no machine. If it happens, [put the newest data back](../../docs/operating/runbooks.md#put-the-newest-data-back) |
 | [A copy of LND is started after the move](listed-40.md) | Destroy every copy and backup of its channels |
 | [Whoever controls one host has the seed](edge-21.md), even a sealed one. There is no remote signer | Guard each host as you would the funds |
-| [Whoever controls a tower](../../docs/operating/towers.md) can empty the channels of a peer that helps. A tower's disk and key are not sealed | Guard each tower as a host, and encrypt its disk |
+| [Whoever controls a tower](../../docs/operating/towers.md) can empty the channels of a peer that helps | Guard each tower as a host, and seal it |
 | [The cluster is offline](listed-19.md), or [an attacker surrounds all its chain sources](listed-18.md), for a whole contest delay, with no tower. Even with one, a shorter time can lose the pending HTLCs, and the states revoked in the last 0.2 s before all hosts failed go unpunished | Add a [tower](../../docs/operating/towers.md), act on the alerts, and use sources on different networks |
 | An admin token is stolen, and the node has no spending policy, or nobody acts on its alert within the delay | [Set a policy](../../docs/operating/spending-policy.md) |
 

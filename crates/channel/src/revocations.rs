@@ -55,6 +55,15 @@ impl Revocations {
         SecretKey::from_slice(&self.bytes(number.0)?).ok()
     }
 
+    /// Those of the commitments before `next` alone.
+    pub fn before(&self, next: CommitmentNumber) -> Revocations {
+        let count = next.0.min(self.count);
+        Revocations {
+            count,
+            roots: run_ends(count).filter_map(|end| self.bytes(end - 1)).collect(),
+        }
+    }
+
     /// Stands for all the secrets that it has of commitments before `next`. It is zeros for none.
     pub fn digest(&self, next: CommitmentNumber) -> [u8; 32] {
         let roots = run_ends(next.0).filter_map(|end| self.bytes(end - 1));

@@ -53,7 +53,7 @@ pub struct Args {
     /// mainnet, regtest, signet, testnet or testnet4
     #[arg(long)]
     pub network: Network,
-    /// bitcoind's JSON-RPC, as http://user:password@IP:PORT; repeat for more
+    /// bitcoind's JSON-RPC, as http://user:password@IP:PORT; repeat for more. `-` reads them from standard input
     #[arg(long, value_name = "URL", required = true, env = "PICKET_CHAIN", hide_env_values = true)]
     pub chain: Vec<String>,
     /// The certificates, in PEM, that vouch for each --chain that starts with https://
@@ -244,7 +244,10 @@ pub(crate) fn split_chain_credentials(
 ) -> Result<(String, Vec<(PathBuf, String)>)> {
     let mut tables = String::new();
     let mut files = Vec::new();
-    for (number, url) in (1..).zip(urls) {
+    let piped = urls.iter().any(|it| it == "-").then(|| std::io::read_to_string(std::io::stdin()));
+    let piped = piped.transpose().context("cannot read --chain from standard input")?;
+    let given = urls.iter().map(String::as_str).filter(|it| *it != "-");
+    for (number, url) in (1..).zip(given.chain(piped.iter().flat_map(|it| it.split_whitespace()))) {
         let mut url =
             Url::parse(url).context("--chain must be like http://user:password@IP:PORT")?;
         let credentials = url.password().map(|password| format!("{}:{password}", url.username()));
@@ -253,10 +256,12 @@ pub(crate) fn split_chain_credentials(
         }
         tables += &format!("[[chain]]\nurl = {}\n", quoted(url.as_str()));
         if let Some(ca) = ca.filter(|_| url.scheme() == "https") {
-            crate::secrets::read_authorities("--chain-ca", ca)?;
+            // A proxy's file may hold its key too.
+            let certificates = crate::secrets::read_authorities("--chain-ca", ca)?;
+            let blocks = certificates.iter().map(|it| pem::Pem::new("CERTIFICATE", it.to_vec()));
             let name = format!("chain-{number}.ca.pem");
             tables += &format!("ca_file = {}\n", quoted(&name));
-            files.push((name.into(), std::fs::read_to_string(ca)?));
+            files.push((name.into(), pem::encode_many(&Vec::from_iter(blocks))));
         }
         if let Some(credentials) = credentials {
             let name = format!("chain-{number}.credentials");

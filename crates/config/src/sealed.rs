@@ -117,9 +117,22 @@ pub(crate) fn read_public_key(path: &Path) -> Result<Recipient> {
 
 /// The key that this host is given.
 pub(crate) fn hosts_key(config: &Config) -> Result<Identity> {
-    if let [program, arguments @ ..] = &config.files.unseal_command[..] {
+    given_key(&config.files.unseal_command, &config.path)
+}
+
+/// `text`, sealed to a new key, which is written to `path`.
+pub(crate) fn close_with_new_key(text: &str, path: &Path) -> Result<String> {
+    ensure!(!path.exists(), "{} exists, and may be in use; give another --out", path.display());
+    let key = Identity::generate();
+    write_private(path, format!("{}\n", key.to_string().expose_secret()))?;
+    Ok(age::encrypt_and_armor(&key.to_public(), text.as_bytes())?)
+}
+
+/// The key that a machine with these `settings` is given.
+pub(crate) fn given_key(unseal_command: &[String], settings: &Path) -> Result<Identity> {
+    if let [program, arguments @ ..] = unseal_command {
         let mut command = Command::new(program);
-        author::demote(&mut command, &config.path).context("cannot run `files.unseal_command`")?;
+        author::demote(&mut command, settings).context("cannot run `files.unseal_command`")?;
         let output = run(command.args(arguments), COMMAND_WITHIN);
         let output = output.context("`files.unseal_command` failed")?;
         return parse_key(&output, "the output of `files.unseal_command`");

@@ -10,6 +10,8 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use picket_kv::{Address, Endpoint};
 use rcgen::{CertificateParams, DnType, KeyPair, PKCS_ED25519};
+use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce};
+use ring::hkdf;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, PrivatePkcs8KeyDer};
 use rustls::server::WebPkiClientVerifier;
@@ -21,7 +23,8 @@ use crate::file::{self, Document};
 use crate::init::{quoted, split_chain_credentials, write_private};
 use crate::secrets::read_private;
 use crate::tls::{Calendar, provider, read_certificate};
-use crate::{ChainEndpoint, Config, FORMAT, Network, check};
+use crate::volume::Volumes;
+use crate::{ChainEndpoint, Config, FORMAT, Network, check, sealed};
 
 /// Where the Debian package looks for the file.
 pub const DEFAULT_PATH: &str = "/etc/picket/tower.toml";
@@ -40,9 +43,9 @@ pub struct Args {
     /// The only address that its penalties will ever pay. Choose a cold one
     #[arg(long, value_name = "ADDRESS")]
     pub pay_to: String,
-    /// The tower's own bitcoind, as http://user:password@IP:PORT
-    #[arg(long, value_name = "URL", env = "PICKET_CHAIN", hide_env_values = true)]
-    pub chain: String,
+    /// The tower's own bitcoind, as http://user:password@IP:PORT; repeat for more. `-` reads them from standard input
+    #[arg(long, value_name = "URL", required = true, env = "PICKET_CHAIN", hide_env_values = true)]
+    pub chain: Vec<String>,
     /// The certificates, in PEM, that vouch for a --chain that starts with https://
     #[arg(long, value_name = "FILE")]
     pub chain_ca: Option<PathBuf>,
@@ -55,6 +58,12 @@ pub struct Args {
     /// Its data folder. A relative path starts from its tower.toml
     #[arg(long, value_name = "PATH", default_value = "/var/lib/picket")]
     pub data_dir: String,
+    /// Seal its secret, as on mainnet. The key goes beside the folder, to be given as a systemd credential
+    #[arg(long)]
+    pub seal: bool,
+    /// The same, but the tower gets the key from this program, which prints it
+    #[arg(long, value_name = "PROGRAM")]
+    pub unseal_command: Option<String>,
 }
 
 /// A tower, as the log has it. Whoever has its key is given a secret that can steal.
@@ -83,19 +92,66 @@ pub struct TowerConfig {
     pay_to: String,
     /// Holds `tower/`.
     pub data_dir: PathBuf,
-    /// Exactly one.
+    /// Its sources.
     pub chain: Vec<ChainEndpoint>,
+    #[serde(default)]
+    files: Files,
     #[serde(skip)]
-    folder: PathBuf,
+    path: PathBuf,
+}
+
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Files {
+    unseal_command: Vec<String>,
+}
+
+/// Encrypts the records of a tower that is sealed.
+pub struct DiskKey(hkdf::Prk);
+
+impl DiskKey {
+    const SALT_BYTES: usize = 16;
+
+    /// Each record has a key of its own, so the nonce need not differ.
+    fn of_record(&self, salt: &[u8]) -> (LessSafeKey, Nonce) {
+        let info = [salt];
+        let key = self.0.expand(&info, &CHACHA20_POLY1305).expect("a key is short");
+        (LessSafeKey::new(key.into()), Nonce::assume_unique_for_key([0; 12]))
+    }
+
+    /// The stored form of `record`.
+    pub fn encrypt(&self, mut record: Vec<u8>) -> Vec<u8> {
+        let salt: [u8; Self::SALT_BYTES] = rand::random();
+        let (key, nonce) = self.of_record(&salt);
+        key.seal_in_place_append_tag(nonce, Aad::empty(), &mut record).expect("a record is short");
+        [&salt[..], &record].concat()
+    }
+
+    /// `None` if it is damaged, or was written with another key.
+    pub fn decrypt(&self, mut stored: Vec<u8>) -> Option<Vec<u8>> {
+        let (salt, record) = stored.split_at_mut_checked(Self::SALT_BYTES)?;
+        let (key, nonce) = self.of_record(salt);
+        Some(key.open_in_place(nonce, Aad::empty(), record).ok()?.to_vec())
+    }
 }
 
 impl Args {
+    /// The file for the key that opens the tower's own, if that is sealed. It is not in the folder,
+    /// all of which goes on the tower's disk.
+    pub fn unseal_key(&self, network: Network) -> Option<PathBuf> {
+        let seals = self.seal || self.unseal_command.is_some() || network == Network::Mainnet;
+        let folder = std::path::absolute(&self.out).unwrap_or_else(|_| self.out.clone());
+        seals.then(|| folder.with_added_extension("unseal.key"))
+    }
+
     /// Writes the folder for the hosts that show `hosts_certificate`. One that these very flags have
     /// written is kept, so that an enrolment can be asked for again.
     pub fn write(&self, network: Network, hosts_certificate: &str) -> Result<Enrolment> {
         let pay_to = parse_address("--pay-to", &self.pay_to, network)?.to_string();
-        let urls = std::slice::from_ref(&self.chain);
-        let (chain, mut files) = split_chain_credentials(urls, self.chain_ca.as_deref())?;
+        let (chain, mut files) = split_chain_credentials(&self.chain, self.chain_ca.as_deref())?;
+        let command = self.unseal_command.iter().map(|it| quoted(it));
+        let table =
+            String::from_iter(command.map(|it| format!("[files]\nunseal_command = [{it}]\n")));
         let ip = match self.address {
             Address::Ip(ip) => ip,
             Address::Name(_) => Ipv4Addr::UNSPECIFIED.into(),
@@ -108,7 +164,7 @@ impl Args {
             listen = SocketAddr::new(ip, self.port),
             pay_to = pay_to,
             data_dir = quoted(&self.data_dir),
-            chain = chain,
+            chain = chain + &table,
         );
         let path = std::path::absolute(self.out.join(FILE))?;
         Document::new(settings.as_bytes(), &path)
@@ -118,16 +174,23 @@ impl Args {
         files.push((FILE.into(), settings));
 
         let read = |name: &Path| std::fs::read_to_string(self.out.join(name));
+        let unseal_key = self.unseal_key(network);
         if self.out.read_dir().is_ok_and(|mut entries| entries.next().is_some()) {
             ensure!(
-                files.iter().all(|(name, text)| read(name).is_ok_and(|it| it == *text)),
+                files.iter().all(|(name, text)| read(name).is_ok_and(|it| it == *text))
+                    && read(KEY.as_ref())
+                        .is_ok_and(|it| sealed::is_sealed(&it) == unseal_key.is_some()),
                 "{} is not empty, and these flags did not write it; give another --out",
                 self.out.display()
             );
         } else {
             let key = KeyPair::generate()?;
             let certificate = self_signed("Picket tower", vec![self.address.to_string()], &key)?;
-            let own = [(KEY.into(), key.serialize_pem()), (CERTIFICATE.into(), certificate)];
+            let key = match unseal_key {
+                Some(path) => sealed::close_with_new_key(&key.serialize_pem(), &path)?,
+                None => key.serialize_pem(),
+            };
+            let own = [(KEY.into(), key), (CERTIFICATE.into(), certificate)];
             for (name, text) in own.into_iter().chain(files) {
                 write_private(&self.out.join(name), text)?;
             }
@@ -156,11 +219,11 @@ impl TowerConfig {
         let mut config: TowerConfig = document.deserialize()?;
         parse_address("`pay_to`", &config.pay_to, config.network)?;
         check::chain(&config.chain)?;
-        ensure!(config.chain.len() == 1, "a tower has one `[[chain]]`; add more towers instead");
         let TowerConfig { chain, data_dir, .. } = &mut config;
-        let ChainEndpoint { credentials_file, ca_file, .. } = &mut chain[0];
-        document.resolve(credentials_file.iter_mut().chain(ca_file).chain([data_dir]))?;
-        config.folder = document.path.parent().expect("a file has a folder").into();
+        let files =
+            chain.iter_mut().flat_map(|it| it.credentials_file.iter_mut().chain(&mut it.ca_file));
+        document.resolve(files.chain([data_dir]))?;
+        config.path = document.path.into();
         Ok(config)
     }
 
@@ -169,9 +232,16 @@ impl TowerConfig {
         parse_address("`pay_to`", &self.pay_to, self.network).expect("it has been checked")
     }
 
+    /// The folder of its records, once that is on the volume that it last had.
+    pub fn await_folder(&self) -> PathBuf {
+        let folder = self.data_dir.join("tower");
+        Volumes(&self.path).await_volume(&folder);
+        folder
+    }
+
     /// Fails on a machine that has a member's settings or data.
     pub fn ensure_alone(&self) -> Result<()> {
-        let signs = [self.folder.join("picket.toml"), self.data_dir.join("store")];
+        let signs = [self.path.with_file_name("picket.toml"), self.data_dir.join("store")];
         match signs.iter().find(|it| it.exists()) {
             Some(sign) => bail!(
                 "this machine has {}, so it is an arbiter or a host; a tower needs one of its own",
@@ -181,10 +251,22 @@ impl TowerConfig {
         }
     }
 
-    /// Serves only those who have the node's seed.
-    pub fn tls(&self) -> Result<Arc<ServerConfig>> {
-        let read = |name| read_certificate(name, &self.folder.join(name));
-        let key = read_private(KEY, &self.folder.join(KEY))?;
+    /// The TLS that serves only those who have the node's seed, and the key of its disk if it is sealed.
+    pub fn unseal(&self) -> Result<(Arc<ServerConfig>, Option<DiskKey>)> {
+        let text = read_private(KEY, &self.path.with_file_name(KEY))?;
+        if !sealed::is_sealed(&text) {
+            return Ok((self.tls(&text)?, None));
+        }
+        let given = sealed::given_key(&self.files.unseal_command, &self.path);
+        let key =
+            given.and_then(|it| sealed::open(&text, &it)).context("cannot unseal tower.key")?;
+        let for_disk =
+            hkdf::Salt::new(hkdf::HKDF_SHA256, b"picket tower disk").extract(key.as_bytes());
+        Ok((self.tls(&key)?, Some(DiskKey(for_disk))))
+    }
+
+    fn tls(&self, key: &str) -> Result<Arc<ServerConfig>> {
+        let read = |name| read_certificate(name, &self.path.with_file_name(name));
         let key = PrivateKeyDer::from_pem_slice(key.as_bytes()).ok();
         let hosts = Arc::new(only(&read(HOSTS_CERTIFICATE)?.0).context(HOSTS_CERTIFICATE)?);
         let hosts = WebPkiClientVerifier::builder_with_provider(hosts, provider()).build()?;

@@ -30,8 +30,41 @@ struct Source {
     identity: String,
 }
 
+/// The notes of volumes that are kept beside a file of settings.
+pub(crate) struct Volumes<'a>(pub &'a Path);
+
 impl MemberConfig {
     /// Returns once a service's data `folder`, and each of its inner ones, is on the volume that it last had, if any.
+    pub fn await_volume(&self, folder: &Path) {
+        Volumes(&self.path).await_volume(folder);
+    }
+
+    /// Ends the wait for a `volume` that the service with this `folder` has itself stopped using.
+    pub fn forget_volume(&self, folder: &Path, volume: &Path) {
+        let note = Volumes(&self.path).note_of(folder);
+        let mut volumes = read(&note);
+        volumes.remove(volume);
+        write(&note, &volumes);
+    }
+
+    /// The volume that a service with this `folder` waits for.
+    pub fn missing_volume(&self, folder: &Path) -> Option<PathBuf> {
+        Volumes(&self.path).missing_volume(folder)
+    }
+
+    /// Fails if a service with this `folder` would wait.
+    pub fn ensure_mounted(&self, folder: &Path) -> Result<()> {
+        let Some(volume) = self.missing_volume(folder) else { return Ok(()) };
+        bail!(
+            "the volume at {} is not mounted. If another has replaced it, or this machine is to do \
+             without it, delete {}",
+            volume.display(),
+            Volumes(&self.path).note_of(folder).display()
+        )
+    }
+}
+
+impl Volumes<'_> {
     pub fn await_volume(&self, folder: &Path) {
         let note = self.note_of(folder);
         if let Some(volume) = self.missing_volume(folder) {
@@ -52,37 +85,17 @@ impl MemberConfig {
         write(&note, &volumes);
     }
 
-    /// Ends the wait for a `volume` that the service with this `folder` has itself stopped using.
-    pub fn forget_volume(&self, folder: &Path, volume: &Path) {
-        let note = self.note_of(folder);
-        let mut volumes = read(&note);
-        volumes.remove(volume);
-        write(&note, &volumes);
-    }
-
-    /// The volume that a service with this `folder` waits for. A damaged note names no folder that is above
-    /// or in this one, and so is ignored.
-    pub fn missing_volume(&self, folder: &Path) -> Option<PathBuf> {
+    /// A damaged note names no folder that is above or in this one, and so is ignored.
+    fn missing_volume(&self, folder: &Path) -> Option<PathBuf> {
         let is_near =
             |it: &Path| it.parent() == Some(folder) || it.has_root() && folder.starts_with(it);
         let mut volumes = read(&self.note_of(folder)).into_iter().filter(|(it, _)| is_near(it));
         volumes.find(|(it, last)| !is_mount(it) || is_beneath(it, last)).map(|(it, _)| it)
     }
 
-    /// Fails if a service with this `folder` would wait.
-    pub fn ensure_mounted(&self, folder: &Path) -> Result<()> {
-        let Some(volume) = self.missing_volume(folder) else { return Ok(()) };
-        bail!(
-            "the volume at {} is not mounted. If another has replaced it, or this machine is to do \
-             without it, delete {}",
-            volume.display(),
-            self.note_of(folder).display()
-        )
-    }
-
     fn note_of(&self, folder: &Path) -> PathBuf {
         let name = folder.file_name().expect("a service's folder has a name");
-        folder_of_copy(&self.path).join(name).with_extension("volume")
+        folder_of_copy(self.0).join(name).with_extension("volume")
     }
 }
 
@@ -188,7 +201,7 @@ mod tests {
         assert_eq!(member.missing_volume(&node), Some(history.clone()));
         fs::write(history.join("hashes"), "").unwrap();
         assert_eq!(member.missing_volume(&node), Some(history));
-        fs::remove_file(member.note_of(&node)).unwrap();
+        fs::remove_file(Volumes(&member.path).note_of(&node)).unwrap();
         assert_eq!(member.missing_volume(&node), None);
     }
 

@@ -375,3 +375,16 @@ fn mainnet_needs_arbiters_and_takes_plain_http_only_within_a_machine() {
     assert_eq!(refusal("bitcoind.example:3", &arbiters).unwrap(), "plain-rpc");
     assert_eq!(refusal("10.0.0.1:3", &[]).unwrap(), "plain-rpc,no-arbiters");
 }
+
+#[test]
+fn a_key_in_the_file_of_the_chains_authority_is_not_copied() {
+    let (first, folder) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let [proxy, ..] = init::write(&arguments(&first)).unwrap();
+    let read = |path: &std::path::Path| std::fs::read_to_string(path).unwrap();
+    let both = first.path().join("proxy.pem");
+    std::fs::write(&both, read(&proxy.files.ca_certificate) + &read(&proxy.files.key)).unwrap();
+    let (chain, chain_ca) = (vec!["https://192.0.2.9".into()], Some(both));
+    let [config, ..] = init::write(&init::Args { chain, chain_ca, ..arguments(&folder) }).unwrap();
+    assert_eq!(config.chain[0].authorities().unwrap().unwrap().len(), 1);
+    assert!(!read(config.chain[0].ca_file.as_ref().unwrap()).contains("PRIVATE"));
+}

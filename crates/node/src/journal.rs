@@ -1,9 +1,12 @@
 //! The active's way into the log. It keeps the history in memory in the log's own order, so that
 //! this host seals the same segments as the standbys do.
 
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use parking_lot::Mutex;
+use picket_channel::{ChannelKey, CommitmentNumber};
 use picket_history::{Change, Entry, History};
 use picket_log::{Held, Log, Position};
 use picket_router::{Item, Record};
@@ -11,17 +14,22 @@ use tokio::sync::Notify;
 
 use crate::history::Historian;
 
+/// The commitments that peers have revoked in one record.
+type Revoked = Vec<(ChannelKey, CommitmentNumber)>;
+
 #[derive(Clone)]
 pub struct Journal {
     pub log: Log,
     history: Arc<Historian>,
     /// What a checkpoint would take beside the channels and the streams.
     other_bytes: Arc<AtomicUsize>,
+    /// Of the records that may not have committed.
+    revoked: Arc<Mutex<VecDeque<(Position, Revoked)>>>,
 }
 
 impl Journal {
     pub fn new(log: Log, history: Arc<Historian>) -> Self {
-        let journal = Self { log, history, other_bytes: Arc::default() };
+        let journal = Self { log, history, other_bytes: Arc::default(), revoked: Arc::default() };
         if journal.history.state.lock().is_none() {
             journal.checkpoint_history();
         }
@@ -37,6 +45,22 @@ impl Journal {
         let mut history = self.history.state.lock();
         entries.into_iter().for_each(|entry| History::apply(&mut history, Change::Add(entry)));
         append(&self.log, record)
+    }
+
+    /// Takes note of what peers have revoked in the record at `position`.
+    pub fn note_revoked(&self, position: Position, revoked: Revoked) {
+        if !revoked.is_empty() {
+            let (committed, mut all) = (self.log.gate().committed(), self.revoked.lock());
+            while all.pop_front_if(|(position, _)| *position <= committed).is_some() {}
+            all.push_back((position, revoked));
+        }
+    }
+
+    /// Each channel's oldest commitment whose secret the shards have, and that has not committed.
+    pub fn uncommitted_secrets(&self) -> HashMap<ChannelKey, CommitmentNumber> {
+        let (committed, all) = (self.log.gate().committed(), self.revoked.lock());
+        let newest_first = all.iter().rev().filter(|(position, _)| *position > committed);
+        newest_first.flat_map(|(_, revoked)| revoked.iter().rev().copied()).collect()
     }
 
     /// Appends `record` with `entries` added to it.

@@ -130,7 +130,6 @@ fn live(args: Args) -> Result<()> {
     instance.spawn("backup", move |instance| duties::backup::keep(instance, &keeper));
     let keeper = channel_list.clone();
     instance.spawn("backup-pruning", move |instance| duties::backup::prune(instance, &keeper));
-    instance.spawn("towers", duties::towers::keep);
     instance.spawn("strays", duties::strays::keep);
     let mut replica = Replica::new(
         (standing.shards(), standing.addresses()),
@@ -144,7 +143,7 @@ fn live(args: Args) -> Result<()> {
     let visits = replica.visits.clone();
     instance.spawn("last-known", move |it| duties::last_known::keep(it, &visits));
     let visits = replica.visits.clone();
-    instance.spawn("towers-offline", move |it| duties::towers::keep_while_offline(it, &visits));
+    instance.spawn("towers", move |it| duties::towers::keep(it, &visits));
     duties::reach::start(&instance);
     let log = member.follow(&mut replica)?;
     standing.take_over(&instance, replica, log.clone())?;

@@ -24,7 +24,7 @@ pub struct Args {
     /// Holds the hosts' configuration, data and logs
     #[arg(long, value_name = "DIR", default_value = "picket-local")]
     dir: PathBuf,
-    /// A regtest bitcoind, as http://user:password@IP:PORT. Needed the first time only
+    /// A regtest bitcoind, as http://user:password@IP:PORT, or `-` for standard input. Needed the first time only
     #[arg(long, value_name = "URL")]
     chain: Option<String>,
 }

@@ -181,6 +181,7 @@ impl Worker {
 
     fn carry_out(&mut self, output: Output) {
         let log = &self.active.journal.log;
+        self.active.journal.note_revoked(self.logged, output.revoked);
         if let Some(stale) = output.halt {
             tracing::error!(
                 reason = stale.reason,

@@ -3,8 +3,8 @@
 //! The cheat's balance and the outputs of its HTLC transactions share one script, and it can reach an
 //! HTLC's output only through such a transaction. So nothing is kept of any payment.
 
-use bitcoin::Amount;
 use bitcoin::secp256k1::SecretKey;
+use bitcoin::{Amount, OutPoint};
 use picket_channel::{Channel, ChannelKey, Height, Keys, Point, Revocations, stored};
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +39,22 @@ impl Ward {
     /// Our key in every funding that the channel has had or will have. Each spend of one shows it.
     pub fn funding_key(&self) -> Point {
         self.terms.clone().split().1.local_key
+    }
+
+    /// The funding with which the channel opened.
+    pub fn first_funding(&self) -> OutPoint {
+        self.terms.clone().split().1.outpoint
+    }
+
+    /// For how many blocks the peer waits for its own coins.
+    pub fn peers_delay(&self) -> u32 {
+        self.terms.clone().split().0.remote.delay.into()
+    }
+
+    /// Whether it has the secret of the commitment `tx`.
+    pub fn is_revoked(&self, tx: &bitcoin::Transaction) -> bool {
+        let number = self.terms.clone().split().0.commitment_number(tx);
+        number.is_some_and(|it| it < self.revocations.next())
     }
 
     /// Whether `tx`, which spends a funding, is either side's commitment.

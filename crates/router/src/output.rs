@@ -2,7 +2,7 @@
 
 use std::sync::Weak;
 
-use picket_channel::{NodeId, PaymentHash, PeerAddress};
+use picket_channel::{ChannelKey, CommitmentNumber, NodeId, PaymentHash, PeerAddress};
 use picket_onchain::ToChain;
 
 use crate::{HtlcEvent, Mail, ShardId};
@@ -14,6 +14,8 @@ pub struct Connection(pub u64);
 /// The results of a turn, whose record is in the log and may not have committed.
 #[derive(Debug, Default)]
 pub struct Output {
+    /// The commitments that peers have revoked in the turn's record.
+    pub revoked: Vec<(ChannelKey, CommitmentNumber)>,
     /// For peers. **Hold each until the shard's latest record has committed**, and drop it if its
     /// connection ends first.
     pub messages: Vec<(Connection, Vec<u8>)>,

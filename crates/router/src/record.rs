@@ -1,6 +1,6 @@
 //! A log record: a format version, then items that take effect together.
 
-use picket_channel::{ChannelKey, Event, HtlcId, Msat, NodeId, Source};
+use picket_channel::{ChannelKey, CommitmentNumber, Event, HtlcId, Msat, NodeId, Source};
 use picket_gossip::{PeerUpdate, Update};
 
 use crate::{Bounds, InboundFee, Link, Peer, Policy, Replays, stored};
@@ -127,6 +127,8 @@ pub struct Record {
     changed: Vec<ChannelKey>,
     /// Whether it closes a channel.
     pub(crate) closes: bool,
+    /// The commitments that peers revoke in it.
+    pub(crate) revoked: Vec<(ChannelKey, CommitmentNumber)>,
 }
 
 impl Record {
@@ -150,6 +152,9 @@ impl Record {
         self.begin();
         self.changed.extend(item.channel().filter(|key| self.changed.last() != Some(key)));
         self.closes |= matches!(item, Item::Channel(_, Event::Closed(_)));
+        if let Item::Channel(key, Event::PeerRevoked { number, .. }) = item {
+            self.revoked.push((*key, *number));
+        }
         stored::write(item, &mut self.bytes);
     }
 

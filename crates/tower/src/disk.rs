@@ -1,7 +1,7 @@
 //! One file of records, which is appended to, and written afresh once it has doubled.
 //!
 //! Each record has a checksum and ends in the only zero byte that it has. So a damaged one hides no other,
-//! and a torn end is just one more.
+//! and a torn end is just one more. With a key, each is encrypted, and has zeros for its checksum.
 
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{ErrorKind, Write};
@@ -10,18 +10,21 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use bitcoin::hashes::{Hash, sha256};
+use picket_config::tower::DiskKey;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::protocol::encode;
 
 const FILE: &str = "records-1";
+const ENCRYPTED: [u8; 8] = [0; 8];
 const DRAFT: &str = "draft";
 /// Keeps a small file from being written afresh all the time.
 const SLACK_BYTES: u64 = 1 << 20;
 
 pub struct Disk {
     folder: PathBuf,
+    key: Option<DiskKey>,
     _lock: File,
     /// `None` until the first write, and after one that failed.
     file: Option<File>,
@@ -30,7 +33,10 @@ pub struct Disk {
 
 impl Disk {
     /// Takes `folder` for this process. Returns its sound records, and how many others it has.
-    pub fn open<T: DeserializeOwned>(folder: &Path) -> Result<(Disk, Vec<T>, usize)> {
+    pub fn open<T: DeserializeOwned>(
+        folder: &Path,
+        key: Option<DiskKey>,
+    ) -> Result<(Disk, Vec<T>, usize)> {
         let unusable = || format!("cannot use {}", folder.display());
         DirBuilder::new().recursive(true).mode(0o700).create(folder).with_context(unusable)?;
         let lock = File::open(folder).with_context(unusable)?;
@@ -40,9 +46,9 @@ impl Disk {
             read => read.with_context(unusable)?,
         };
         let frames = bytes.split_mut(|byte| *byte == 0).filter(|frame| !frame.is_empty());
-        let read = Vec::from_iter(frames.map(unframe));
+        let read = Vec::from_iter(frames.map(|it| unframe(it, key.as_ref())));
         let damaged = read.iter().filter(|it| it.is_none()).count();
-        let disk = Disk { folder: folder.into(), _lock: lock, file: None, room_bytes: 0 };
+        let disk = Disk { folder: folder.into(), key, _lock: lock, file: None, room_bytes: 0 };
         Ok((disk, read.into_iter().flatten().collect(), damaged))
     }
 
@@ -60,7 +66,7 @@ impl Disk {
     }
 
     fn try_write<T: Serialize>(&mut self, new: &[T], all: impl FnOnce() -> Vec<T>) -> Result<()> {
-        let bytes = frames(new);
+        let bytes = frames(new, self.key.as_ref());
         let room = self.room_bytes.checked_sub(bytes.len() as u64);
         if let Some((mut file, room)) = self.file.take().zip(room) {
             file.write_all(&bytes)?;
@@ -68,7 +74,7 @@ impl Disk {
             (self.file, self.room_bytes) = (Some(file), room);
             return Ok(());
         }
-        let (bytes, draft) = (frames(&all()), self.folder.join(DRAFT));
+        let (bytes, draft) = (frames(&all(), self.key.as_ref()), self.folder.join(DRAFT));
         let mut file =
             OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
         file.write_all(&bytes)?;
@@ -84,14 +90,22 @@ fn checksum(bytes: &[u8]) -> [u8; 8] {
     *sha256::Hash::hash(bytes).as_byte_array().first_chunk().expect("it has 32 bytes")
 }
 
-fn frames(records: &[impl Serialize]) -> Vec<u8> {
-    let frame = |bytes: Vec<u8>| postcard::to_stdvec_cobs(&(checksum(&bytes), bytes));
-    records.iter().flat_map(|it| frame(encode(it)).expect("it is plain data")).collect()
+fn frames(records: &[impl Serialize], key: Option<&DiskKey>) -> Vec<u8> {
+    let frame = |bytes: Vec<u8>| match key {
+        Some(key) => (ENCRYPTED, key.encrypt(bytes)),
+        None => (checksum(&bytes), bytes),
+    };
+    let frames = records.iter().map(|it| postcard::to_stdvec_cobs(&frame(encode(it))));
+    frames.flat_map(|it| it.expect("it is plain data")).collect()
 }
 
-fn unframe<T: DeserializeOwned>(frame: &mut [u8]) -> Option<T> {
-    let (sum, bytes): ([u8; 8], &[u8]) = postcard::from_bytes_cobs(frame).ok()?;
-    postcard::from_bytes(bytes).ok().filter(|_| sum == checksum(bytes))
+/// A plain record is read with a key too. The first write encrypts it.
+fn unframe<T: DeserializeOwned>(frame: &mut [u8], key: Option<&DiskKey>) -> Option<T> {
+    let bytes = match postcard::from_bytes_cobs::<([u8; 8], Vec<u8>)>(frame).ok()? {
+        (ENCRYPTED, bytes) => key?.decrypt(bytes)?,
+        (sum, bytes) => (sum == checksum(&bytes)).then_some(bytes)?,
+    };
+    postcard::from_bytes(&bytes).ok()
 }
 
 #[cfg(test)]
@@ -104,14 +118,14 @@ mod tests {
     fn any_damaged_byte_or_torn_end_loses_only_the_records_that_it_touches() {
         let folder = tempfile::tempdir().unwrap();
         let records = Vec::from_iter((0..5_u8).map(|number| (number, vec![0, 7, 0, number])));
-        let (mut disk, ..) = Disk::open::<Record>(folder.path()).unwrap();
+        let (mut disk, ..) = Disk::open::<Record>(folder.path(), None).unwrap();
         disk.write(&[], || records[..2].to_vec()).unwrap();
         disk.write(&records[2..], || unreachable!()).unwrap();
         drop(disk);
         let sound = fs::read(folder.path().join(FILE)).unwrap();
         let read = |bytes: &[u8]| {
             fs::write(folder.path().join(FILE), bytes).unwrap();
-            Disk::open::<Record>(folder.path()).unwrap().1
+            Disk::open::<Record>(folder.path(), None).unwrap().1
         };
         assert_eq!(read(&sound), records);
         for at in 0..sound.len() {
@@ -128,14 +142,14 @@ mod tests {
     #[test]
     fn the_file_grows_with_what_it_holds_and_not_with_the_writes() {
         let folder = tempfile::tempdir().unwrap();
-        let (mut disk, ..) = Disk::open::<Record>(folder.path()).unwrap();
+        let (mut disk, ..) = Disk::open::<Record>(folder.path(), None).unwrap();
         for number in 0..50_u8 {
             let record = [(number, vec![1_u8; 100_000])];
             disk.write(&record, || record.to_vec()).unwrap();
             assert!(fs::metadata(folder.path().join(FILE)).unwrap().len() < SLACK_BYTES + 210_000);
         }
-        assert!(Disk::open::<Record>(folder.path()).is_err(), "two towers share a folder");
+        assert!(Disk::open::<Record>(folder.path(), None).is_err(), "two towers share a folder");
         drop(disk);
-        assert_eq!(Disk::open::<Record>(folder.path()).unwrap().1.last().unwrap().0, 49);
+        assert_eq!(Disk::open::<Record>(folder.path(), None).unwrap().1.last().unwrap().0, 49);
     }
 }

@@ -10,8 +10,9 @@ mod memory;
 mod protocol;
 mod service;
 mod sightings;
+mod sources;
 mod watcher;
 
-pub use link::{Held, Link};
+pub use link::{Held, Link, landmark};
 pub use protocol::{News, Report};
 pub use service::Tower;

@@ -1,4 +1,4 @@
-//! The active's side: what one tower has, and how it is told the rest.
+//! A host's side: what one tower has, and how it is told the rest.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -12,8 +12,12 @@ use picket_mesh::Client;
 use picket_onchain::Ward;
 use picket_onchain::deadlines::FINAL;
 
-use crate::protocol::{INVENTORY_PATH, Inventory, News, ROUND_PATH, Report, Round, encode};
+use crate::protocol::{
+    FORGOTTEN, INVENTORY_PATH, Inventory, Landmark, News, ROUND_PATH, Report, Round, encode,
+};
 
+/// A landmark is so far below the tip, where sound chains do not differ for long.
+const LANDMARK_DEPTH: usize = 2;
 const ANSWER_WITHIN: Duration = Duration::from_secs(10);
 /// A worker derives the secrets of so many channels between two turns of forwarding.
 const NEW_AT_ONCE: usize = 128;
@@ -48,17 +52,23 @@ impl Link {
     }
 
     /// Returns once `news` is on its disk. It then has all that was known `as_of` then, if that is given.
-    pub async fn tell(&mut self, news: Vec<News>, as_of: Option<Instant>) -> Result<Report> {
+    /// It reports a fault while its chain has another block in place of the last `landmark`.
+    pub async fn tell(
+        &mut self,
+        news: Vec<News>,
+        as_of: Option<Instant>,
+        landmark: Option<Landmark>,
+    ) -> Result<Report> {
         let round = Round { life: self.life, news, age: as_of.map(|it| it.elapsed()) };
-        let sent =
-            self.client.post(self.tower.endpoint(), ROUND_PATH, encode(&round), ANSWER_WITHIN);
+        let body = encode(&(&round, landmark));
+        let sent = self.client.post(self.tower.endpoint(), ROUND_PATH, body, ANSWER_WITHIN);
         let report = postcard::from_bytes(&sent.await?).context("its answer cannot be read")?;
         for news in round.news {
             let held = Arc::make_mut(&mut self.held.0);
             match news {
                 News::Channel(ward, _) => held.insert(ward.key, ward.revocations.next()),
                 News::Revoked(key, revocations) => held.insert(key, revocations.next()),
-                News::Ended(key) => held.remove(&key),
+                News::Ended(_) => None,
             };
         }
         Ok(report)
@@ -66,9 +76,9 @@ impl Link {
 }
 
 impl Held {
-    /// Its channels.
+    /// The channels that it has not forgotten.
     pub fn keys(&self) -> impl Iterator<Item = ChannelKey> {
-        self.0.keys().copied()
+        self.0.iter().filter(|(_, next)| **next != FORGOTTEN).map(|(key, _)| *key)
     }
 
     /// What it lacks of `channels`, and whether that is all. A channel that has revoked nothing needs no tower.
@@ -95,7 +105,24 @@ impl Held {
     }
 }
 
+/// The landmark of the hosts' `chain`.
+pub fn landmark(chain: &picket_chain::State) -> Option<Landmark> {
+    chain.recent_blocks().into_iter().nth_back(LANDMARK_DEPTH)
+}
+
 impl News {
+    /// Leaves out each channel's secrets from the one that is `uncommitted` on.
+    pub fn withhold(&mut self, uncommitted: &HashMap<ChannelKey, CommitmentNumber>) {
+        let (key, revocations) = match self {
+            News::Channel(ward, _) => (ward.key, &mut ward.revocations),
+            News::Revoked(key, revocations) => (*key, revocations),
+            News::Ended(_) => return,
+        };
+        if let Some(first) = uncommitted.get(&key) {
+            *revocations = revocations.before(*first);
+        }
+    }
+
     /// Says from which block a new channel is to be looked for, by what the hosts have seen of the `chain`.
     pub fn date(&mut self, chain: &picket_chain::State) {
         let News::Channel(ward, since) = self else { return };

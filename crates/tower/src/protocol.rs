@@ -1,15 +1,22 @@
-//! What the active and a tower say to each other, in postcard over mutual TLS.
+//! What a host and a tower say to each other, in postcard over mutual TLS.
 
 use std::time::Duration;
 
+use bitcoin::BlockHash;
 use picket_channel::{ChannelKey, CommitmentNumber, Height, Revocations};
 use picket_onchain::Ward;
 use serde::{Deserialize, Serialize};
 
 /// Answers with an [`Inventory`].
 pub const INVENTORY_PATH: &str = "/1/inventory";
-/// Takes a [`Round`], and answers with a [`Report`] once that is on its disk.
+/// Takes a [`Round`], perhaps with a [`Landmark`] behind it, and answers with a [`Report`] once that is on its disk.
 pub const ROUND_PATH: &str = "/1/round";
+
+/// Stands in an inventory for a channel that has nothing left to take, so that no host sends it again.
+pub const FORGOTTEN: CommitmentNumber = CommitmentNumber(u64::MAX);
+
+/// A block of the hosts' chain.
+pub type Landmark = (Height, BlockHash);
 
 /// What a tower has on its disk.
 #[derive(Serialize, Deserialize)]
@@ -38,7 +45,7 @@ pub enum News {
     Channel(Box<Ward>, Height),
     /// All of the peer's secrets so far.
     Revoked(ChannelKey, Revocations),
-    /// The channel's close is final.
+    /// The tower has forgotten the channel. It takes no host's word for that.
     Ended(ChannelKey),
 }
 

@@ -1,9 +1,10 @@
-//! What a tower has seen of the chain: the commitments that have closed its channels, and their spends.
+//! What a tower has seen of the chain: what has spent its channels' fundings, and what has spent that.
 
 use std::collections::{BTreeMap, HashMap};
 
-use bitcoin::{Block, BlockHash, OutPoint, Transaction, Txid};
-use picket_channel::commitment::funding_keys;
+use bitcoin::hashes::Hash;
+use bitcoin::{Block, BlockHash, OutPoint, TxIn, TxOut, Txid};
+use picket_channel::commitment::{ANCHOR, funding_keys};
 use picket_channel::{ChannelKey, Height, Point};
 use picket_onchain::deadlines::REORG;
 use picket_onchain::{Bid, Spend, Trail, Ward};
@@ -18,7 +19,10 @@ pub struct Sightings {
     pub recent: Vec<(Height, BlockHash)>,
     /// The next of the blocks that it reads again, for channels that it was told of late.
     pub again: Option<Height>,
-    /// Unrevoked ones too, as their secrets may yet come.
+    /// The first of those that its sources had pruned. It is tried again at the next start.
+    #[serde(skip)]
+    pub skipped: Option<Height>,
+    /// Unrevoked commitments too, as their secrets may yet come, and splices and agreed closes.
     pub trails: BTreeMap<(ChannelKey, Txid), Trail>,
     /// The latest offer for each output.
     pub bids: BTreeMap<OutPoint, Bid>,
@@ -33,6 +37,42 @@ impl Sightings {
     pub fn height(&self) -> Option<Height> {
         let (tip, _) = self.tip()?;
         Some(self.again.map_or(tip, |next| tip.min(Height(next.0.saturating_sub(1)))))
+    }
+
+    /// What goes on the disk.
+    pub fn stored(&self) -> Sightings {
+        Sightings { again: self.again.into_iter().chain(self.skipped).min(), ..self.clone() }
+    }
+
+    /// Whether the channel has closed, and no reorganisation can leave anything of it to take.
+    ///
+    /// Anyone can mine a witness that shows our key, so only a spend of the first funding proves
+    /// anything. If the tower came too late to see that, it keeps the channel.
+    pub fn leaves_nothing(&self, ward: &Ward) -> bool {
+        let Some((tip, _)) = self.tip().filter(|_| self.again.or(self.skipped).is_none()) else {
+            return false;
+        };
+        let is_over = |trail: &Trail| {
+            let is_gone = |at| trail.spends.get(&at).is_some_and(|it| it.height.plus(REORG) <= tip);
+            let is_honest = ward.is_commitment(&trail.tx)
+                && !ward.is_revoked(&trail.tx)
+                && trail.height.plus(ward.peers_delay() + REORG) <= tip;
+            let second = trail.second_stage().map(|(at, output, _)| (at, output));
+            let mut scripted = trail.outputs().chain(second).filter(|(_, it)| may_hold_stake(it));
+            is_honest || trail.height.plus(REORG) <= tip && scripted.all(|(at, _)| is_gone(at))
+        };
+        let first = ward.first_funding();
+        let spends_first = |it: &Trail| it.tx.input.iter().any(|it| it.previous_output == first);
+        self.trails_of(ward.key).any(spends_first) && self.trails_of(ward.key).all(is_over)
+    }
+
+    fn trails_of(&self, key: ChannelKey) -> impl Iterator<Item = &Trail> {
+        let from = self.trails.range((key, Txid::all_zeros())..);
+        from.take_while(move |((of, _), _)| *of == key).map(|(_, trail)| trail)
+    }
+
+    pub fn skip(&mut self, height: Height) {
+        self.skipped = Some(self.skipped.map_or(height, |first| first.min(height)));
     }
 
     /// Has the blocks from `since` on read again.
@@ -80,9 +120,17 @@ impl Sightings {
         for tx in &block.txdata {
             let mut txid = None;
             let mut txid = || *txid.get_or_insert_with(|| tx.compute_txid());
-            for ward in signers(tx).flat_map(|key| wards_with(&key)) {
+            let signed = tx.input.iter().flat_map(|input| {
+                signers(input)
+                    .flat_map(|key| wards_with(&key))
+                    .map(|it| (input.previous_output, it))
+            });
+            for (spent, ward) in signed {
                 let name = (ward.key, txid());
-                if ward.is_commitment(tx) && !self.trails.contains_key(&name) {
+                let is_ours = tx.input.len() == 1 && ward.is_commitment(tx)
+                    || spent == ward.first_funding()
+                    || self.trails.contains_key(&(ward.key, spent.txid));
+                if is_ours && !self.trails.contains_key(&name) {
                     let trail = self.trails.entry(name).or_insert(Trail::new(tx.clone(), height));
                     follow(&mut followed, name, trail);
                 }
@@ -103,8 +151,28 @@ impl Sightings {
     }
 }
 
-/// The two keys of the funding that `tx` spends, if it spends only one.
-fn signers(tx: &Transaction) -> impl Iterator<Item = Point> {
-    let only = tx.input.first().filter(|_| tx.input.len() == 1);
-    only.and_then(|input| funding_keys(input.witness.witness_script()?)).into_iter().flatten()
+/// The two keys of the funding that `input` spends, if it spends one.
+fn signers(input: &TxIn) -> impl Iterator<Item = Point> {
+    input.witness.witness_script().and_then(funding_keys).into_iter().flatten()
+}
+
+/// Whether it may be a new funding, a cheat's balance or an HTLC.
+fn may_hold_stake(output: &TxOut) -> bool {
+    output.script_pubkey.is_p2wsh() && output.value > ANCHOR
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_skipped_block_is_read_again_after_a_restart() {
+        let mut seen = Sightings::default();
+        seen.push(Height(90), BlockHash::all_zeros());
+        [70, 71].map(Height).into_iter().for_each(|it| seen.skip(it));
+        assert_eq!(seen.next_again(), None);
+        let stored = crate::protocol::encode(&seen.stored());
+        let mut loaded: Sightings = postcard::from_bytes(&stored).unwrap();
+        assert_eq!((loaded.skipped, loaded.next_again()), (None, Some(Height(70))));
+    }
 }

@@ -1,6 +1,7 @@
 //! A `picket tower` beside a cluster, set up as an operator would.
 
 use std::fs::{self, File};
+use std::io::{self, Write};
 use std::net::IpAddr;
 use std::process::{Child, Command};
 use std::time::Duration;
@@ -30,13 +31,14 @@ impl Tower {
     pub fn add(cluster: &Cluster, port: u16) -> Result<Tower> {
         let (folder, pay_to) = (TempDir::new()?, Address::p2wsh(Script::new(), Network::Regtest));
         let line = format!(
-            "tower add {LAB_ADDRESS} --port {port} --pay-to {pay_to} --data-dir data \
-             --chain http://{}@{CHAIN_ADDRESS}",
-            picket_simchain::CREDENTIALS
+            "tower add {LAB_ADDRESS} --port {port} --pay-to {pay_to} --data-dir data --chain -"
         );
+        let (chain, mut pipe) = io::pipe()?;
+        writeln!(pipe, "http://{}@{CHAIN_ADDRESS}", picket_simchain::CREDENTIALS)?;
+        drop(pipe);
         let mut add =
             cluster.testbed.command(cluster.testbed.active(), &Vec::from_iter(line.split(' ')));
-        let added = add.arg("--out").arg(folder.path()).output()?;
+        let added = add.arg("--out").arg(folder.path()).stdin(chain).output()?;
         ensure!(added.status.success(), "{}", String::from_utf8_lossy(&added.stderr));
         let mut command = Command::new(add.get_program());
         command.args(["tower", "--config"]).arg(folder.path().join("tower.toml"));

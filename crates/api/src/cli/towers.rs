@@ -50,6 +50,12 @@ impl TowerCommand {
                     args.out.display(),
                     args.address
                 );
+                if let Some(key) = args.unseal_key(session.config.network) {
+                    eprintln!(
+                        "It is sealed. Give it {} as you gave the hosts theirs.",
+                        key.display()
+                    );
+                }
             }
             Self::Remove(With { own: Remove { tower }, .. }) => {
                 let is_meant = |it: &&EnrolledTower| it.address == tower || name(it) == tower;

@@ -1,5 +1,6 @@
 //! Cheats while our host is off. The tower is the real one, and is told over its real protocol.
 
+use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 
 use bitcoin::secp256k1::SecretKey;
@@ -9,6 +10,7 @@ use picket_channel::{Channel, Keys};
 use picket_config::tower::{Args, Enrolment, TowerConfig, hosts_certificate};
 use picket_config::{Config, init, loopback};
 use picket_history::Kind;
+use picket_onchain::deadlines::REORG;
 use picket_simchain::Service;
 use picket_tower::{Link, News, Report, Tower};
 use tempfile::TempDir;
@@ -44,18 +46,28 @@ fn new_host(folder: PathBuf) -> Config {
 impl Post {
     /// A tower that has the world's second endpoint, and has been told nothing.
     fn new(world: &World) -> Post {
+        Post::with(world, &[1], |_| ())
+    }
+
+    fn with(world: &World, endpoints: &[usize], change: impl FnOnce(&mut Args)) -> Post {
         let folder = tempfile::tempdir().unwrap();
-        let (host, url) =
-            (new_host(folder.path().into()), &world.hosts[US].options.endpoints[1].url);
-        let args = Args {
+        let host = new_host(folder.path().into());
+        let url = |endpoint: &usize| {
+            let url = &world.hosts[US].options.endpoints[*endpoint].url;
+            format!("http://{}@{}", picket_simchain::CREDENTIALS, url.authority())
+        };
+        let mut args = Args {
             address: loopback::claim().unwrap()[0].into(),
             pay_to: Address::from_script(&cold(), Network::Regtest).unwrap().to_string(),
-            chain: format!("http://{}@{}", picket_simchain::CREDENTIALS, url.authority()),
+            chain: endpoints.iter().map(url).collect(),
             chain_ca: None,
             out: folder.path().join("tower"),
             port: 9741,
             data_dir: "data".into(),
+            seal: false,
+            unseal_command: None,
         };
+        change(&mut args);
         let enrolment = args.write(host.network, &hosts_certificate(&host).unwrap()).unwrap();
         let config = TowerConfig::load(&args.out.join("tower.toml")).unwrap();
         let runtime = Runtime::new().unwrap();
@@ -84,8 +96,22 @@ impl Post {
         let (mut news, is_all) = link.held().lacks(us.channel.iter(), &us.keys);
         us.service().with_state(|chain| news.iter_mut().for_each(|it| it.date(chain)));
         let changes = news.len();
-        self.runtime.block_on(link.tell(news, is_all.then(std::time::Instant::now))).unwrap();
+        self.runtime.block_on(link.tell(news, is_all.then(std::time::Instant::now), None)).unwrap();
         changes
+    }
+
+    fn say(&self, news: Vec<News>) {
+        self.runtime.block_on(self.link().tell(news, None, None)).unwrap();
+    }
+
+    fn channels(&self) -> usize {
+        self.link().held().keys().count()
+    }
+
+    /// Mines blocks at once, and then lets the tower act.
+    fn skip(&mut self, world: &mut World, blocks: u32) {
+        world.chain.mine(blocks).unwrap();
+        self.catch_up();
     }
 
     fn file(&self) -> PathBuf {
@@ -210,6 +236,8 @@ fn a_cheat_with_most_funds_in_htlcs_gains_nothing_through_a_fee_spike_and_a_reor
     post.restart();
     outputs.iter().for_each(|it| post.punish(&mut world, *it));
     world.set_fees(1, 1, 1);
+    // A host whose store was put back takes this close for final.
+    post.say(vec![News::Ended(KEY)]);
     world.mine_to(timed_out.expiry);
     outputs.push(second_stage(&mut world, 1_800_000));
     world.reveal(&second);
@@ -323,7 +351,7 @@ fn a_tower_that_is_empty_old_or_damaged_is_told_what_it_lacks_and_finds_a_cheat_
         post.restart();
         assert!(world.spender(output).is_none());
         assert!(
-            post.runtime.block_on(stale.tell(Vec::new(), None)).is_err(),
+            post.runtime.block_on(stale.tell(Vec::new(), None, None)).is_err(),
             "it passes for whole"
         );
 
@@ -355,17 +383,168 @@ fn a_tower_that_starts_on_a_disk_that_takes_no_write_says_so_and_still_punishes(
 }
 
 #[test]
-fn an_old_host_takes_nothing_back_and_only_a_final_close_ends_a_channel() {
+fn whatever_a_host_says_a_tower_that_once_had_a_secret_punishes_that_state() {
     let mut world = World::open(false);
-    let post = Post::new(&world);
+    let mut post = Post::new(&world);
     revoked(&mut world);
     let early = world.channel(US).revocations().clone();
+    let old = revoked(&mut world);
+    post.tell(&world);
+    post.say(vec![News::Revoked(KEY, early), News::Ended(KEY)]);
+    post.restart();
+    assert_eq!(post.tell(&world), 0);
+    let output = cheat(&mut world, old);
+    post.punish(&mut world, output);
+}
+
+#[test]
+fn a_secret_that_has_not_committed_is_withheld_and_those_before_it_are_not() {
+    let mut world = World::open(false);
+    let (mut post, old) = (Post::new(&world), revoked(&mut world));
+    let first = world.channel(US).revocations().next();
+    revoked(&mut world);
+    let us = &world.hosts[US];
+    let (mut news, _) = post.link().held().lacks(us.channel.iter(), &us.keys);
+    news.iter_mut().for_each(|it| it.withhold(&[(KEY, first)].into()));
+    assert!(matches!(&news[..], [News::Channel(ward, _)] if ward.revocations.next() == first));
+    us.service().with_state(|chain| news.iter_mut().for_each(|it| it.date(chain)));
+    post.say(news);
+    let output = cheat(&mut world, old);
+    post.punish(&mut world, output);
+}
+
+#[test]
+fn it_keeps_a_channel_while_any_output_of_a_cheat_is_left() {
+    let mut world = World::open(false);
+    let mut post = Post::new(&world);
+    let htlc = world.lock_in(PEER, 1_800_000, 40);
+    let old = world.channel(PEER).clone();
+    world.reveal(&htlc);
+    world.exchange();
+    post.tell(&world);
+    cheat(&mut world, old);
+    post.mine(&mut world, 2 * SIX);
+    let blocks = delay(&world) + 2 * REORG;
+    post.skip(&mut world, blocks);
+    assert_eq!(post.channels(), 1);
+}
+
+#[test]
+fn it_forgets_for_good_an_honest_close_that_is_old_and_never_a_channel_that_was_only_spliced() {
+    let mut world = World::open(false);
+    let mut post = Post::new(&world);
     revoked(&mut world);
     post.tell(&world);
-    post.runtime.block_on(post.link().tell(vec![News::Revoked(KEY, early)], None)).unwrap();
-    assert_eq!(post.tell(&world), 0);
-    post.runtime.block_on(post.link().tell(vec![News::Ended(KEY)], None)).unwrap();
-    assert_eq!(post.link().held().keys().count(), 0);
+    let made = splice(&mut world, US, Resize::In(Amount::from_sat(1_000_000)), 2);
+    lock(&mut world, &made);
+    post.tell(&world);
+    let (channel, blocks) = (world.channel(US).clone(), delay(&world) + REORG);
+    let close = world.commitment_of(PEER);
+    world.hosts.iter_mut().for_each(|host| host.crash());
+    post.skip(&mut world, blocks + 1);
+    assert_eq!(post.channels(), 1);
+
+    world.chain.mine_with(vec![close]).unwrap();
+    post.skip(&mut world, blocks - 1);
+    assert_eq!(post.channels(), 1);
+    post.skip(&mut world, 1);
+    for _ in 0..2 {
+        post.restart();
+        let (news, _) = post.link().held().lacks([&channel].into_iter(), &world.hosts[US].keys);
+        assert_eq!((post.channels(), news.len()), (0, 0));
+    }
+}
+
+#[test]
+fn it_punishes_whichever_of_its_sources_is_down_or_stuck() {
+    for source in 0..2 {
+        for is_down in [false, true] {
+            let mut world = World::open(false);
+            let (mut post, old) = (Post::with(&world, &[0, 1], |_| ()), revoked(&mut world));
+            post.tell(&world);
+            let stuck = Service::Crashed(world.height().0);
+            let service = if is_down { Service::WarmingUp } else { stuck };
+            world.chain.set_service(source, service).unwrap();
+            let output = cheat(&mut world, old);
+            post.skip(&mut world, SIX);
+            assert_eq!(world.spender(output).unwrap().tx.output[0].script_pubkey, cold());
+            assert!(!is_down || post.catch_up().fault.is_some());
+        }
+    }
+}
+
+#[test]
+fn it_says_so_while_its_chain_lacks_the_hosts_landmark() {
+    let mut world = World::open(false);
+    let mut post = Post::new(&world);
+    let landmark = world.hosts[US].service().with_state(picket_tower::landmark);
+    let report = |post: &mut Post, landmark| {
+        post.runtime.block_on(post.link().tell(Vec::new(), None, landmark)).unwrap();
+        post.catch_up();
+        post.runtime.block_on(post.link().tell(Vec::new(), None, None)).unwrap()
+    };
+    assert_eq!(report(&mut post, landmark).fault, None);
+    world.chain.reorg(3, Vec::new()).unwrap();
+    let Report { height, fault } = report(&mut post, landmark);
+    assert!(height.is_none() && fault.unwrap().contains("another branch"));
+    world.mine(1);
+    let landmark = world.hosts[US].service().with_state(picket_tower::landmark);
+    assert_eq!(report(&mut post, landmark).fault, None);
+}
+
+#[test]
+fn a_sealed_towers_folder_and_disk_give_nothing_away_without_its_key() {
+    let mut world = World::open(false);
+    let mut post = Post::with(&world, &[1], |args| {
+        let script = args.out.with_file_name("print-key");
+        let text = format!("#!/bin/sh\nexec cat {}.unseal.key\n", args.out.display());
+        std::fs::write(&script, text).unwrap();
+        std::fs::set_permissions(&script, PermissionsExt::from_mode(0o700)).unwrap();
+        args.unseal_command = Some(script.to_str().unwrap().into());
+    });
+    let old = revoked(&mut world);
+    post.tell(&world);
+    let secret = world.hosts[US].keys.channel(KEY).revocation_base.secret_bytes();
+    let has = |path: PathBuf, part: &[u8]| {
+        std::fs::read(path).unwrap().windows(part.len()).any(|it| it == part)
+    };
+    assert!(!secret.chunks(8).any(|part| has(post.file(), part)));
+    assert!(!has(post.folder.path().join("tower/tower.key"), b"PRIVATE KEY"));
+    post.restart();
+    let output = cheat(&mut world, old);
+    post.punish(&mut world, output);
+
+    post.tower = None;
+    std::fs::remove_file(post.folder.path().join("tower.unseal.key")).unwrap();
+    assert!(Tower::start(&post.config).err().unwrap().to_string().contains("cannot unseal"));
+}
+
+/// A link to another file system stands for the volume.
+#[test]
+fn it_waits_for_the_volume_that_it_last_had() {
+    let mut world = World::open(false);
+    let (mut post, old) = (Post::new(&world), revoked(&mut world));
+    let (volume, data) = (tempfile::tempdir_in("/dev/shm").unwrap(), post.config.data_dir.clone());
+    let mount = || {
+        let draft = data.with_extension("link");
+        std::os::unix::fs::symlink(&volume, &draft).unwrap();
+        std::fs::remove_dir_all(&data).ok();
+        std::fs::rename(draft, &data).unwrap();
+    };
+    post.tower = None;
+    mount();
+    post.restart();
+    post.tell(&world);
+    post.tower = None;
+    std::fs::remove_file(&data).unwrap();
+    let output = cheat(&mut world, old);
+    std::thread::scope(|threads| {
+        threads.spawn(|| post.restart());
+        // A tower that does not wait has made its folder by then.
+        std::thread::sleep(std::time::Duration::from_millis(300));
+        mount();
+    });
+    post.punish(&mut world, output);
 }
 
 #[test]

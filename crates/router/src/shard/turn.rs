@@ -71,6 +71,7 @@ impl Shard {
     ) -> Output {
         self.turn.changed.clear();
         let mut record = self.turn.record.take();
+        self.turn.output.revoked = mem::take(&mut record.revoked);
         let state_bytes = record.bytes().len();
         streams.into_iter().for_each(|bytes| record.push(&Item::Endpoints(bytes)));
         if !record.bytes().is_empty() {

@@ -203,11 +203,13 @@ async fn steal(stage: &Stage, link: Transport, name: &str, stuck: &str) -> tonic
             let args = picket_config::tower::Args {
                 address: "127.0.0.9".parse().unwrap(),
                 pay_to: address(1),
-                chain: "http://127.0.0.1:1".into(),
+                chain: vec!["http://127.0.0.1:1".into()],
                 chain_ca: None,
                 out: folder.path().into(),
                 port: 1,
                 data_dir: "data".into(),
+                seal: false,
+                unseal_command: None,
             };
             let hosts =
                 operator.list_towers(Empty {}).await.unwrap().into_inner().hosts_certificate;

@@ -95,3 +95,19 @@ fn a_tower_follows_a_takeover_and_punishes_while_no_instance_runs_and_the_books_
         stage.eventually("one tower", || (stage.metric("towers")? == 1.0).then_some(()));
     });
 }
+
+#[test]
+fn an_active_that_has_lost_its_quorum_still_tells_a_tower() {
+    with_peers(2, |stage| {
+        let mut tower = Tower::add(stage, 9741).unwrap();
+        stage.pay(0, 1, 10_000);
+        let lost = |host| Fault::new(Target::Host(host), Action::PowerLoss, 600.0);
+        stage.testbed.inject(&stage.testbed.active().others().map(lost));
+        stage.wait_for_log("parked: the lease could not be renewed");
+        tower.restart().unwrap();
+        stage.eventually("the tower to be told", || {
+            (tower.channels(stage).ok()? == 2).then_some(())
+        });
+        stage.testbed.end_faults();
+    });
+}

@@ -1,0 +1,121 @@
+//! The tower's chain sources, and which of them it follows.
+//!
+//! A penalty on a false chain costs little, and a blind tower loses all. So unlike a host it goes on
+//! with those that answer, however few. Only forgetting needs most of the configured ones.
+
+use std::collections::HashMap;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use bitcoin::{BlockHash, Network, OutPoint, Txid};
+use picket_chain::{ChainInfo, Quorum, Rpc};
+use picket_channel::Height;
+use picket_config::ChainEndpoint;
+use picket_log::Gate;
+
+const TRY_EVERY: Duration = Duration::from_secs(30);
+const RETRY_EVERY: Duration = Duration::from_secs(10);
+
+pub struct Sources {
+    all: Vec<Source>,
+    network: Network,
+}
+
+struct Source {
+    endpoint: ChainEndpoint,
+    rpc: Rpc,
+    /// Why it last gave no tip.
+    silence: Option<String>,
+    trial: Option<Trial>,
+}
+
+struct Trial {
+    at: Instant,
+    is_behind: bool,
+    fault: Option<String>,
+}
+
+/// The chain that the tower follows.
+pub struct Followed {
+    /// Those that have come as far as its tip.
+    pub sources: Quorum,
+    pub tip: (Height, BlockHash),
+    pub is_loading: bool,
+}
+
+impl Sources {
+    pub fn new(mut endpoints: Vec<ChainEndpoint>, network: Network, gate: &Gate) -> Sources {
+        picket_chain::drop_twins(&mut endpoints);
+        let source = |endpoint: ChainEndpoint| {
+            let rpc = Rpc::gated(endpoint.clone(), gate.clone());
+            Source { endpoint, rpc, silence: None, trial: None }
+        };
+        Sources { all: endpoints.into_iter().map(source).collect(), network }
+    }
+
+    /// All of them, of which most must agree.
+    pub fn quorum(&self) -> Quorum {
+        Quorum::new(self.all.iter().map(|it| it.rpc.clone()).collect(), self.all.len())
+    }
+
+    /// What each says. They are asked at the same time.
+    pub fn each<T: Send>(&self, ask: impl Fn(&Rpc) -> T + Sync) -> Vec<T> {
+        thread::scope(|scope| {
+            let asked = Vec::from_iter(self.all.iter().map(|it| scope.spawn(|| ask(&it.rpc))));
+            asked.into_iter().map(|it| it.join().expect("a panic ends the process")).collect()
+        })
+    }
+
+    /// The chain of the middle one among those that answer, or of the higher of two. One that is
+    /// known to be behind counts only if all are.
+    pub fn follow(&mut self) -> Result<Followed> {
+        let infos = self.each(|rpc| rpc.chain_info(self.network));
+        let (mut answers, mut failure) = (Vec::<(&Source, ChainInfo)>::new(), None);
+        for (source, info) in self.all.iter_mut().zip(infos) {
+            source.silence = info.as_ref().err().map(|error| format!("{error:#}"));
+            match info {
+                Ok(info) => answers.push((source, info)),
+                Err(error) => failure = Some(error),
+            }
+        }
+        let is_behind = |source: &Source| source.trial.as_ref().is_some_and(|it| it.is_behind);
+        if !answers.iter().all(|(source, _)| is_behind(source)) {
+            answers.retain(|(source, _)| !is_behind(source));
+        }
+        answers.sort_by_key(|(_, info)| info.blocks);
+        let Some((_, middle)) = answers.get(answers.len() / 2) else {
+            return Err(failure.expect("there is a source"));
+        };
+        let height = middle.blocks;
+        let that_far = answers.iter().filter(|(_, info)| info.blocks >= height);
+        let rpcs = Vec::from_iter(that_far.map(|(source, _)| source.rpc.clone()));
+        let (count, is_loading) = (rpcs.len(), middle.initialblockdownload);
+        let sources = Quorum::new(rpcs, count);
+        let tip = (Height(height), sources.hashes(height..height + 1)?[0]);
+        Ok(Followed { sources, tip, is_loading: is_loading && self.network != Network::Regtest })
+    }
+
+    /// The spenders of `outputs` in their mempools.
+    pub fn spenders(&self, outputs: &[OutPoint]) -> HashMap<OutPoint, Txid> {
+        self.each(|rpc| rpc.spenders(outputs)).into_iter().flatten().flatten().collect()
+    }
+
+    /// Why one of them would let a penalty down: it is silent or behind, or refuses a call.
+    pub fn fault(&mut self) -> Option<String> {
+        let is_current =
+            |it: &Trial| it.at.elapsed() < if it.fault.is_some() { RETRY_EVERY } else { TRY_EVERY };
+        for Source { endpoint, rpc, silence, trial } in &mut self.all {
+            if silence.is_none() && !trial.as_ref().is_some_and(is_current) {
+                let only = std::slice::from_ref(endpoint);
+                let behind = picket_chain::probe(only, self.network, &Default::default()).err();
+                let (is_behind, behind) = (behind.is_some(), behind.map(|it| format!("{it:#}")));
+                let fault = behind.or(rpc.try_calls(self.network).pop());
+                *trial = Some(Trial { at: Instant::now(), is_behind, fault });
+            }
+        }
+        self.all
+            .iter()
+            .find_map(|it| it.silence.clone().or_else(|| it.trial.as_ref()?.fault.clone()))
+    }
+}
