@@ -64,6 +64,7 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [channel-engine](channel-engine.md) | Our own channel state machine, on LDK's parts |
 | [ldk-hub](ldk-hub.md) † | The design that we turned down, built for comparison |
 | [one-cover](one-cover.md) | The one sum of what claims can spend, and which change counts |
+| [judging-splices](judging-splices.md) | One place judges a finished splice, whoever began it |
 | [splices-on-chain](splices-on-chain.md) | The chain, the wallet, the books and recovery for a channel with several fundings, and what is left |
 | [towers](towers.md) | A tower with constant space, which costs a forward nothing and holds a secret that can steal |
 | [simple-close](simple-close.md) | Closes that either side can raise, with no record of their versions |

@@ -50,8 +50,8 @@ A channel puts a splice in force only when both sides have seen it deep, and nev
 2. **A candidate that can never confirm** is broadcast until it is replaced, keeps its coins, and blocks a close by agreement. That happens when the peer, or a claim of
    ours, has spent one of its coins. It raises an alert after 72 blocks. No child raises a slow splice of an open channel.
 3. **[A splice that an old store lacks](bugs/store-lacks-a-splice.md)** is swept, but no HTLC is claimed there.
-4. **A commitment on a replaced funding,** after a reorganisation deeper than the splice's depth. A revoked one is punished. The latest is taken for unknown:
-   our balance is swept, and its HTLCs are not. We cannot close by force there, since the signatures are gone.
+4. **A commitment on a replaced funding,** after a reorganisation deeper than the splice's depth. The peer's are [claimed from](bugs/noted-24.md), revoked or not.
+   We cannot close by force there.
 5. **What is shown.** `WalletBalance` has a splice's coins as leased and no change as unconfirmed, and `picket transactions` lists it only once it has confirmed. A refused plan keeps its coins for a minute.
 6. **Tests that are missing:** one transaction that splices two channels; a peer's payment to our wallet within a splice; the keeper's
    rewriting of `channels.json` after one; and splices in the bidder's random runs.

@@ -49,6 +49,8 @@ class Splicing:
         self.trial, self.network, self.peers = trial, trial.network, trial.peers
         self.picket, self.chain = trial.picket, trial.network.chain
         self.workers = ThreadPoolExecutor()
+        allowed = "channels.splice_peers=" + ",".join(peer.id for peer in self.peers)
+        until("the settings", lambda: self.picket.ask("settings", "set", allowed))
 
     def all(self) -> dict[str, Callable[[], str]]:
         kinds = {

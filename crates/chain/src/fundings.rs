@@ -106,9 +106,10 @@ impl Fundings {
             .for_each(|it| _ = self.later.remove(&it.funding.outpoint));
     }
 
-    /// The channel's splice `txid`, if its shard knows one.
+    /// The channel's splice `txid`, if its shard has signed one. A block that holds any other shows
+    /// that the log has lost our signature, and all that followed.
     pub fn splice(&self, key: ChannelKey, txid: Txid) -> Option<&Splice> {
-        self.get(key)?.splices.as_ref()?.all().find(|it| it.txid() == txid)
+        self.get(key)?.splices.as_ref()?.all().find(|it| it.txid() == txid && it.may_confirm())
     }
 
     /// The channels with splices that the chain or the wallet may have work for.
@@ -271,7 +272,13 @@ impl Fundings {
                     let place = state.splices.place(*key, it.txid())?;
                     is_buried(place.block(), it.depth, height).then_some((it.txid(), place))
                 });
-                findings.push((*key, Finding::Spliced(deep)));
+                let mined = candidates
+                    .iter()
+                    .map(Splice::txid)
+                    .find(|it| state.splices.place(*key, *it).is_some());
+                findings.extend(
+                    [Finding::SpliceMined(mined), Finding::Spliced(deep)].map(|it| (*key, it)),
+                );
             }
             let is_splicing =
                 !candidates.is_empty() || splices.is_some_and(|it| it.ordered.is_some());

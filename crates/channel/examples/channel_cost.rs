@@ -113,6 +113,7 @@ fn main() {
         least_feerate: Feerate::FLOOR,
         peak_feerate: Feerate::FLOOR,
         max_onions: usize::MAX,
+        consent: &|_, _| Ok(()),
         level: picket_format::Level::NEWEST,
         unix_ms: 0,
         may_pay: &|_| true,

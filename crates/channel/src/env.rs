@@ -4,7 +4,7 @@ use bitcoin::Script;
 use bitcoin::constants::ChainHash;
 use picket_format::Level;
 
-use crate::{Feerate, Height, Keys, Limits, NodeId, ShortChannelId};
+use crate::{Channel, Feerate, Height, Keys, Limits, NodeId, ShortChannelId, Splice, Unfit};
 
 /// The surroundings of one decision. None of it is needed to apply an event.
 #[derive(Clone, Copy)]
@@ -25,6 +25,8 @@ pub struct Env<'a> {
     pub peak_feerate: Feerate,
     /// The pending HTLCs of a peer's beyond which the node has no room to keep another's onion.
     pub max_onions: usize,
+    /// Whether the rest of the node lets this channel sign for a splice that it has just built.
+    pub consent: &'a dyn Fn(&Channel, &Splice) -> Result<(), Unfit>,
     /// Where a cooperative close pays us: a segwit script of the node's wallet.
     pub close_script: &'a Script,
     /// Whether the spending policy lets our money go to a script, at this moment.

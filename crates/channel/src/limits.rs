@@ -51,6 +51,9 @@ pub struct Limits {
     pub zero_conf_peers: Vec<PublicKey>,
     /// The most that all such channels may hold, until they confirm.
     pub max_zero_conf_sat: u64,
+    /// These nodes are trusted not to keep their own splices from confirming. With any other, a
+    /// channel has no more than [`Limits::max_dust_sat`] pending until the peer's splice is in a block.
+    pub splice_peers: Vec<PublicKey>,
     /// For how long the peer's own commitment locks its coins: our time to punish it.
     pub contest_delay_blocks: Option<u16>,
     /// The longest such lock accepted on our own coins.
@@ -85,6 +88,7 @@ impl Default for Limits {
             confirmations: None,
             zero_conf_peers: Vec::new(),
             max_zero_conf_sat: 10_000_000,
+            splice_peers: Vec::new(),
             contest_delay_blocks: None,
             max_own_delay_blocks: MAX_CONTEST_DELAY,
             max_htlcs: None,
@@ -168,6 +172,7 @@ impl Limits {
             max_undefended_sat: _,
             zero_conf_peers,
             max_zero_conf_sat,
+            splice_peers,
             max_own_delay_blocks,
             max_in_flight_percent,
             max_dust_and_fee_sat,
@@ -184,14 +189,15 @@ impl Limits {
             (Some(new), old) => new > old.unwrap_or(0),
             (None, old) => old.is_some(),
         };
-        let trusted = BTreeSet::from_iter(&old.zero_conf_peers);
+        let grows = |new, old| !BTreeSet::from_iter(new).is_subset(&BTreeSet::from_iter(old));
         let keys = [
             ("confirmations", falls(|it, size| it.confirmations_for(size).into())),
             ("contest_delay_blocks", falls(|it, size| it.contest_delay_for(size).into())),
             ("max_htlcs", rises(|it, size| it.htlcs_for(size).into())),
             ("max_dust_sat", rises(|it, size| it.dust_for(size).0)),
             ("max_undefended_sat", self.undefended() > old.undefended()),
-            ("zero_conf_peers", zero_conf_peers.iter().any(|peer| !trusted.contains(peer))),
+            ("zero_conf_peers", grows(zero_conf_peers, &old.zero_conf_peers)),
+            ("splice_peers", grows(splice_peers, &old.splice_peers)),
             ("max_zero_conf_sat", *max_zero_conf_sat > old.max_zero_conf_sat),
             ("max_own_delay_blocks", *max_own_delay_blocks > old.max_own_delay_blocks),
             ("max_in_flight_percent", *max_in_flight_percent > old.max_in_flight_percent),
@@ -209,6 +215,10 @@ impl Limits {
     /// Whether `peer` may open channels that are used before they confirm.
     pub fn trusts(&self, peer: NodeId) -> bool {
         lists(&self.zero_conf_peers, peer)
+    }
+
+    pub(crate) fn lets_splice(&self, peer: NodeId) -> bool {
+        lists(&self.splice_peers, peer)
     }
 
     /// Undoing the funding of a large channel must cost more in block rewards than it holds.

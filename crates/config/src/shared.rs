@@ -159,6 +159,7 @@ mod tests {
         channels.allow_peers NODE -, channels.deny_peers NODE -, channels.min_htlc_msat 5 -, \
         channels.confirmations 144 143, channels.contest_delay_blocks 2016 2015, \
         channels.zero_conf_peers [] NODE, channels.max_zero_conf_sat 0 10_000_001, \
+        channels.splice_peers [] NODE, \
         channels.max_own_delay_blocks 144 2017, channels.max_htlcs 30 31, \
         channels.max_in_flight_percent 99 101, channels.max_dust_sat 10_000 10_001, \
         channels.max_dust_and_fee_sat 300_000 500_001, channels.max_unclaimable_sat 0 1, \
@@ -182,8 +183,7 @@ mod tests {
             assert_eq!(count(&tighter, &default), 0, "{key}");
             if loose != "-" {
                 assert_eq!(count(&with(loose), &default), 1, "{key}");
-                let is_default =
-                    ["channels.zero_conf_peers", "channels.max_undefended_sat"].contains(&key);
+                let is_default = key.ends_with("_peers") || key == "channels.max_undefended_sat";
                 assert_eq!(count(&default, &tighter), usize::from(!is_default), "a reset of {key}");
             }
             untried.remove(key);

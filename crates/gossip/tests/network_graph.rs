@@ -54,6 +54,7 @@ fn open(peer: u8, scid: ShortChannelId) -> [Channel; 2] {
         least_feerate: Feerate::FLOOR,
         peak_feerate: Feerate::FLOOR,
         max_onions: usize::MAX,
+        consent: &|_, _| Ok(()),
         level: picket_format::Level::NEWEST,
         unix_ms: 0,
         may_pay: &|_| true,

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use bitcoin::secp256k1::ecdsa::Signature;
 use bitcoin::secp256k1::{PublicKey, Secp256k1, SecretKey};
-use bitcoin::{Amount, OutPoint, ScriptBuf, Txid};
+use bitcoin::{Amount, OutPoint, Script, ScriptBuf, Txid};
 use lightning::ln::chan_utils::{derive_private_key, derive_private_revocation_key};
 use lightning::ln::channel_keys::{DelayedPaymentBasepoint, DelayedPaymentKey};
 use picket_channel::commitment::{
@@ -12,8 +12,8 @@ use picket_channel::commitment::{
     to_remote_script,
 };
 use picket_channel::{
-    Channel, ChannelSecrets, CommitmentNumber, Direction, Height, HtlcId, Keys, RetiredHtlc, Terms,
-    curve,
+    Channel, ChannelSecrets, CommitmentNumber, Direction, Funding, Height, HtlcId, Keys,
+    RetiredHtlc, Terms, curve,
 };
 
 use crate::{CloseKind, Trail};
@@ -98,8 +98,9 @@ impl Layout {
             Layout { delayed, htlcs: known_htlcs(commitment, paths), ..bare(CloseKind::LocalForce) }
         } else if let Some(secret) = channel.revocation_secret(number) {
             Layout::revoked(channel, &secrets, trail, (number, secret), retired)
-        } else if let Some(theirs) = channel.remote_commitments(keys).into_iter().find(is_confirmed)
-        {
+        } else if let Some(theirs) = channel.remote_commitments(keys).into_iter().find_map(|it| {
+            if is_confirmed(&it) { Some(it) } else { on_replaced_funding(channel, it, trail) }
+        }) {
             let paths = std::iter::repeat(Path::Direct(htlc_key(&theirs)));
             Layout { htlcs: known_htlcs(&theirs, paths), ..bare(CloseKind::RemoteForce) }
         } else {
@@ -145,12 +146,7 @@ impl Layout {
             Some(HtlcOutput { outpoint, value, script, direction, hash160, expiry, path, id: None })
         });
 
-        let others = [
-            delayed.script_pubkey.clone(),
-            to_remote_script(&terms.local.keys.payment).to_p2wsh(),
-            anchor_script(&funding.local_key).to_p2wsh(),
-            anchor_script(&funding.remote_key).to_p2wsh(),
-        ];
+        let others = other_scripts(terms, funding, &delayed.script);
         let mut scripts = trail.tx.output.iter().map(|output| &output.script_pubkey);
         let is_unknown = |script| !others.contains(script) && !candidates.contains_key(script);
         let unexplained = scripts.any(is_unknown).then_some(number);
@@ -174,6 +170,36 @@ impl Delayed {
     fn new(script: ScriptBuf, key: SecretKey) -> Delayed {
         Delayed { script_pubkey: script.to_p2wsh(), script, key }
     }
+}
+
+/// What a commitment of the peer's can pay beside HTLCs.
+fn other_scripts(terms: &Terms, funding: &Funding, to_local: &Script) -> [ScriptBuf; 4] {
+    [
+        to_local.to_p2wsh(),
+        to_remote_script(&terms.local.keys.payment).to_p2wsh(),
+        anchor_script(&funding.local_key).to_p2wsh(),
+        anchor_script(&funding.remote_key).to_p2wsh(),
+    ]
+}
+
+/// The peer's `commitment` as the close has it, if that is the same one on a funding that a splice had
+/// replaced, until a reorganisation undid that. It then has the same HTLCs, beside other balances.
+fn on_replaced_funding(
+    channel: &Channel,
+    mut commitment: Commitment,
+    trail: &Trail,
+) -> Option<Commitment> {
+    let (terms, funding) = (channel.terms(), channel.funding_of(&trail.tx));
+    channel.replaced_at(funding.outpoint)?;
+    terms.commitment_number(&trail.tx).filter(|number| *number == commitment.number)?;
+    let others = other_scripts(terms, funding, &commitment.to_local_script);
+    let mut outputs = trail.outputs().filter(|(_, it)| !others.contains(&it.script_pubkey));
+    for htlc in &mut commitment.htlcs {
+        let expected = &commitment.transaction.output[htlc.vout as usize];
+        htlc.vout = outputs.next().filter(|(_, it)| *it == expected)?.0.vout;
+    }
+    (commitment.transaction, commitment.txid) = (trail.tx.clone(), trail.txid);
+    outputs.next().is_none().then_some(commitment)
 }
 
 fn known_htlcs(commitment: &Commitment, paths: impl Iterator<Item = Path>) -> Vec<HtlcOutput> {

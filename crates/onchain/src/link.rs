@@ -176,11 +176,13 @@ pub enum Finding {
     Funded(Result<OutPoint, String>),
     /// An outside wallet has paid the opening's address here, in a block, and handed in nothing.
     Paid(OutPoint),
+    /// The candidate for a splice that is in a block, if any is. It is said with each block.
+    SpliceMined(Option<Txid>),
     /// The candidate for a splice that is deep enough, and where, if any is. It is said with each block.
     Spliced(Option<(Txid, ShortChannelId)>),
-    /// The wallet's signatures for our coins in that candidate, in the order of their inputs. `None`
-    /// if one of them has been spent.
-    Witnessed(Txid, Option<Vec<Witness>>),
+    /// The wallet's signatures for our coins in that candidate, in the order of their inputs. Or
+    /// why a coin of either side's will not do.
+    Witnessed(Txid, Result<Vec<Witness>, String>),
 }
 
 /// How a funding output stands, against what its shard has logged.

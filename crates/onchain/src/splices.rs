@@ -11,7 +11,7 @@ pub struct Splices {
     pub candidates: Vec<Splice>,
     /// Our part of one that is being negotiated.
     pub ordered: Option<Contribution>,
-    /// Whether the newest candidate waits for the wallet's signatures.
+    /// Whether the newest candidate waits for a look at its coins, and the wallet's signatures.
     pub awaits_wallet: bool,
 }
 

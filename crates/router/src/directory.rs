@@ -8,7 +8,7 @@ use bitcoin::Amount;
 use bitcoin::secp256k1::PublicKey;
 use parking_lot::{Mutex, RwLock};
 use picket_channel::{
-    Channel, ChannelKey, Hop, NodeId, PaymentHash, Preimage, ShortChannelId, Source,
+    Channel, ChannelKey, Hop, NodeId, PaymentHash, Point, Preimage, ShortChannelId, Source,
 };
 use picket_gossip::Catalog;
 use picket_onchain::{Evidence, Standing};
@@ -78,6 +78,8 @@ struct Entries {
     moved: HashMap<ShortChannelId, ChannelKey>,
     /// Channels that payers may know only by their alias, with that.
     alias_only: HashMap<ChannelKey, ShortChannelId>,
+    /// Our key in each channel's fundings.
+    funding_keys: HashSet<Point>,
     /// Each channel's [usable id](Channel::usable_id).
     scids: ByKey<ShortChannelId>,
     open: foldhash::HashSet<ChannelKey>,
@@ -99,6 +101,7 @@ impl Default for Entries {
             Default::default();
         Self {
             moved: HashMap::new(),
+            funding_keys: HashSet::new(),
             owners,
             peers,
             by_peer,
@@ -297,6 +300,13 @@ impl Directory {
         entries.revealed(entries.doubted_exits(scid).into_iter(), hash)
     }
 
+    /// Whether `key` is ours in a channel, or in one that we are proposing. A peer that gave it as
+    /// its own could have us sign both ends of one output, and then keep each end in the dark.
+    pub(crate) fn is_our_funding_key(&self, key: Point) -> bool {
+        let is_proposed = self.proposed.lock().values().any(|ours| Point::from(*ours) == key);
+        is_proposed || self.entries.read().funding_keys.contains(&key)
+    }
+
     /// The other end of a channel.
     pub(crate) fn peer_of(&self, key: ChannelKey) -> Option<NodeId> {
         self.entries.read().peers.get(&key).copied()
@@ -479,6 +489,9 @@ impl Directory {
         entries.owners.insert(channel.key(), self.shard_of_peer(&channel.peer()));
         entries.peers.insert(channel.key(), channel.peer());
         entries.by_peer.insert((channel.peer(), channel.key()));
+        entries.funding_keys.insert(channel.funding().local_key);
+        // The peer may hint at the new id in an invoice while its `splice_locked` is on its way.
+        entries.moved.extend(channel.next_scid().map(|it| (it, channel.key())));
         if let Some(before) =
             channel.usable_id().and_then(|it| entries.scids.insert(channel.key(), it))
         {
@@ -518,6 +531,7 @@ impl Directory {
             !entries.peers.contains_key(&channel.key())
                 || entries.scids.get(&channel.key()).copied() != channel.usable_id()
                 || entries.open.contains(&channel.key()) == channel.is_closed()
+                || channel.next_scid().is_some_and(|it| !entries.moved.contains_key(&it))
         });
     }
 
@@ -558,6 +572,7 @@ impl Directory {
         entries.owners.remove(&channel.key());
         entries.peers.remove(&channel.key());
         entries.by_peer.remove(&(channel.peer(), channel.key()));
+        entries.funding_keys.remove(&channel.funding().local_key);
         entries.scids.remove(&channel.key());
         entries.unfunded.remove(&channel.key());
         entries.moved.retain(|_, key| *key != channel.key());

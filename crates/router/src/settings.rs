@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::constants::ChainHash;
-use picket_channel::{Env, Feerate, Keys, Limits};
+use picket_channel::{Env, Feerate, Keys, Limits, Unfit};
 use picket_format::ClusterLevel;
 use picket_gossip::Profile;
 use picket_onchain::View;
@@ -127,6 +127,7 @@ impl Settings {
             least_feerate,
             peak_feerate: Feerate::FLOOR,
             max_onions: usize::MAX,
+            consent: &|_, _| Err(Unfit("no shard has been asked".into())),
             close_script: &chain.close_script,
             level: self.level.get(),
             unix_ms: 0,

@@ -140,9 +140,11 @@ impl Running {
             return None;
         }
         let enforcer = self.closes.enforcer(key).filter(|_| state.books.is_open)?;
+        let mut is_of_commitment = false;
         let (mut items, unswept) = match state.trails.get(&key) {
             Some(trail) => {
                 let settlement = enforcer.settlement(trail, |output| self.wallet.owns(output))?;
+                is_of_commitment = settlement.is_of_commitment;
                 (settlement.items, Some(settlement.unswept))
             }
             None => {
@@ -159,7 +161,7 @@ impl Running {
         // A reorganisation may have undone a splice that is in force, and let an older funding be spent.
         let undone_msat =
             (enforcer.channel().spliced() - state.splices.change(key)).to_sat() * 1000;
-        if unswept.is_some() && undone_msat != 0 {
+        if unswept.is_some() && undone_msat != 0 && !is_of_commitment {
             let kind = Some(Kind::Penalty).filter(|it| items.contains_key(it));
             *items.entry(kind.unwrap_or(Kind::UnknownClose)).or_default() += undone_msat;
         }

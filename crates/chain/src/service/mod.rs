@@ -21,6 +21,7 @@ mod stranded;
 mod treasury;
 mod trusting;
 mod versions;
+mod vetting;
 mod withdrawals;
 
 pub use self::drafts::{Funds, Lease};
@@ -102,6 +103,7 @@ pub(crate) struct Running {
     /// The channels whose fundings this instance has looked for in a past block.
     sought: HashMap<ChannelKey, early::Search>,
     look: trusting::Look,
+    vetting: vetting::Vetting,
     overlooked: overlooked::Overlooked,
     closes: Closes,
     wallet: Wallet,
@@ -224,6 +226,7 @@ impl Service {
             splicing: Default::default(),
             sought: HashMap::new(),
             look: None,
+            vetting: Default::default(),
             overlooked: Default::default(),
             closes: Closes::new(journal.clone(), keys),
             journal,
@@ -284,6 +287,7 @@ impl Running {
             if !is_behind {
                 self.review();
                 self.look_for_trusted();
+                self.vet_splices();
                 self.look_for_overlooked();
                 file_closes(&self.journal, &self.fundings);
                 self.markers.clear();

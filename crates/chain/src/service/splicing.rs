@@ -166,8 +166,12 @@ impl Running {
             {
                 self.splicing.plans.remove(&key);
             }
-            if let Some(splice) = splices.candidates.last().filter(|_| splices.awaits_wallet) {
-                let finding = Finding::Witnessed(splice.txid(), self.witnesses(splice));
+            if let Some(splice) = splices.candidates.last().filter(|_| splices.awaits_wallet)
+                && let Some(vetted) = self.vetted(splice)
+            {
+                let sign =
+                    |()| self.witnesses(splice).ok_or("one of its coins has been spent".into());
+                let finding = Finding::Witnessed(splice.txid(), vetted.and_then(sign));
                 self.journal.node.report(key, finding);
             }
             let state = self.journal.state();

@@ -306,6 +306,7 @@ impl Host {
             least_feerate: Feerate::FLOOR,
             peak_feerate: Feerate::FLOOR,
             max_onions: usize::MAX,
+            consent: &|_, _| Ok(()),
             level: picket_format::Level::NEWEST,
             unix_ms: 0,
             may_pay: &|_| true,
@@ -384,10 +385,11 @@ impl Host {
                 Finding::Spliced(deep) => {
                     self.act(|channel, _, fx| channel.splice_confirmed(deep, fx))
                 }
-                Finding::Witnessed(txid, None) => {
-                    self.act(|channel, _, fx| channel.refuse_splice(txid, "spent", fx));
+                Finding::SpliceMined(txid) => self.act(|channel, _, _| channel.splice_mined(txid)),
+                Finding::Witnessed(txid, Err(reason)) => {
+                    self.act(|channel, _, fx| channel.refuse_splice(txid, &reason, fx));
                 }
-                Finding::Witnessed(txid, Some(all)) => {
+                Finding::Witnessed(txid, Ok(all)) => {
                     self.act(|channel, env, fx| _ = channel.witness_splice(env, txid, all, fx));
                 }
                 Finding::Funding(standing) => self.standing = standing,

@@ -1,8 +1,9 @@
 //! Channels with several fundings. [`World::mine`] checks the books at every block.
 
 use bitcoin::{Amount, OutPoint, Script, Transaction, TxIn, TxOut};
+use lightning::ln::msgs::{SpliceInit, Stfu, TxAbort, TxAddInput, TxAddOutput, TxComplete};
 use picket_chain::{LateClose, Resize};
-use picket_channel::{Channel, Outcome, Splice};
+use picket_channel::{Channel, Message, Outcome, Splice, decode, encode};
 use picket_history::Kind;
 use picket_onchain::{CloseKind, Standing};
 use rand::seq::IndexedRandom;
@@ -407,4 +408,119 @@ fn random_splices_with_reorganisations_and_takeovers_lose_nothing() {
         }
         world.audit(kind, gain + 50_000, 2 * FEES);
     });
+}
+
+/// The peer splices in an output of `parent` that it cannot sign for. Says whether we sign its commitment.
+fn is_coin_taken(world: &mut World, parent: Transaction, vout: u32) -> bool {
+    let channel_id = world.channel(US).id().into();
+    let funding = *world.channel(US).funding();
+    let input = |serial_id, prevtx: Option<Transaction>, prevtx_out| {
+        let shared_input_txid = prevtx.is_none().then_some(funding.outpoint.txid);
+        encode(&TxAddInput {
+            channel_id,
+            serial_id,
+            prevtx,
+            prevtx_out,
+            sequence: 0,
+            shared_input_txid,
+        })
+    };
+    let messages = [
+        encode(&Stfu { channel_id, initiator: true }),
+        encode(&SpliceInit {
+            channel_id,
+            funding_contribution_satoshis: 0,
+            funding_feerate_per_kw: 1_000,
+            locktime: 0,
+            funding_pubkey: funding.remote_key.key(),
+            require_confirmed_inputs: None,
+        }),
+        input(0, None, funding.outpoint.vout),
+        input(2, Some(parent), vout),
+        encode(&TxAddOutput {
+            channel_id,
+            serial_id: 0,
+            sats: CAPACITY,
+            script: funding.output().script_pubkey,
+        }),
+        encode(&TxComplete { channel_id }),
+    ];
+    let us = &mut world.hosts[US];
+    for message in messages {
+        us.act(|channel, env, effects| {
+            channel.handle(env, decode(&message).unwrap(), effects).unwrap();
+            channel.sign(env, effects);
+        });
+    }
+    assert_eq!(world.channel(US).candidates().len(), 1);
+    world.until("the answer", |world| world.channel(US).awaits_witnesses().is_none());
+    let abort = decode(&encode(&TxAbort { channel_id, data: Vec::new() })).unwrap();
+    world.hosts[US].act(|channel, env, effects| channel.handle(env, abort, effects).unwrap());
+    let mut sent = std::mem::take(&mut world.hosts[US].outbox).into_iter();
+    sent.any(|it| matches!(decode(&it), Ok(Message::CommitmentSigned(_))))
+}
+
+#[test]
+fn a_peers_coin_must_be_confirmed_and_neither_a_funding_nor_a_coin_of_ours() {
+    let mut world = World::open(false);
+    world.open_others(1, Amount::from_sat(CAPACITY));
+    let other = world.channel(US).funding().outpoint;
+    world.select(KEY);
+    let pay =
+        |script_pubkey| world.chain.fund(vec![TxOut { value: AMOUNT, script_pubkey }]).unwrap();
+    let ours = pay(world.hosts[US].service().new_address().unwrap().script_pubkey());
+    let theirs = pay(Script::new().to_p2wsh());
+    assert!(!is_coin_taken(&mut world, theirs.clone(), 0));
+    world.mine(1);
+    assert!(is_coin_taken(&mut world, theirs, 0));
+    assert!(!is_coin_taken(&mut world, ours, 0));
+    let funding = world.chain.transaction(other.txid).unwrap().unwrap().tx;
+    assert!(!is_coin_taken(&mut world, funding, other.vout));
+}
+
+#[test]
+fn a_mined_splice_that_an_old_state_has_built_and_not_signed_closes_the_channel() {
+    let mut world = World::open(false);
+    order(&mut world, PEER, OUT, 2);
+    while world.channel(US).candidates().is_empty() {
+        world.hosts[PEER].act(|channel, env, effects| channel.sign(env, effects));
+        let message = world.hosts[PEER].outbox.remove(0);
+        world.hosts[US].act(|channel, env, effects| {
+            channel.handle(env, decode(&message).unwrap(), effects).unwrap();
+            channel.sign(env, effects);
+        });
+        world.deliver_to(PEER);
+    }
+    let old = world.channel(US).clone();
+    assert!(!old.candidates()[0].may_confirm());
+    world.exchange();
+    world.until("the splice", |world| world.spender(world.funding).is_some());
+    world.hosts.iter_mut().for_each(|host| host.crash());
+    world.hosts[US].channel = Some(old);
+    world.hosts[US].take_over();
+    world.mine(1);
+    let lost = [(KEY, world.height())].into();
+    world.until_closing();
+    world.mine(1);
+    assert_eq!(world.hosts[US].service().with_state(|state| state.lost_splices()), lost);
+}
+
+#[test]
+fn the_htlcs_of_the_peers_last_commitment_are_claimed_on_a_funding_that_a_reorganisation_gives_back()
+ {
+    for resize in [IN, OUT] {
+        let mut world = World::open(false);
+        let (ours, theirs) = (world.lock_in(US, 50_000, 60), world.lock_in(PEER, 60_000, 200));
+        let (old, last) = (world.funding, commitment(&world, world.channel(PEER).clone()));
+        let splice = splice(&mut world, US, resize, 2);
+        lock(&mut world, &splice);
+        world.hosts[PEER].crash();
+        world.reveal(&theirs);
+        world.chain.reorg(splice.depth, vec![last.clone()]).unwrap();
+        world.funding = old;
+        world.mine(0);
+        world.confirm(World::output(&last, 60_000));
+        world.confirm_by([World::output(&last, 50_000)], ours.expiry.plus(10));
+        assert_eq!(world.hosts[US].closes()[&KEY].progress.kind, Some(CloseKind::RemoteForce));
+    }
 }

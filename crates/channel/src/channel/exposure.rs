@@ -3,11 +3,12 @@
 use bitcoin::Amount;
 
 use super::Channel;
+use super::backing::Backing;
 use super::view::View;
 use crate::commitment::{Contents, funder_cost};
 use crate::limits::MAX_HTLCS;
 use crate::opening::DUST_LIMIT_SAT;
-use crate::{Env, Feerate, Msat, Outcome, Side};
+use crate::{Env, Feerate, Msat, Outcome, Side, Splice};
 
 /// The most room that is left for HTLCs of the peer's that cross ours. It covers all its slots at
 /// the usual dust limits and fee rates; at higher ones, covering them would stop every offer.
@@ -73,13 +74,20 @@ impl Channel {
     /// What the peer would lose to a penalty, if each undecided HTLC went against it, on the
     /// funding where that is least.
     pub fn remote_stake(&self) -> Msat {
+        self.backings().map(|it| self.remote_stake_with(it)).min().expect("one is in force")
+    }
+
+    /// The same on the funding that `splice` would make.
+    pub fn remote_stake_after(&self, splice: &Splice) -> Msat {
+        self.remote_stake_with(self.backing_of(splice))
+    }
+
+    fn remote_stake_with(&self, backing: Backing) -> Msat {
         let owed = self.incoming.iter().filter(|h| !h.is_settled() || h.preimage().is_some());
         let paid =
             self.outgoing.iter().filter(|h| matches!(h.removal, Some(Outcome::Fulfilled(_))));
         let theirs =
             Msat::from(self.funding().capacity) - self.balance + paid.map(|it| it.amount).sum();
-        let least =
-            self.backings().map(|it| it.shift(theirs, Side::Remote)).fold(theirs, Msat::min);
-        least.saturating_sub(owed.map(|htlc| htlc.amount).sum())
+        backing.shift(theirs, Side::Remote).saturating_sub(owed.map(|htlc| htlc.amount).sum())
     }
 }

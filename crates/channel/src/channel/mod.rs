@@ -27,7 +27,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bitcoin::secp256k1::PublicKey;
-use bitcoin::{Amount, ScriptBuf, Transaction};
+use bitcoin::{Amount, ScriptBuf, Transaction, Txid};
 use serde::{Deserialize, Serialize};
 
 use crate::commitment::{Commitment, Keyring};
@@ -128,6 +128,8 @@ struct Session {
     paused_ticks: u16,
     /// Whether the peer has answered the `stfu` of our order with a warning. It outlasts the connection.
     is_stfu_refused: bool,
+    /// The candidate that a block holds, as the chain service last said. It outlasts the connection too.
+    mined: Option<Box<Txid>>,
     /// Ours, between `offer` and `sign`.
     offers: Vec<NewHtlc>,
     /// The HTLCs whose preimages have gone ahead of our next signature.

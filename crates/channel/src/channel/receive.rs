@@ -7,6 +7,7 @@ use bitcoin::secp256k1::SecretKey;
 use lightning::ln::msgs;
 use picket_format::Level;
 
+use super::backing::Backing;
 use super::view::View;
 use super::{Channel, Link, verify_commitment};
 use crate::commitment::{Contents, Htlc, funder_cost};
@@ -122,8 +123,9 @@ impl Channel {
             "more than {} HTLCs were offered",
             ours.max_accepted_htlcs
         );
-        let room =
-            Msat::from(self.funding().capacity) - unsigned.iter().map(|add| add.amount).sum();
+        // A splice may have lowered the capacity since the first of those came.
+        let added = unsigned.iter().map(|add| add.amount).sum();
+        let room = Msat::from(self.funding().capacity).saturating_sub(added);
         require!(add.amount <= room, "HTLC {id} exceeds the channel's capacity");
         self.session.adds.push(add);
         self.session.arrivals.push(env.unix_ms);
@@ -227,12 +229,22 @@ impl Channel {
     /// rate, whatever its child pays. Revoking the one before would leave us no way to the chain.
     /// Updates that cross can each be affordable and still add up to that.
     pub(super) fn check_relays(&self, contents: &Contents) -> Result<(), Violation> {
-        let least = funder_cost(Feerate::FLOOR, contents.untrimmed(&self.terms).count());
         require!(
-            self.backings().all(|it| it.balance(contents, self.terms.funder) >= least.into()),
+            self.backings().all(|it| self.relays_on(&it, contents)),
             "the funder cannot pay enough for the commitment to relay"
         );
         Ok(())
+    }
+
+    /// Whether the commitment pays the lowest rate on this funding, and has an output. After a splice
+    /// the reserves no longer see to that.
+    pub(super) fn relays_on(&self, backing: &Backing, contents: &Contents) -> bool {
+        let (terms, outputs) = (&*self.terms, contents.untrimmed(&self.terms).count());
+        let pays = |side| {
+            backing.contents(contents).payout(terms, side) >= terms.party(contents.owner).dust_limit
+        };
+        backing.balance(contents, terms.funder) >= funder_cost(Feerate::FLOOR, outputs).into()
+            && (outputs > 0 || pays(Side::Local) || pays(Side::Remote))
     }
 
     /// `signed` is for the funding in force, and the `batch` has one for each candidate.

@@ -65,10 +65,15 @@ impl Channel {
 
     /// Forgets the peer's unsigned updates, as the peer does.
     pub fn disconnected(&mut self) {
-        let Session { next_point, is_closing_fee_refused, is_stfu_refused, .. } =
+        let Session { next_point, is_closing_fee_refused, is_stfu_refused, mined, .. } =
             std::mem::take(&mut self.session);
-        self.session =
-            Session { next_point, is_closing_fee_refused, is_stfu_refused, ..Session::default() };
+        self.session = Session {
+            next_point,
+            is_closing_fee_refused,
+            is_stfu_refused,
+            mined,
+            ..Session::default()
+        };
     }
 
     /// Takes the channel out of the present connection, which goes on for the peer's other ones.

@@ -67,6 +67,8 @@ impl Channel {
             // And these, a step of a splice or the end of a connection that it has stalled.
             paused_ticks: _,
             is_stfu_refused: _,
+            // The chain service tells a successor.
+            mined: _,
             // These only save work.
             next_point: _,
             peer_point: _,

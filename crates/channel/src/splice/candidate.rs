@@ -1,17 +1,23 @@
 //! A transaction that may replace a channel's funding, and its signatures.
 
 use bitcoin::amount::serde::as_sat;
-use bitcoin::{Amount, SignedAmount, Transaction, TxOut, Txid, Witness};
+use bitcoin::policy::MAX_STANDARD_TX_WEIGHT;
+use bitcoin::{Amount, Script, SignedAmount, Transaction, TxOut, Txid, Witness};
 use lightning::ln::msgs::{CommitmentSigned, TxSignatures};
 use serde::{Deserialize, Serialize};
 
 use super::construction::total;
+use super::contribution::FUNDING_WITNESS_WEIGHT;
 use super::{Contribution, Unfit, demand};
 use crate::commitment::{funding_input_digest, funding_witness};
 use crate::curve::{self, Signature};
 use crate::{ChannelId, Feerate, Funding, Height, ShortChannelId, Side, encode};
 
 const SIGHASH_ALL: u8 = 1;
+/// What Bitcoin Core relays of a witness.
+const MOST_ITEMS: usize = 100;
+const MOST_ITEM_BYTES: usize = 80;
+const MOST_SCRIPT_BYTES: usize = 3_600;
 
 /// A transaction that both sides have built to spend a channel's funding into a new one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,7 +47,7 @@ pub struct Splice {
     pub(crate) owners: Vec<Option<Side>>,
     /// The peer's signatures on our commitment as a spend of the new funding.
     pub(crate) commitment: Option<CommitmentSignatures>,
-    /// Those of our coins, once the wallet has made them.
+    /// Those of our coins, once the chain service has made them and has passed the peer's coins.
     pub(crate) witnesses: Option<Vec<Witness>>,
     /// Our signature on the old funding, once it has been sent.
     pub(crate) given: Option<Signature>,
@@ -96,6 +102,13 @@ impl Splice {
     /// Whether the peer has our signature, and has kept its own.
     pub fn awaits_peer(&self) -> bool {
         self.given.is_some() && self.taken.is_none()
+    }
+
+    /// Whether we chose its fee rate, and the peer can neither lower that by a witness, nor keep the
+    /// transaction for a day when it is too low.
+    pub(crate) fn is_ours_alone(&self) -> bool {
+        let is_kept = self.is_finished && self.awaits_peer();
+        self.initiator == Side::Local && self.inputs_of(Side::Remote).next().is_none() && !is_kept
     }
 
     /// The indices of the inputs that spend the coins of `side`, in order.
@@ -165,7 +178,32 @@ impl Splice {
                 !has_flag || first.last() == Some(&SIGHASH_ALL),
                 "the signature of input {index} does not cover the whole transaction"
             );
+            demand!(is_standard(witness, script), "the witness of input {index} is not standard");
         }
         Ok(())
     }
+
+    /// Refuses witnesses of the peer's with which the transaction would pay under half of `feerate`,
+    /// or would not relay.
+    pub(crate) fn check_padding(&self, theirs: &[Witness], feerate: Feerate) -> Result<(), Unfit> {
+        let witnesses = theirs.iter().chain(self.witnesses.iter().flatten());
+        let bytes = witnesses.map(|it| it.size() as u64).sum::<u64>();
+        let weight = self.transaction.weight().to_wu() + bytes;
+        let least = Feerate(feerate.0 / 2).max(Feerate::FLOOR).fee(weight);
+        demand!(
+            self.fee >= least && weight + FUNDING_WITNESS_WEIGHT < MAX_STANDARD_TX_WEIGHT.into(),
+            "the sender's witnesses are larger than it has paid for"
+        );
+        Ok(())
+    }
+}
+
+fn is_standard(witness: &Witness, spent: &Script) -> bool {
+    // Those are the script, and for taproot its proof.
+    let last = if spent.is_p2tr() { 2 } else { usize::from(spent.is_p2wsh()) };
+    let items = witness.len().saturating_sub(last);
+    let most = |at| if at < items { MOST_ITEM_BYTES } else { MOST_SCRIPT_BYTES };
+    items <= MOST_ITEMS
+        && witness.iter().enumerate().all(|(at, item)| item.len() <= most(at))
+        && !(spent.is_p2tr() && witness.taproot_annex().is_some())
 }

@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 use bitcoin::absolute::LockTime;
 use bitcoin::amount::serde::as_sat;
 use bitcoin::transaction::Version;
-use bitcoin::{Amount, OutPoint, Sequence, SignedAmount, Transaction, TxIn, TxOut};
+use bitcoin::{
+    Amount, OutPoint, Script, Sequence, SignedAmount, Transaction, TxIn, TxOut, relative,
+};
 use lightning::ln::msgs::{TxAddInput, TxAddOutput, TxComplete};
 use serde::{Deserialize, Serialize};
 
@@ -178,6 +180,13 @@ impl Construction {
     fn judge_input(&self, add: TxAddInput) -> Result<Input, Unfit> {
         let (plan, vout, sequence) = (&self.plan, add.prevtx_out, Sequence(add.sequence));
         demand!(sequence.is_rbf(), "an input does not allow a replacement");
+        // One block has passed for any confirmed coin.
+        let is_ripe =
+            |lock: relative::LockTime| lock.is_implied_by(relative::LockTime::from_height(1));
+        demand!(
+            sequence.to_relative_lock_time().is_none_or(is_ripe),
+            "an input has a relative lock"
+        );
         let (outpoint, spent) = match (add.prevtx, add.shared_input_txid) {
             (None, Some(txid)) => {
                 let outpoint = OutPoint::new(txid, vout);
@@ -190,7 +199,8 @@ impl Construction {
                 let outpoint = coin.outpoint();
                 demand!(outpoint != plan.spends.outpoint, "the funding is added as a coin");
                 // Another kind could change the transaction's id, and so void our commitment.
-                let spent = coin.output().filter(|it| it.script_pubkey.is_witness_program());
+                let is_segwit = |it: &Script| it.is_p2wpkh() || it.is_p2wsh() || it.is_p2tr();
+                let spent = coin.output().filter(|it| is_segwit(&it.script_pubkey));
                 (outpoint, spent.ok_or(Unfit(format!("{outpoint} is no segwit output")))?.clone())
             }
             _ => return Err(Unfit("an input must be either a coin or the funding".into())),
@@ -241,6 +251,8 @@ impl Construction {
             inputs.len().max(outputs.len()) <= MOST_PARTS,
             "there are over {MOST_PARTS} inputs or outputs"
         );
+        let data = outputs.values().filter(|it| it.script_pubkey.is_op_return());
+        demand!(data.count() <= 1, "there is more than one output with data");
         let is_shared = |input: &Input| input.outpoint == plan.spends.outpoint;
         demand!(inputs.values().any(|(_, it)| is_shared(it)), "the funding is not spent");
         let is_funding = |output: &TxOut| output.script_pubkey == wanted.script_pubkey;
@@ -287,7 +299,7 @@ impl Construction {
             depth,
             owners: inputs.values().map(|(by, it)| (!is_shared(it)).then_some(*by)).collect(),
             commitment: None,
-            witnesses: plan.ours.coins.is_empty().then(Vec::new),
+            witnesses: (inputs.len() == 1).then(Vec::new),
             given: None,
             taken: None,
             is_finished: false,

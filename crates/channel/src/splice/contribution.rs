@@ -16,7 +16,7 @@ const COMMON_WEIGHT: u64 = 10 * 4 + 2;
 const INPUT_WEIGHT: u64 = 41 * 4;
 const FUNDING_OUTPUT_WEIGHT: u64 = 43 * 4;
 /// With signatures of the largest size it is 222. Core Lightning counts one more, and refuses less.
-const FUNDING_WITNESS_WEIGHT: u64 = 224;
+pub(super) const FUNDING_WITNESS_WEIGHT: u64 = 224;
 const P2WPKH_WITNESS_WEIGHT: u64 = 109;
 const P2TR_WITNESS_WEIGHT: u64 = 67;
 /// Half of what BOLT 2 allows a transaction, so that the peer has room too.
@@ -127,7 +127,10 @@ pub(super) fn signed(amount: Amount) -> Result<SignedAmount, Unfit> {
 
 /// Refuses an output that would keep the transaction out of mempools.
 pub(super) fn check_output(TxOut { value, script_pubkey: script }: &TxOut) -> Result<(), Unfit> {
-    let is_data = script.is_op_return() && script.len() <= MOST_DATA_BYTES;
+    let is_data = script.is_op_return()
+        && script.len() <= MOST_DATA_BYTES
+        && Script::from_bytes(&script.as_bytes()[1..]).is_push_only();
+    demand!(!is_data || *value == Amount::ZERO, "an output burns money");
     demand!(
         is_close_script(script) || script.is_p2pkh() || script.is_p2sh() || is_data,
         "an output's script is not standard"

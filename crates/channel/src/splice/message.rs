@@ -42,13 +42,9 @@ pub enum SpliceMessage {
 }
 
 impl SpliceMessage {
-    /// What its sender's balance is to gain, if it asks for a splice or a replacement.
-    pub fn requested_sat(&self) -> Option<i64> {
-        match self {
-            Self::Init(it) => Some(it.funding_contribution_satoshis),
-            Self::InitRbf(it) => Some(it.funding_output_contribution.unwrap_or(0)),
-            _ => None,
-        }
+    /// Whether it asks for a splice or a replacement.
+    pub fn is_request(&self) -> bool {
+        matches!(self, Self::Init(_) | Self::InitRbf(_))
     }
 
     /// Whether messages of this type are among them.

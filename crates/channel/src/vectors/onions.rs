@@ -51,6 +51,7 @@ fn forward(secret: &Value, add: &mut AddHtlc) -> (Forwarded, Option<Blinding>) {
         least_feerate: Feerate::FLOOR,
         peak_feerate: Feerate::FLOOR,
         max_onions: usize::MAX,
+        consent: &|_, _| Ok(()),
         close_script: bitcoin::Script::new(),
         level: picket_format::Level::THREE,
         unix_ms: 0,

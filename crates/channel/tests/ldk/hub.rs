@@ -47,6 +47,7 @@ impl Settings {
             least_feerate: self.least_feerate,
             peak_feerate: Feerate::FLOOR,
             max_onions: usize::MAX,
+            consent: &|_, _| Ok(()),
             level: self.level,
             unix_ms: self.unix_ms,
             may_pay: &|_| true,

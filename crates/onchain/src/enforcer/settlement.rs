@@ -22,6 +22,8 @@ pub struct Settlement {
     pub items: BTreeMap<Kind, i64>,
     /// The unspent outputs that are ours to take.
     pub unswept: Amount,
+    /// Whether the items follow from a known commitment, and so hold on whichever funding that spends.
+    pub is_of_commitment: bool,
 }
 
 impl Settlement {
@@ -70,6 +72,7 @@ impl Enforcer {
                 settlement.add(Kind::Withdrawal, -by_towers);
             }
             (CloseKind::LocalForce | CloseKind::RemoteForce, Some(contents)) => {
+                settlement.is_of_commitment = true;
                 let is_held = |at: &OutPoint| rights.contains_key(at) && !is_taken(at);
                 balance(&mut settlement, channel, &contents);
                 htlcs(&mut settlement, channel, &contents, layout, is_held);

@@ -39,6 +39,7 @@ fn with_env<T>(end: usize, act: impl FnOnce(&Env, &mut Effects) -> T) -> (T, Eff
         least_feerate: Feerate::FLOOR,
         peak_feerate: Feerate::FLOOR,
         max_onions: usize::MAX,
+        consent: &|_, _| Ok(()),
         level: picket_format::Level::NEWEST,
         unix_ms: 0,
         may_pay: &|_| true,

@@ -175,7 +175,8 @@ impl Admission {
             .unwrap_or_default();
         let mut exposure = Exposure::new(shape, limits, context.chain);
         let (line, claimed) = (self.inward.get(&key), self.claimed(key));
-        let mut stake = channel.and_then(Channel::most_at_stake).map(|most| (Msat::ZERO, most));
+        let mut stake =
+            channel.and_then(|it| it.most_at_stake(limits)).map(|most| (Msat::ZERO, most));
         let is_left_out = |id| {
             claimed.binary_search(&id).is_ok()
                 || line

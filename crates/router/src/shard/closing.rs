@@ -178,11 +178,14 @@ impl Shard {
                 self.change(Item::Swept(key));
                 self.remove_if_finished(key);
             }
+            Finding::SpliceMined(txid) => {
+                self.decide(key, |channel, _, _| channel.splice_mined(txid));
+                self.admission.note_changed(key);
+            }
             Finding::Spliced(confirmed) => self.splice_confirmed(key, confirmed),
-            Finding::Witnessed(txid, Some(all)) => self.witness_splice(key, txid, all),
-            Finding::Witnessed(txid, None) => {
-                let reason = "one of its coins has been spent";
-                self.decide(key, |channel, _, fx| channel.refuse_splice(txid, reason, fx));
+            Finding::Witnessed(txid, Ok(all)) => self.witness_splice(key, txid, all),
+            Finding::Witnessed(txid, Err(reason)) => {
+                self.decide(key, |channel, _, fx| channel.refuse_splice(txid, &reason, fx));
             }
             Finding::Funded(funding) => self.funded(key, funding),
             Finding::Paid(at) => self.resume_with(key, at, Msat::ZERO),

@@ -38,6 +38,7 @@ mod resuming;
 mod screening;
 mod sources;
 mod spending;
+mod splice_consent;
 mod splice_stalls;
 mod splicing;
 mod stalls;
@@ -77,6 +78,7 @@ pub use self::proposing::{OpenChoices, OpenRequest};
 use self::receiving::Receiving;
 use self::relaying::Relaying;
 pub use self::screening::{Applicant, SCREENING_WITHIN};
+use self::splice_consent::Consent;
 pub use self::splicing::SpliceOutcome;
 use self::trial::MoveTrial;
 pub use self::trial::Testimony;
@@ -388,12 +390,16 @@ impl Shard {
         key: ChannelKey,
         decision: impl FnOnce(&mut Channel, &Env, &mut Effects) -> T,
     ) -> Option<T> {
+        let awaits_acceptor = self.awaits_acceptor();
         let link = self.state.links.get_mut(&key)?;
+        let (settings, directory) = (&*self.settings, &*self.directory);
+        let consent = Consent { settings, directory, awaits_acceptor, burn: link.burn };
         let max_onions = self.admission.storage.onion_limit(link.channel.incoming().len());
         let mut effects = Effects::default();
         let (htlcs, was_closed) = (link.htlcs(), link.channel.is_closed());
         let (unix_ms, channel_with) = (self.now.unix_ms, &|peer| self.directory.channel_with(peer));
         let env = Env {
+            consent: &|channel, splice| consent.to(channel, splice),
             unix_ms,
             channel_with,
             max_onions,

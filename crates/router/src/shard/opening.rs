@@ -194,6 +194,8 @@ impl Shard {
         if self.peers.contacts[&peer].channels.contains_key(&channel.id()) {
             return Err(Violation::Fail("that output already funds a channel".into()));
         }
+        // It may have become ours since the offer.
+        self.check_not_reflected(&channel.funding().remote_key.key())?;
         self.directory.trust.take(&channel, &self.settings.limits)?;
         if !self.state.peers.contains_key(&peer) {
             let introduction = self.session(peer).map(|session| session.introduction.clone());

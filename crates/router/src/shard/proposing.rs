@@ -129,10 +129,9 @@ impl Shard {
         }
     }
 
-    /// Refuses a peer's funding key that is ours. A peer that sent our messages back to us would
-    /// have us sign both ends of one channel, and could then keep each end in the dark.
+    /// Refuses a peer's funding key that is ours.
     pub(super) fn check_not_reflected(&self, funding_key: &PublicKey) -> Result<(), Violation> {
-        if self.directory.proposed.lock().values().any(|ours| ours == funding_key) {
+        if self.directory.is_our_funding_key((*funding_key).into()) {
             return Err(Violation::Fail("the peer's funding key is our own".into()));
         }
         Ok(())

@@ -115,18 +115,11 @@ impl Shard {
         Ok(outcome)
     }
 
-    /// Refuses a splice that the peer asks for, if the node would refuse it a channel. A tool that
-    /// accepts channels cannot be asked about a splice, so none may get round it.
+    /// Refuses at once a splice that the peer asks for, if the channel cannot take one.
     pub(super) fn declines_splice(&mut self, key: ChannelKey, message: &SpliceMessage) -> bool {
-        let Some(sat) = message.requested_sat() else { return false };
         let link = &self.state.links[&key];
-        // A higher fee for what was accepted brings nothing more.
-        let accepted = link.channel.candidates().last().map_or(0, |it| it.remote_change.to_sat());
-        let is_closed =
-            || self.awaits_acceptor() || self.settings.ceiling.check(Msat::ZERO).is_err();
-        let is_too_much = sat > accepted.max(0) && is_closed();
-        let too_much = is_too_much.then_some("this node takes no more funds by a splice for now");
-        let Some(reason) = self.obstacle_to_splices(link).or(too_much) else { return false };
+        let obstacle = message.is_request().then(|| self.obstacle_to_splices(link));
+        let Some(reason) = obstacle.flatten() else { return false };
         tracing::debug!(channel = %link.channel.id(), reason, "refused a splice");
         self.decide(key, |channel, _, fx| channel.decline_splice(reason, fx)) == Some(true)
     }
@@ -154,7 +147,7 @@ impl Shard {
         }
     }
 
-    /// The wallet has signed for our coins in the splice that [waits](picket_channel::Channel::awaits_witnesses) for it.
+    /// The chain service has passed the peer's coins, and signed for ours, in the splice that [waits](picket_channel::Channel::awaits_witnesses) for it.
     pub fn witness_splice(&mut self, key: ChannelKey, txid: Txid, witnesses: Vec<Witness>) {
         let taken = self.decide(key, |it, env, fx| it.witness_splice(env, txid, witnesses, fx));
         if let Some(Err(reason)) = taken {
@@ -165,9 +158,8 @@ impl Shard {
     /// This candidate is deep enough, or none is any longer.
     pub fn splice_confirmed(&mut self, key: ChannelKey, confirmed: Option<(Txid, ShortChannelId)>) {
         self.decide(key, |channel, _, effects| channel.splice_confirmed(confirmed, effects));
-        // The peer may hint at the new id in an invoice while its `splice_locked` is on its way.
-        if let Some((_, scid)) = confirmed.filter(|_| self.state.link(key).is_some()) {
-            self.directory.note_moved(key, scid);
+        if let Some(channel) = self.channel(key).filter(|_| confirmed.is_some()) {
+            self.directory.insert(channel);
         }
     }
 

@@ -28,18 +28,18 @@ pub fn checkpoint(node: &mut Fixture) -> usize {
 }
 
 /// The payer, who is the funder, signs for `feerate` and at once goes back to the lowest.
-fn raise_fee(node: &mut Fixture, feerate: Feerate) {
-    node.hang_up(PAYER);
-    let channel = node.peers[PAYER].channel.as_mut().unwrap();
+pub fn raise_fee(node: &mut Fixture, peer: usize, feerate: Feerate) {
+    node.hang_up(peer);
+    let channel = node.peers[peer].channel.as_mut().unwrap();
     let number = channel.remote_number().next();
     channel.apply(&Event::Signed { number, feerate, added: Vec::new() }, &mut Vec::new());
-    node.connect(PAYER);
+    node.connect(peer);
 }
 
 #[test]
 fn a_rate_that_no_market_explains_is_not_signed_until_the_estimate_agrees() {
     let (mut node, feerate) = (Fixture::new(), Feerate(400_000));
-    raise_fee(&mut node, feerate);
+    raise_fee(&mut node, PAYER, feerate);
     node.settle();
     assert_eq!(node.channel(PAYER).local_number().0, 0);
     assert!(!node.is_connected(PAYER) && !node.channel(PAYER).is_closed());
@@ -56,7 +56,7 @@ fn a_rate_that_no_market_explains_is_not_signed_until_the_estimate_agrees() {
 fn a_signed_rate_under_the_floor_is_refused_and_the_channel_stays_open() {
     for feerate in [0, 252] {
         let mut node = Fixture::new();
-        raise_fee(&mut node, Feerate(feerate));
+        raise_fee(&mut node, PAYER, Feerate(feerate));
         node.settle();
         assert_eq!(node.channel(PAYER).local_number().0, 0);
         assert!(!node.is_connected(PAYER) && !node.channel(PAYER).is_closed());
@@ -76,7 +76,7 @@ fn a_funder_cannot_pay_away_what_its_revoked_commitment_would_burn() {
     for interrupt in interruptions {
         let mut node = Fixture::new();
         let feerate = Feerate(125_000);
-        raise_fee(&mut node, feerate);
+        raise_fee(&mut node, PAYER, feerate);
         node.settle();
         assert!(node.channel(PAYER).local_number().0 > 1);
         assert_eq!(node.channel(PAYER).balances().feerate, Feerate::FLOOR);
@@ -100,7 +100,7 @@ fn a_funder_cannot_pay_away_what_its_revoked_commitment_would_burn() {
 fn a_funder_cannot_pay_away_what_a_commitment_from_0_3_0_would_burn() {
     let mut node = Fixture::new();
     let feerate = Feerate(125_000);
-    raise_fee(&mut node, feerate);
+    raise_fee(&mut node, PAYER, feerate);
     node.settle();
     let items = node.items().into_iter().filter(|item| !matches!(item, Item::Burn(..)));
     node.log = items.map(|item| Record::of(&item).bytes().to_vec()).collect();

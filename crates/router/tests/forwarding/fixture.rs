@@ -83,6 +83,7 @@ pub fn env<'a>(keys: &'a Keys, limits: &'a Limits, view: &'a View) -> Env<'a> {
         least_feerate: Feerate::FLOOR,
         peak_feerate: Feerate::FLOOR,
         max_onions: usize::MAX,
+        consent: &|_, _| Ok(()),
         level: picket_format::Level::NEWEST,
         unix_ms: 0,
         may_pay: &|_| true,

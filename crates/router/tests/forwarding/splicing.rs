@@ -1,10 +1,12 @@
 //! Splices under payments and takeovers.
 
+use std::iter::repeat;
+
 use bitcoin::transaction::Version;
 use bitcoin::{Amount, Transaction, TxIn, TxOut, Txid, Witness, absolute};
 use lightning::ln::msgs::{
     ChannelAnnouncement, ChannelReestablish, ChannelUpdate, FundingLocked, FundingLockedFlags,
-    StartBatch, Stfu, TxAbort,
+    OpenChannel, SpliceAck, StartBatch, Stfu, TxAbort, TxAddInput, TxComplete,
 };
 use lightning::types::features::InitFeatures;
 use picket_channel::*;
@@ -12,6 +14,7 @@ use picket_format::Level;
 use picket_gossip::Announcement;
 use picket_onchain::{Finding, Standing};
 use picket_router::{Backlog, Limit, SpliceOutcome, Store, features};
+use picket_spending::Policy;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
@@ -73,7 +76,7 @@ impl Fixture {
     fn refusal_of(&mut self, order: SpliceOrder) -> Option<String> {
         self.peers[RECEIVER].heard.clear();
         self.as_peer(RECEIVER, |channel, env, fx| channel.splice(env, order, fx).unwrap());
-        self.settle();
+        while self.step_signing() {}
         let abort = read::<TxAbort>(self.heard(RECEIVER, 74).first()?).unwrap();
         assert!(self.is_connected(RECEIVER) && !self.channel(RECEIVER).is_splicing());
         Some(String::from_utf8(abort.data).unwrap())
@@ -85,14 +88,22 @@ impl Fixture {
         });
     }
 
-    /// Plays the wallet and then takes a step.
+    /// Plays the wallets and then takes a step.
     fn step_signing(&mut self) -> bool {
-        let key = self.key(RECEIVER);
-        let Some(txid) = self.channel(RECEIVER).awaits_witnesses().map(Splice::txid) else {
-            return self.step();
+        let witnesses = |channel: &Channel| {
+            let splice = channel.awaits_witnesses()?;
+            let witness = |_| Witness::from_slice(&[[1; 71], [2; 71]]);
+            Some((splice.txid(), Vec::from_iter(splice.inputs_of(Side::Local).map(witness))))
         };
-        let witness = Witness::from_slice(&[[1; 71], [2; 71]]);
-        self.turn(RECEIVER, |shard| shard.witness_splice(key, txid, vec![witness]));
+        let key = self.key(RECEIVER);
+        if let Some((txid, all)) = witnesses(self.channel(RECEIVER)) {
+            self.turn(RECEIVER, |shard| shard.witness_splice(key, txid, all));
+        } else if let Some((txid, all)) = self.peers[RECEIVER].channel.as_ref().and_then(witnesses)
+        {
+            self.as_peer(RECEIVER, |it, env, fx| it.witness_splice(env, txid, all, fx).unwrap());
+        } else {
+            return self.step();
+        }
         true
     }
 
@@ -102,6 +113,61 @@ impl Fixture {
         let confirmed = Some((txid, new_scid(peer)));
         self.as_peer(peer, |channel, _, effects| channel.splice_confirmed(confirmed, effects));
         self.turn(peer, |shard| shard.splice_confirmed(key, confirmed));
+    }
+
+    /// The receiver answers an order of ours with this key, and perhaps with a coin. Gives the node's refusal.
+    fn refusal_of_answer(&mut self, key: Point, coin: Option<Coin>) -> Option<String> {
+        let outcome = self.order(RECEIVER, splice_out()).unwrap();
+        while self.coming_to(RECEIVER) != [80] {
+            assert!(self.step());
+        }
+        let channel_id = self.channel(RECEIVER).id().into();
+        let ack = SpliceAck {
+            channel_id,
+            funding_contribution_satoshis: if coin.is_some() { 150_000 } else { 0 },
+            funding_pubkey: key.key(),
+            require_confirmed_inputs: None,
+        };
+        let input = coin.map(|Coin { parent, vout }| TxAddInput {
+            channel_id,
+            serial_id: 1,
+            prevtx: Some(parent),
+            prevtx_out: vout,
+            sequence: 0,
+            shared_input_txid: None,
+        });
+        let moves = input.iter().map(encode).chain(repeat(encode(&TxComplete { channel_id })));
+        for message in [encode(&ack)].into_iter().chain(moves.take(3)) {
+            self.overlook_messages(RECEIVER);
+            self.send_raw(RECEIVER, message);
+            while self.coming_to(RECEIVER).is_empty() {
+                assert!(self.step());
+            }
+        }
+        self.overlook_messages(RECEIVER);
+        self.send_raw(RECEIVER, encode(&TxComplete { channel_id }));
+        while outcome.get().is_none() && self.channel(RECEIVER).candidates().is_empty() {
+            assert!(self.step());
+        }
+        outcome.get().cloned()?.err()
+    }
+
+    fn set_policy(&self, policy: Option<Policy>) {
+        let guard = &self.shards[0].settings().guard;
+        guard.note_wallet([]);
+        guard.set_policy(policy);
+    }
+
+    /// Each channel has 10,000,000 sat, and the receiver holds what it gets.
+    fn large() -> Self {
+        let mut node = Fixture::without_channels([usual_limits(), usual_limits()], |_| ());
+        for peer in BOTH {
+            let capacity = CAPACITY * 10;
+            node.open_by_peer(peer, Proposal { capacity, push: (capacity / 2).into(), ..halved() });
+            node.confirm(peer, scid(peer));
+        }
+        node.peers[RECEIVER].holds = true;
+        node.with_splicing()
     }
 
     fn pay_two(&mut self) {
@@ -352,14 +418,9 @@ fn on_a_connection_from_before_level_4_the_messages_of_splicing_are_of_unknown_t
 #[test]
 fn a_channel_has_little_at_stake_either_way_until_its_splice_is_deep() {
     for spliced in BOTH {
-        let mut node = Fixture::without_channels([usual_limits(), usual_limits()], |_| ());
-        for peer in BOTH {
-            let capacity = CAPACITY * 10;
-            node.open_by_peer(peer, Proposal { capacity, push: (capacity / 2).into(), ..halved() });
-            node.confirm(peer, scid(peer));
-        }
-        let mut node = node.with_splicing();
-        node.peers[RECEIVER].holds = true;
+        let mut node = Fixture::large();
+        let allowed = vec![node.channel(spliced).peer().key()];
+        node.turn(spliced, |shard| shard.reconfigure(|it| it.limits.splice_peers = allowed));
         node.splice_by_peer(spliced);
         node.settle();
         for half in [1, 2] {
@@ -589,4 +650,149 @@ fn a_successor_takes_a_peers_splice_before_it_has_heard_from_the_chain() {
     let mut node = Fixture::new().with_splicing();
     node.turn(RECEIVER, |shard| shard.set_chain(view(TIP, false)));
     assert_eq!(node.refusal_of(splice_in()), None);
+}
+
+#[test]
+fn a_splice_of_a_peer_that_is_not_allowed_has_no_more_at_stake_than_dust_until_it_is_mined() {
+    for spliced in BOTH {
+        let mut node = Fixture::large();
+        node.splice_by_peer(spliced);
+        node.settle();
+        for (half, sat) in [(1, 20_000), (2, 20_000)] {
+            node.pay(payment(half, sat));
+            node.wait(100);
+        }
+        assert_eq!(
+            (node.channel(RECEIVER).outgoing().len(), limits(&node)),
+            (1, vec![Limit::Splice])
+        );
+
+        let (key, txid) = (node.key(spliced), node.channel(spliced).candidates()[0].txid());
+        node.turn(spliced, |shard| shard.handle_finding(key, Finding::SpliceMined(Some(txid))));
+        node.pay(payment(3, 600_000));
+        node.settle();
+        assert_eq!(node.channel(RECEIVER).outgoing().len(), 2);
+    }
+}
+
+#[test]
+fn with_more_pending_such_a_peer_neither_splices_nor_adds_a_coin_to_our_splice() {
+    let pending = || {
+        let mut node = Fixture::large();
+        node.pay(payment(1, 600_000));
+        node.settle();
+        let key = node.channel(RECEIVER).funding().remote_key;
+        (node, key)
+    };
+    let (mut node, key) = pending();
+    assert!(node.refusal_of(splice_out()).unwrap().contains("this splice allows 25000"));
+    assert_eq!(node.refusal_of_answer(key, None), None);
+    let refusal = pending().0.refusal_of_answer(key, splice_in().coins.pop());
+    assert!(refusal.unwrap().contains("this splice allows 25000"));
+}
+
+/// Two channels could then come to stand on one output, with the node at both ends.
+#[test]
+fn our_key_in_one_channel_is_not_taken_as_the_peers_in_another() {
+    let mut node = Fixture::new().with_splicing();
+    node.take_over();
+    let mut node = node.with_splicing();
+    let ours = node.channel(PAYER).funding().local_key;
+    assert!(node.refusal_of_answer(ours, None).unwrap().contains("funding key is our own"));
+
+    let (keys, limits, view) = (Keys::from_seed(&[99; 32]), usual_limits(), view(TIP, true));
+    let (env, mut effects) = (env(&keys, &limits, &view), Effects::default());
+    Opening::propose(&env, ChannelKey(1), node.node_id(), halved(), &mut effects).unwrap();
+    let mut open: OpenChannel = read(&effects.messages[0][2..]).unwrap();
+    assert!(Fixture::new().accepts_opening(keys.node_id(), &encode(&open)));
+    open.common_fields.funding_pubkey = ours.key();
+    assert!(!node.accepts_opening(keys.node_id(), &encode(&open)));
+}
+
+#[test]
+fn a_peer_adds_no_funds_past_an_acceptor_in_its_answer() {
+    for has_acceptor in [false, true] {
+        let mut node = Fixture::new().with_splicing();
+        if has_acceptor {
+            node.turn(RECEIVER, |shard| _ = shard.applicants());
+        }
+        let key = node.channel(RECEIVER).funding().remote_key;
+        let refusal = node.refusal_of_answer(key, splice_in().coins.pop());
+        assert_eq!(refusal.map(|it| it.contains("no more funds")), has_acceptor.then_some(true));
+    }
+}
+
+/// It may hold that commitment on the very transaction, from a try that it aborted.
+#[test]
+fn a_peer_cannot_splice_out_what_a_revoked_commitment_would_burn() {
+    let mut node = Fixture::new().with_splicing();
+    crate::exposure::raise_fee(&mut node, RECEIVER, Feerate(125_000));
+    node.settle();
+    assert_eq!(node.channel(RECEIVER).balances().feerate, Feerate::FLOOR);
+    let out = |sat| SpliceOrder { outputs: vec![output(sat)], ..splice_out() };
+    assert!(node.refusal_of(out(400_000)).unwrap().contains("could burn that"));
+    assert_eq!(node.refusal_of(out(300_000)), None);
+}
+
+#[test]
+fn at_whichever_message_an_address_is_disallowed_no_later_signature_pays_it() {
+    for steps in 0.. {
+        let mut node = Fixture::new().with_splicing();
+        let outcome = node.order(RECEIVER, splice_out()).unwrap();
+        (0..steps).for_each(|_| assert!(node.step()));
+        if outcome.get().is_some() {
+            return assert!(steps > 10);
+        }
+        node.peers[RECEIVER].is_reckless = true;
+        node.set_policy(Some(Policy::new(1_000_000)));
+        node.wait(6);
+        assert!(outcome.get().unwrap().as_ref().unwrap_err().contains("does not allow"));
+        assert!(!node.channel(RECEIVER).is_splicing() && node.heard(RECEIVER, 71).is_empty());
+    }
+}
+
+#[test]
+fn a_signature_waits_for_a_successors_policy_to_learn_the_wallet() {
+    let mut node = Fixture::new().with_splicing();
+    let outcome = node.order(RECEIVER, splice_out()).unwrap();
+    while node.channel(RECEIVER).candidates().is_empty() {
+        assert!(node.step());
+    }
+    node.set_policy(Some(Policy::new(1_000_000)));
+    node.wait(2);
+    assert_eq!(outcome.get(), None);
+    node.shards[0].settings().guard.note_wallet([output(0).script_pubkey]);
+    node.wait(1);
+    assert!(outcome.get().unwrap().is_ok());
+}
+
+#[test]
+fn under_a_policy_our_own_splice_in_keeps_to_the_contest_delay() {
+    for policy in [None, Some(Policy::new(1_000_000))] {
+        let lenient = Limits { contest_delay_blocks: Some(288), ..usual_limits() };
+        let mut node = Fixture::with_peers([usual_limits(), lenient], |_| ()).with_splicing();
+        let mut order = SpliceOrder { outputs: Vec::new(), ..splice_in() };
+        order.coins[0].parent.output[0].value = CAPACITY * 10;
+        node.set_policy(policy.clone());
+        let outcome = node.order(RECEIVER, order).unwrap();
+        while node.step_signing() {}
+        let refusal = outcome.get().unwrap().as_ref().err();
+        assert_eq!(refusal.map(|it| it.contains("is too short")), policy.map(|_| true));
+    }
+}
+
+#[test]
+fn the_new_short_id_works_at_once_after_a_takeover() {
+    let mut node = Fixture::new().with_splicing();
+    node.splice_by_peer(RECEIVER);
+    node.settle();
+    node.bury_splice(RECEIVER);
+    assert_eq!(node.settle_losing(RECEIVER, &[77]), 1);
+    node.hang_up(RECEIVER);
+    node.pay(Payment { scid: new_scid(RECEIVER), ..Payment::new(2) });
+    node.settle();
+    node.take_over();
+    BOTH.into_iter().for_each(|peer| node.connect(peer));
+    node.settle();
+    assert_eq!((node.ledger().len(), node.refusals()), (1, Vec::new()));
 }

@@ -113,6 +113,7 @@ fn env<'a>(settings: &'a Settings, chain: &'a View) -> Env<'a> {
         least_feerate: feerate,
         peak_feerate: feerate,
         max_onions: usize::MAX,
+        consent: &|_, _| Ok(()),
         level: picket_format::Level::NEWEST,
         unix_ms: 0,
         may_pay: &|_| true,

@@ -40,6 +40,7 @@ pub fn closed(
         height: Height(10),
         unix_ms: 0,
         max_onions: usize::MAX,
+        consent: &|_, _| Ok(()),
         feerate: Feerate::FLOOR,
         peak_feerate: Feerate::FLOOR,
         least_feerate: Feerate::FLOOR,

@@ -29,6 +29,11 @@ impl Channel {
         self.step(Step::Confirmed(confirmed), effects);
     }
 
+    /// The short id that the channel will have by the candidate that is deep enough.
+    pub fn next_scid(&self) -> Option<ShortChannelId> {
+        self.splices().confirmed.map(|(_, scid)| scid)
+    }
+
     fn is_committed(&self, txid: Txid) -> bool {
         self.splices().candidate(txid).is_some_and(|it| it.commitment.is_some())
     }

@@ -3,6 +3,7 @@
 //! All of it is durable, also what BOLT 2 forgets with a connection. The next one logs that.
 
 mod apply;
+mod judging;
 mod locking;
 mod negotiation;
 mod quiescence;

@@ -10,8 +10,8 @@ use crate::commitment::funder_cost;
 use crate::limits::MIN_CAPACITY_SAT;
 use crate::splice::{Order, Plan, SpliceMessage, Step, demand};
 use crate::{
-    Contribution, Effects, Env, Feerate, Msat, Point, Side, SpliceOrder, Unfit, Violation, curve,
-    encode,
+    Contribution, Effects, Env, Feerate, Limits, Msat, Point, Side, SpliceOrder, Unfit, Violation,
+    curve, encode,
 };
 
 /// Each candidate costs a signature for every HTLC, in every commitment. The peer cannot use up the
@@ -49,7 +49,7 @@ impl Channel {
             tries: 0,
         };
         self.check_order(env, &order)?;
-        self.check_stake()?;
+        self.check_stake(env, true)?;
         self.step(Step::Ordered(order), effects);
         Ok(())
     }
@@ -159,11 +159,16 @@ impl Channel {
         Ok(capacity)
     }
 
-    /// A peer must not get by a splice what it would be refused in an opening. No message changes
-    /// the contest delay, which is our time to punish it.
+    /// A peer must not get by a splice what it would be refused in an opening.
     fn check_growth(&self, env: &Env, capacity: Amount) -> Result<(), Unfit> {
-        let (agreed, due) = (self.terms.remote.delay, env.limits.contest_delay_for(capacity));
         demand!(env.limits.admits(self.peer), "this node does not accept more funds from you");
+        self.check_contest_delay(env.limits, capacity)
+    }
+
+    /// Whether the contest delay, which is our time to punish the peer, will do for that `capacity`.
+    /// No message changes it.
+    pub fn check_contest_delay(&self, limits: &Limits, capacity: Amount) -> Result<(), Unfit> {
+        let (agreed, due) = (self.terms.remote.delay, limits.contest_delay_for(capacity));
         demand!(
             agreed >= due / 2,
             "a `to_self_delay` of {agreed} blocks is too short for {} sat; open another channel",
@@ -185,7 +190,7 @@ impl Channel {
                 funding_feerate_per_kw: feerate.0,
                 locktime: order.lock_time(),
                 funding_pubkey: self.funding().local_key.key(),
-                require_confirmed_inputs: None,
+                require_confirmed_inputs: Some(()),
             }),
             Some(_) => encode(&TxInitRbf {
                 channel_id,
@@ -243,7 +248,7 @@ impl Channel {
         effects: &mut Effects,
     ) -> Result<(), Unfit> {
         self.check_timing(env, feerate, MOST_CANDIDATES_FOR_PEER)?;
-        self.check_stake()?;
+        self.check_stake(env, false)?;
         demand!(self.splices().built.len() < MOST_BUILT, "too many splices have been aborted");
         // A transaction that cannot be mined yet would hold up every other splice, and a close.
         demand!(lock_time <= env.height.plus(ORDER_BLOCKS).0, "the lock time has not come");
@@ -256,7 +261,7 @@ impl Channel {
                 channel_id,
                 funding_contribution_satoshis: change,
                 funding_pubkey: self.funding().local_key.key(),
-                require_confirmed_inputs: None,
+                require_confirmed_inputs: Some(()),
             }),
             _ => encode(&TxAckRbf { channel_id, funding_output_contribution: Some(change) }),
         });
@@ -331,19 +336,7 @@ impl Channel {
         let depth = self.terms.confirmations().max(env.limits.confirmations_for(plan.capacity));
         // A peer whose wallet cannot follow our higher rate repeats its last part, as we do.
         let splice = construction.finish(plan.initiator == Side::Local && last.is_some(), depth)?;
-        if let Some(last) = last {
-            let fee = last.fee.to_sat();
-            demand!(splice.fee >= last.fee, "a replacement must pay at least {fee} sat");
-            let is_new = self.splices().candidate(splice.txid()).is_none();
-            demand!(is_new, "the replacement is no new transaction");
-        }
-        // The peer keeps our signature on an aborted transaction. It could add our coin as its own,
-        // abort, let us build the same transaction, and close with the commitment that credits it.
-        let (txid, change) = (splice.txid(), splice.ours.change.to_sat());
-        demand!(
-            self.splices().built.iter().all(|it| it.0 != txid || it.1 == change),
-            "{txid} was built before, with other balances"
-        );
+        self.judge(env, &splice)?;
         effects.messages.extend(answer);
         self.step(Step::Built(splice.into()), effects);
         self.send_first_commitment(env, effects);

@@ -169,6 +169,7 @@ impl Channel {
             return false;
         }
         self.session.paused_ticks += 1;
+        self.retry_signatures(env, effects);
         let has_htlcs = !self.incoming.is_empty() || !self.outgoing.is_empty();
         let most = if has_htlcs { TICKS_WITH_HTLCS } else { TICKS_WITHOUT_HTLCS };
         if self.session.paused_ticks < most {

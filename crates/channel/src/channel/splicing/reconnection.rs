@@ -52,18 +52,30 @@ impl Channel {
     /// one is that the peer names a funding that we do not know.
     pub(in crate::channel) fn check_known(&self, txid: Txid) -> Result<(), Violation> {
         let splices = self.splices();
-        let is_known = self.known_fundings().any(|it| it.outpoint.txid == txid)
-            || splices.built.iter().any(|it| it.0 == txid)
-            || splices.past.iter().any(|it| it.rivals.contains(&txid));
+        let is_built =
+            splices.built.iter().any(|it| it.0 == txid) || splices.candidate(txid).is_some();
+        if is_built { Ok(()) } else { self.check_signed(txid) }
+    }
+
+    /// Or that it has seen one confirm which we have never signed.
+    fn check_signed(&self, txid: Txid) -> Result<(), Violation> {
+        let splices = self.splices();
+        let is_signed = match splices.candidate(txid) {
+            Some(candidate) => candidate.may_confirm(),
+            None => {
+                self.known_fundings().any(|it| it.outpoint.txid == txid)
+                    || splices.past.iter().any(|it| it.rivals.contains(&txid))
+            }
+        };
         let claim = || format!("the peer claims that the channel was spliced by {txid}");
-        is_known.then_some(()).ok_or_else(|| Violation::ClaimedBehind(claim()))
+        is_signed.then_some(()).ok_or_else(|| Violation::ClaimedBehind(claim()))
     }
 
     pub(in crate::channel) fn compare_splices(
         &self,
         theirs: &ChannelReestablish,
     ) -> Result<(), Violation> {
-        theirs.my_current_funding_locked.iter().try_for_each(|it| self.check_known(it.txid))?;
+        theirs.my_current_funding_locked.iter().try_for_each(|it| self.check_signed(it.txid))?;
         if let (Some(ours), Some(theirs)) = (self.next_funding(), &theirs.next_funding) {
             require!(ours.txid == theirs.txid, "the two sides are signing different splices");
         }

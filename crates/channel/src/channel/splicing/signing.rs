@@ -6,11 +6,15 @@
 use bitcoin::{Txid, Witness};
 use lightning::ln::msgs::{CommitmentSigned, TxSignatures};
 
+use super::judging::check_payees;
 use crate::channel::Channel;
 use crate::channel::signatures::commitment_signed;
 use crate::channel::view::View;
 use crate::splice::{PeerSignatures, Step, demand};
 use crate::{Effects, Env, Side, Splice, Unfit, Violation, curve};
+
+/// A successor's policy allows nothing for a moment, and so late an abort makes LDK close the channel.
+const TICKS_FOR_THE_POLICY: u16 = 5;
 
 impl Channel {
     /// Signs the peer's present commitment as a spend of the transaction that was just built. The
@@ -50,12 +54,13 @@ impl Channel {
         Ok(())
     }
 
-    /// The splice whose [inputs of ours](Splice::inputs_of) wait for the wallet's signatures.
+    /// The splice whose coins wait for the chain service: the peer's for a look, and
+    /// [ours](Splice::inputs_of) for the wallet's signatures.
     pub fn awaits_witnesses(&self) -> Option<&Splice> {
         self.splices().unfinished().filter(|it| it.witnesses.is_none() && !self.is_closed())
     }
 
-    /// Takes the witnesses of those inputs, in their order. They may be made at once, as they leave
+    /// Takes the witnesses of our coins, in their order. They may be made at once, as they leave
     /// only with our own signature.
     pub fn witness_splice(
         &mut self,
@@ -73,26 +78,21 @@ impl Channel {
         Ok(())
     }
 
-    /// Ends that splice, as the wallet cannot sign for it.
+    /// Ends that splice, as one of its coins will not do.
     pub fn refuse_splice(&mut self, txid: Txid, reason: &str, effects: &mut Effects) {
         let Some(splice) = self.awaits_witnesses().filter(|it| it.txid() == txid) else { return };
         if splice.initiator == Side::Local {
             self.step(Step::Withdrawn(reason.into()), effects);
         }
         match self.is_live() {
-            true => self.abort("the sender cannot sign for its coins", effects),
+            true => self.abort(reason, effects),
             false => self.step(Step::Ended, effects),
         }
     }
 
     /// Sends `tx_signatures` for the first time, if we have all that they need and it is our turn.
     pub(super) fn give_signatures(&mut self, env: &Env, effects: &mut Effects) {
-        let Some(splice) = self.splices().unfinished() else { return };
-        let is_first = (splice.added_by(Side::Local), env.keys.node_id())
-            < (splice.added_by(Side::Remote), self.peer);
-        let is_safe = splice.commitment.is_some() && self.is_live();
-        let is_due = splice.witnesses.is_some() && (is_first || splice.taken.is_some());
-        if is_safe && is_due && splice.given.is_none() {
+        if let Some(splice) = self.due_to_sign(env).filter(|it| check_payees(env, it).is_ok()) {
             let signature = curve::sign(splice.digest(), &env.keys.channel(self.key).funding);
             self.step(Step::Given(signature.into()), effects);
             let given = self.splices().unfinished();
@@ -100,6 +100,26 @@ impl Channel {
         }
         if self.splices().unfinished().is_some_and(|it| it.given.is_some() && it.taken.is_some()) {
             self.step(Step::Finished, effects);
+        }
+    }
+
+    fn due_to_sign(&self, env: &Env) -> Option<&Splice> {
+        let splice = self.splices().unfinished()?;
+        let is_first = (splice.added_by(Side::Local), env.keys.node_id())
+            < (splice.added_by(Side::Remote), self.peer);
+        let is_safe = splice.commitment.is_some() && self.is_live();
+        let is_due = splice.witnesses.is_some() && (is_first || splice.taken.is_some());
+        (is_safe && is_due && splice.given.is_none()).then_some(splice)
+    }
+
+    /// Gives a signature that the policy has held back, or in the end gives the splice up.
+    pub(super) fn retry_signatures(&mut self, env: &Env, effects: &mut Effects) {
+        match self.due_to_sign(env).map(|it| check_payees(env, it)) {
+            Some(Ok(())) => self.give_signatures(env, effects),
+            Some(Err(Unfit(reason))) if self.session.paused_ticks >= TICKS_FOR_THE_POLICY => {
+                self.abort(&reason, effects);
+            }
+            _ => {}
         }
     }
 
@@ -118,6 +138,8 @@ impl Channel {
             // Once ours have left, the splice stays a candidate whatever these are.
             if !splice.may_confirm() {
                 splice.check_witnesses(Side::Remote, &theirs.witnesses)?;
+                // A peer may repeat its part of the first version, at that one's rate.
+                splice.check_padding(&theirs.witnesses, self.candidates()[0].feerate)?;
             }
             Ok(PeerSignatures { shared, witnesses: theirs.witnesses })
         });

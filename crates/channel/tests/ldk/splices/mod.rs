@@ -15,5 +15,6 @@ const COMPLETE: u16 = 70;
 const SIGNATURES: u16 = 71;
 const INIT_RBF: u16 = 72;
 const ABORT: u16 = 74;
+const LOCKED: u16 = 77;
 const INIT: u16 = 80;
 const START_BATCH: u16 = 127;

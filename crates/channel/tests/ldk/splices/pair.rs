@@ -22,6 +22,10 @@ pub struct Pair {
 
 impl Pair {
     pub fn new() -> Pair {
+        Pair::pushing(Amount::from_sat(SHARE as u64))
+    }
+
+    pub fn pushing(push: Amount) -> Pair {
         let settings =
             [1, 2].map(|seed| Settings { keys: Keys::from_seed(&[seed; 32]), ..Settings::new() });
         let ([a, b], key, fx) =
@@ -29,7 +33,7 @@ impl Pair {
         let last = |fx: &mut Effects| decode(&fx.messages.pop().unwrap()).unwrap();
         let share = Amount::from_sat(SHARE as u64);
         let proposal =
-            Proposal { capacity: share * 2, push: share.into(), public: false, zero_conf: false };
+            Proposal { capacity: share * 2, push: push.into(), public: false, zero_conf: false };
         let mut funder = Opening::propose(a, key, b.keys.node_id(), proposal, fx).unwrap();
         let Message::OpenChannel(open) = last(fx) else { panic!("no proposal") };
         let mut fundee = Opening::accept(b, key, a.keys.node_id(), &open, fx).unwrap();

@@ -1,15 +1,15 @@
 //! A bad contribution ends its splice, and the channel goes on.
 
 use bitcoin::{Amount, ScriptBuf, Witness};
-use lightning::ln::msgs::{SpliceInit, TxAddInput, TxAddOutput, TxSignatures};
+use lightning::ln::msgs::{SpliceInit, TxAddInput, TxAddOutput, TxSignatures, UpdateAddHTLC};
 use lightning::ln::wire::Type;
 use lightning::util::ser::LengthReadable;
-use picket_channel::{Coin, Msat, SpliceOrder, Violation, encode, read};
+use picket_channel::{Coin, Effects, Feerate, Message, Msat, SpliceOrder, Violation, encode, read};
 use picket_format::Level;
 
-use super::pair::{Pair, SHARE};
+use super::pair::{Pair, SHARE, SIDES};
 use super::wallet::{self, RATE};
-use super::{ADD_INPUT, ADD_OUTPUT, COMPLETE, INIT, SIGNATURES};
+use super::{ADD_INPUT, ADD_OUTPUT, COMPLETE, INIT, LOCKED, SIGNATURES};
 use crate::peer::SIGNED;
 
 /// Side 0 splices in, and side 1 gets its message of type `kind` changed, after `skipped` others.
@@ -69,7 +69,9 @@ fn a_bad_input_is_aborted() {
     shared
         .into_iter()
         .for_each(|(change, reason)| assert_aborts(ADD_INPUT, 0, edit(change), reason));
-    let coin: [Case<TxAddInput>; 7] = [
+    let coin: [Case<TxAddInput>; 9] = [
+        (|it| it.sequence = 2, "has a relative lock"),
+        (|it| it.sequence = 1 << 22 | 1, "has a relative lock"),
         (|it| it.serial_id += 1, "wrong parity"),
         (|it| it.sequence = 0xffff_fffe, "does not allow a replacement"),
         (|it| it.prevtx_out = 1, "is no segwit output"),
@@ -95,7 +97,8 @@ fn a_bad_input_is_aborted() {
 
 #[test]
 fn a_bad_output_is_aborted() {
-    let cases: [Case<TxAddOutput>; 4] = [
+    let cases: [Case<TxAddOutput>; 5] = [
+        (|it| it.script = ScriptBuf::new_op_return([1]), "burns money"),
         (|it| it.sats = 293, "is dust"),
         (|it| it.sats = u64::MAX, "more than all coins"),
         (|it| it.sats += 200, "the sender pays a fee of"),
@@ -123,7 +126,12 @@ fn a_bad_signature_on_the_new_commitment_is_aborted() {
 
 #[test]
 fn bad_signatures_on_the_transaction_never_get_ours() {
-    let cases: [Case<TxSignatures>; 4] = [
+    let cases: [Case<TxSignatures>; 6] = [
+        (|it| it.witnesses[0] = Witness::from_slice(&[[1; 1]; 101]), "is not standard"),
+        (
+            |it| it.witnesses[0] = Witness::from_slice(&[[1; 80]; 100]),
+            "larger than it has paid for",
+        ),
         (|it| it.shared_input_signature = None, "the signature on the funding is invalid"),
         (|it| it.tx_hash = wallet::coin(5).outpoint().txid, "names another transaction"),
         (|it| it.witnesses.clear(), "there are 0 witnesses for 1 inputs"),
@@ -340,4 +348,76 @@ fn an_order_shows_the_peer_only_so_many_bytes() {
     };
     assert_eq!(with_coins(3), Ok(()));
     assert!(with_coins(4).unwrap_err().0.contains("over 200000 bytes"));
+}
+
+#[test]
+fn a_second_output_with_data_is_aborted() {
+    let mut pair = Pair::new();
+    pair.order(0, 100_000, RATE.0).unwrap();
+    for _ in 0..2 {
+        let data = |it: &mut TxAddOutput| (it.sats, it.script) = (0, ScriptBuf::new_op_return([1]));
+        let message = edit(data)(pair.intercept(0, ADD_OUTPUT));
+        pair.give(1, &message).unwrap();
+    }
+    pair.assert_works();
+    assert!(pair.failures(0)[0].contains("more than one output with data"));
+}
+
+#[test]
+fn a_splice_that_leaves_a_commitment_no_output_is_aborted() {
+    let mut pair = Pair::pushing(Amount::ZERO);
+    pair.hubs.iter_mut().for_each(|hub| hub.settings.least_feerate = Feerate(8_200));
+    pair.run();
+    let cost = pair.channel(1).balances().funder_cost;
+    assert!(cost.to_sat() > 9_700, "{cost}");
+    // Our own funder would keep more.
+    pair.order(0, -100_000, 8_200).unwrap();
+    let (left, init) = (cost + Amount::from_sat(300), pair.intercept(0, INIT));
+    let change = left.to_sat() as i64 - 2 * SHARE;
+    let init = edit(|it: &mut SpliceInit| it.funding_contribution_satoshis = change)(init);
+    pair.give(1, &init).unwrap();
+    for _ in 0..2 {
+        let keep = |it: &mut TxAddOutput| {
+            it.sats = if it.script.is_p2wsh() { left.to_sat() } else { it.sats }
+        };
+        let message = edit(keep)(pair.intercept(0, ADD_OUTPUT));
+        pair.give(1, &message).unwrap();
+    }
+    pair.run();
+    assert!(pair.failures(0)[0].contains("could not relay"), "{:?}", pair.failures(0));
+}
+
+#[test]
+fn unsigned_htlcs_on_both_sides_of_a_lock_are_held_to_the_new_capacity() {
+    let mut pair = Pair::new();
+    let txid = pair.splice(0, -4_000_000, RATE.0);
+    SIDES.into_iter().for_each(|side| pair.confirm(side, txid));
+    let locked = pair.intercept(0, LOCKED);
+    pair.work(1);
+    pair.offer(0, Msat(1_000)).unwrap();
+    let add = pair.end(0).outbox.pop_front().unwrap();
+    let add = |id, sat: u64| {
+        edit(|it: &mut UpdateAddHTLC| (it.htlc_id, it.amount_msat) = (id, sat * 1000))(add.clone())
+    };
+    pair.give(1, &add(0, 9_000_000)).unwrap();
+    pair.give(1, &locked).unwrap();
+    assert!(matches!(pair.give(1, &add(1, 1)), Err(Violation::Fail(_))));
+}
+
+#[test]
+fn a_peer_that_has_locked_a_splice_which_we_never_signed_shows_that_our_state_is_old() {
+    let mut pair = Pair::new();
+    pair.order(0, -100_000, RATE.0).unwrap();
+    let signed = pair.intercept(0, SIGNED);
+    let mut old = pair.channel(1).clone();
+    pair.give(1, &signed).unwrap();
+    pair.run();
+    let txid = pair.channel(0).candidates()[0].txid();
+    SIDES.into_iter().for_each(|side| pair.confirm(side, txid));
+    pair.run();
+    let (env, effects) = (pair.hubs[1].settings.env(), &mut Effects::default());
+    old.connected(&env, effects);
+    let theirs = Message::Reestablish(pair.channel(0).reestablish().into());
+    assert_eq!(old.candidates().len(), 1);
+    assert!(matches!(old.handle(&env, theirs, effects), Err(Violation::ClaimedBehind(_))));
 }
