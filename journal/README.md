@@ -74,6 +74,8 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [channel-limits](channel-limits.md) | What a channel may lose to fees and dust, the state's size, and replayed onions |
 | [on-chain](on-chain.md) | Claims, penalties and fee bidding. The next entry replaces its fixed reserve |
 | [claims-under-attack](claims-under-attack.md) | Rival commitments, which claim gets a coin, and the fee reserve |
+| [bids-that-were-heard](bids-that-were-heard.md) | A bid rises only for a block that could have had it |
+| [defence-on-the-outlook](defence-on-the-outlook.md) | Two types of tip, and one pass of defence while a source is away |
 | [standing-batches](standing-batches.md) | When a claim that is out takes in further outputs, and a property test of fees |
 | [attack-audit](attack-audit.md) | An independent review, by a model, against the known attacks |
 | [attack-audit-0.5.0](attack-audit-0.5.0.md) | A second review by a model: a reflected opening, loops, and padded commitments |

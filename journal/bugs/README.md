@@ -38,7 +38,7 @@ The bounds are for a channel of 25,000,000 sat on the default settings.
 | From Bitcoin Core 31, [a peer keeps a commitment from confirming](full-cluster.md) while fees are high, by filling its mempool cluster | That channel's pending HTLCs | Keep the wallet funded, which lowers the risk but does not end it |
 | Up to Bitcoin Core 30, [a peer pins a splice](pinned-splice.md) that you have ordered or allowed, while fees are high | 1,250,000 sat of HTLCs each way | Give your splices a fee that confirms soon |
 | [A restored store lacks a splice](store-lacks-a-splice.md), or [a reorganisation undoes a locked one](noted-24.md) for good, and the peer does not close | That channel's HTLCs, and in the first case its penalties | Have the peer close a channel that the alert names. Raise `channels.confirmations` |
-| [A claim pays one bitcoind's wrong estimate](lone-estimate-burns-a-claim.md) near its deadline, although another denies it. A node's only estimate is paid once a block has left the claim out | 200 sat/vB, unless blocks leave the claim out | Act on the alert for that estimate |
+| [A claim pays one bitcoind's wrong estimate](lone-estimate-burns-a-claim.md) near its deadline, although another denies it. With three, only in its last 4 blocks. A node's only estimate is paid once a block has left the claim out | 200 sat/vB, unless blocks leave the claim out | Act on the alert for that estimate |
 | [A restored store lacks a channel that was opened after its copy](relic-3.md). It raises no alert unless `channels.json` is newer | Its HTLCs. With no list that has it, our balance too | Never restore a store. [Give the hosts your newest list](../../docs/operating/runbooks.md#a-channel-that-the-store-lacks) |
 | [A closed channel that keeps crashing the node](crash-loop.md) gets no new claim while it is set aside. No input is known to do that | That channel's pending HTLCs and penalties | Act on the alert |
 | [Recovery from a total loss gives up](edge-18.md) the HTLCs and penalties that no backup knows of | Those HTLCs and penalties | [Back up](../../docs/operating/install.md#back-up) one host's data often |

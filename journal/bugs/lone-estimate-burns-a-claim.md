@@ -23,6 +23,10 @@ mempool's minimum. After one miss it jumps to the estimate. That claim now costs
 `that_claim_costs_only_what_blocks_need`, `so_does_one_on_a_wrong_estimate_that_could_be_true`. A true spike that no block has shown yet costs one block, in
 `a_true_lone_estimate_that_no_block_has_shown_costs_one_block`.
 
-**Open.** Near its deadline a claim still pays one source's estimate of up to 200 sat/vB that another source denies. The node sees exactly what it sees in
+**Since 0.9.0.** A tester, a model, had two sources say 2 sat/vB and a third 190. Taking back 1,000,000 sat cost 145,403. Three sources with estimates now
+outvote one until the claim's last 4 blocks: `one_source_of_three_sets_a_rate_only_in_the_last_blocks` in `crates/onchain`. A true spike that only one of three has seen is met by
+the usual steps until then.
+
+**Open.** In those last blocks, and with two sources within 24, a claim still pays one source's estimate of up to 200 sat/vB that another source denies. The node sees exactly what it sees in
 `a_spike_that_one_source_has_seen_is_met_near_a_deadline`, which allows no block for a trial. So no rule passes both that and
 `known_bug_a_claim_near_its_deadline_pays_a_likely_estimate_that_the_other_source_denies`. The alert names the source beforehand.

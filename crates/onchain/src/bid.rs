@@ -2,7 +2,8 @@
 //!
 //! An estimate can be wrong for longer than a deadline allows. So a claim with a deadline starts at
 //! the estimate, and for each block that leaves it out, rises by the factor that would bring it to
-//! half its stake at the deadline. It overpays by one such step at most.
+//! half its stake at the deadline. It overpays by one such step at most. A block leaves out only a bid
+//! that it could have had, so callers date each by when a chain source heard it.
 
 use bitcoin::transaction::predict_weight;
 use bitcoin::{Amount, FeeRate, Script, Transaction, TxOut, Weight};
@@ -52,7 +53,10 @@ impl Claim {
         match self.deadline {
             // There is no time to learn which source is right.
             _ if self.is_pressing(height) => market.near_deadline(failed.or(Some(FeeRate::ZERO))),
-            Some(by) if by < height.plus(URGENT_WITHIN) => market.near_deadline(failed).min(most),
+            Some(by) if by < height.plus(URGENT_WITHIN) => match market.has_majority {
+                true => market.rates.urgent,
+                false => market.near_deadline(failed).min(most),
+            },
             _ => market.within_reason().normal.min(most),
         }
     }
@@ -153,6 +157,20 @@ mod tests {
     #[test]
     fn a_late_claim_at_most_doubles_its_bid_each_block() {
         assert_eq!(rates(&claim(1_000_000, Some(0)), 3), [253, 506, 1_012, 2_024]);
+    }
+
+    #[test]
+    fn one_source_of_three_sets_a_rate_only_in_the_last_blocks() {
+        let quote = |sat_vb| {
+            let rate = FeeRate::from_sat_per_vb_u32(sat_vb);
+            let rates = crate::Feerates { normal: rate, urgent: rate, ..Default::default() };
+            crate::Quote { rates, has_estimates: true }
+        };
+        let market = Market::of(&[2, 190, 2].map(quote)).unwrap();
+        let first_bid =
+            |by| claim(1_000_000, Some(by)).bid(WEIGHT, None, Height(0), false, &market);
+        let rates = [8, 5, 4].map(|by| first_bid(by).unwrap().rate.to_sat_per_vb_floor());
+        assert_eq!(rates, [2, 2, 190]);
     }
 
     #[test]

@@ -33,6 +33,8 @@ pub struct Market {
     pub is_corroborated: bool,
     /// The most that any asks for the next blocks.
     pub highest: FeeRate,
+    /// Whether they are so many that the others outvote that one.
+    pub has_majority: bool,
     /// What a claim tries first, if the only estimate is far above what blocks have paid.
     pub trial: Option<FeeRate>,
 }
@@ -57,12 +59,14 @@ impl Market {
         // Mempools differ in size, so one minimum is enough if the estimates bear it out.
         let floor = voters.iter().map(|it| it.floor).filter(|floor| *floor <= urgent).max()?;
         let rates = Feerates { floor: floor.min(normal), normal, urgent };
-        Some(Market { rates, is_corroborated: voters.len() > 1, highest, trial: None })
+        let (is_corroborated, has_majority) = (voters.len() > 1, voters.len() > 2);
+        Some(Market { rates, is_corroborated, highest, has_majority, trial: None })
     }
 
     /// What is known of a market whose `rates` were logged.
     pub fn logged(rates: Feerates) -> Market {
-        Market { rates, is_corroborated: false, highest: rates.urgent, trial: None }
+        let (is_corroborated, has_majority) = (false, false);
+        Market { rates, is_corroborated, highest: rates.urgent, has_majority, trial: None }
     }
 
     /// Limits one source's word, where that is past all likelihood, to what blocks have `borne_out`.

@@ -43,8 +43,10 @@ pub struct Claimer<'a> {
     watched: HashMap<OutPoint, ChannelKey>,
     /// Those in the old data, and those that blocks show on any listed channel.
     preimages: Preimages,
-    /// The latest offer for each claim, by its first input.
+    /// The latest offer for each claim that a source has heard, by its first input.
     bids: HashMap<OutPoint, Bid>,
+    /// Those of the last claims.
+    offers: HashMap<Txid, (OutPoint, Bid)>,
     /// The history may take hours to read, and no other claim waits for it.
     lookup: Option<(Breaches, JoinHandle<Retired>)>,
     claimed: Amount,
@@ -76,6 +78,7 @@ impl<'a> Claimer<'a> {
             watched,
             preimages,
             bids,
+            offers: HashMap::new(),
             lookup,
             claimed,
             last_change,
@@ -184,9 +187,15 @@ impl<'a> Claimer<'a> {
             let (old, asked) = (self.old.clone(), breaches.clone());
             self.lookup = Some((breaches, thread::spawn(move || old.retired_htlcs(&asked))));
         }
+        self.offers.clear();
         let mut txs = self.offer_with_coins(needy, tip, market, spenders);
         txs.extend(claims.iter().filter_map(|claim| self.offer(claim, tip, market)));
         txs
+    }
+
+    /// Lets later blocks raise the claim `tx`, which a source [has heard](picket_chain::is_heard).
+    pub fn note_heard(&mut self, tx: &Transaction) {
+        self.bids.extend(self.offers.remove(&tx.compute_txid()));
     }
 
     /// No claim takes a coin from another unconfirmed transaction, such as the node's last withdrawal.
@@ -224,7 +233,7 @@ impl<'a> Claimer<'a> {
             }
             let Some((tx, bid)) = funded else { continue };
             coins.retain(|coin| tx.input.iter().all(|it| it.previous_output != coin.outpoint));
-            self.bids.insert(first, bid);
+            self.offers.insert(tx.compute_txid(), (first, bid));
             txs.push(tx);
         }
         txs
@@ -233,7 +242,7 @@ impl<'a> Claimer<'a> {
     fn offer(&mut self, claim: &Claim, tip: Height, market: &Market) -> Option<Transaction> {
         let first = claim.inputs[0].outpoint;
         let (tx, bid) = claim.pay_to(self.to, self.bids.get(&first).copied(), tip, market)?;
-        self.bids.insert(first, bid);
+        self.offers.insert(tx.compute_txid(), (first, bid));
         Some(tx)
     }
 

@@ -211,12 +211,21 @@ impl<'a> Reader<'a> {
         let released = txs.into_iter().map(|tx| release(tx).expect("a detached gate is open"));
         let released = Vec::from_iter(released);
         let send = |rpc: &Rpc| {
-            // A refusal is routine while an earlier spend of the same outputs is in the mempool.
-            for error in released.iter().filter_map(|tx| rpc.broadcast(tx).err()) {
-                tracing::info!("a transaction was refused, and will be tried again: {error:#}");
-            }
+            let is_heard = |tx: &&_| {
+                let outcome = rpc.broadcast(tx);
+                // A refusal is routine while an earlier spend of the same outputs is in the mempool.
+                if let Err(error) = &outcome {
+                    tracing::info!("a transaction was refused, and will be tried again: {error:#}");
+                }
+                picket_chain::is_heard(&outcome)
+            };
+            Vec::from_iter(released.iter().filter(is_heard))
         };
-        thread::scope(|scope| all.iter().for_each(|rpc| _ = scope.spawn(|| send(rpc))));
+        let heard = thread::scope(|scope| {
+            let senders = Vec::from_iter(all.iter().map(|rpc| scope.spawn(|| send(rpc))));
+            Vec::from_iter(senders.into_iter().flat_map(|it| it.join().expect("it does not panic")))
+        });
+        heard.into_iter().for_each(|package| self.claimer.note_heard(&package[0]));
         rates
     }
 

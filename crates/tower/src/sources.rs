@@ -67,10 +67,14 @@ impl Sources {
         })
     }
 
+    pub fn infos(&self) -> Vec<Result<ChainInfo>> {
+        self.each(|rpc| rpc.chain_info(self.network))
+    }
+
     /// The chain of the middle one among those that answer, or of the higher of two. One that is
     /// known to be behind counts only if all are.
     pub fn follow(&mut self) -> Result<Followed> {
-        let infos = self.each(|rpc| rpc.chain_info(self.network));
+        let infos = self.infos();
         let (mut answers, mut failure) = (Vec::<(&Source, ChainInfo)>::new(), None);
         for (source, info) in self.all.iter_mut().zip(infos) {
             source.silence = info.as_ref().err().map(|error| format!("{error:#}"));

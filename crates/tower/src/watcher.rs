@@ -12,7 +12,7 @@ use picket_channel::Height;
 use picket_config::tower::TowerConfig;
 use picket_log::{Gate, Gatekeeper, Held, Position};
 use picket_onchain::deadlines::REORG;
-use picket_onchain::{Claim, Feerates, Input, Market, Spender};
+use picket_onchain::{Bid, Claim, Feerates, Input, Market, Spender};
 use tracing::{info, warn};
 
 use crate::memory::Memory;
@@ -183,16 +183,23 @@ impl Watcher {
             let market =
                 Market::of(&Vec::from_iter(self.sources.each(Rpc::quote).into_iter().flatten()));
             let market = market.unwrap_or(Market::logged(Feerates::default()));
+            let infos = self.sources.infos();
             for claim in claims {
                 let last = outputs_of(&claim).filter_map(|it| last.get(&it).copied()).max();
                 let Some((tx, bid)) = claim.pay_to(&self.pay_to, last, tip, &market) else {
                     continue;
                 };
-                bids.extend(outputs_of(&claim).map(|it| (it, bid)));
                 let (txid, sat) = (tx.compute_txid(), claim.stake.to_sat());
                 let package = self.gate.0.release(Held::new(Position::default(), vec![tx]));
                 let package = package.ok().context("a detached gate is open")?;
                 let outcomes = self.sources.each(|rpc| rpc.broadcast(&package));
+                let heard = infos
+                    .iter()
+                    .zip(&outcomes)
+                    .filter_map(|(it, of)| it.as_ref().ok()?.heard_at(of));
+                let heard = heard.filter(|at| *at >= tip).min();
+                let kept = heard.map(|height| Bid { height, ..bid }).or(last);
+                bids.extend(kept.iter().flat_map(|bid| outputs_of(&claim).map(|it| (it, *bid))));
                 match outcomes.into_iter().reduce(Result::or).context("there is a source")? {
                     _ if last == Some(bid) => {}
                     Ok(()) => warn!(%txid, sat, "a peer has cheated, and this penalty is out"),

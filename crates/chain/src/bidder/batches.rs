@@ -49,7 +49,7 @@ impl Bidder<'_> {
     fn is_fresh(&self, batch: &Claim) -> bool {
         let own = self.purse.attempts_for(batch);
         self.purse.covers(batch, &own)
-            && self.purse.last_bid(batch, &own).is_some_and(|bid| bid.height == self.height)
+            && own.iter().all(|it| self.purse.was_bid_at(it, self.height))
     }
 
     /// Whether `new` leaves a fresh `batch` alone until the next block. What waits adds up, so a batch

@@ -62,7 +62,7 @@ impl Bidder<'_> {
         // The budget is rounded down to a rate again.
         claim.budget += Amount::ONE_SAT;
         let rates = Feerates { normal: rate, urgent: rate, ..self.market.rates };
-        self.market = Market { rates, is_corroborated: true, highest: rate, trial: None };
+        self.market = Market { is_corroborated: true, ..Market::logged(rates) };
         let before = self.fee_of_child(&child.claim);
         let added = |fee: Amount| fee.checked_sub(before).unwrap_or_default().into();
         let charge = guard.charge(self.height, added(child.claim.limit()))?;

@@ -33,7 +33,9 @@ pub(super) struct Live {
     /// Whether that is so in any mempool.
     pub is_contested: bool,
     is_replaceable: bool,
+    /// As [the mempools date it](Mempools::dated).
     bid: Option<Bid>,
+    made_at: Option<Height>,
     inputs: Vec<OutPoint>,
     parent: Option<ParentId>,
     /// Its outputs that are coins of use.
@@ -129,7 +131,8 @@ impl<'a> Purse<'a> {
             is_kept_out: mempools.keep_out(&attempt.package),
             is_contested: mempools.contest(attempt.tx()),
             is_replaceable,
-            bid: attempt.bid,
+            bid: attempt.bid.map(|bid| mempools.dated(&txid, bid)),
+            made_at: attempt.bid.map(|bid| bid.height),
             inputs,
             parent,
             change: change.filter(|output| output.value >= self.smallest).count(),
@@ -227,7 +230,11 @@ impl<'a> Purse<'a> {
 
     /// Whether the attempt is for a claim of this pass, and was bid at `height`.
     pub fn serves_a_bid_of(&self, txid: &Txid, height: Height) -> bool {
-        !self.serves_no_claim(txid) && self.live[txid].bid.is_some_and(|bid| bid.height == height)
+        !self.serves_no_claim(txid) && self.was_bid_at(txid, height)
+    }
+
+    pub fn was_bid_at(&self, txid: &Txid, height: Height) -> bool {
+        self.live[txid].made_at == Some(height)
     }
 
     /// After a reorganisation, a payment may spend the very output that a child would.

@@ -203,9 +203,9 @@ impl Case {
         let (state, agreed) = (outlook.journal.state(), std::mem::take(&mut self.concluded));
         let (trail, glimpsed) = (state.trails.get(&key), review.glimpsed.remove(&key));
         let glimpsed = Vec::from_iter(glimpsed.into_iter().flat_map(BTreeMap::into_values));
-        let mut claims = agreed.claims;
+        let mut claims = Vec::new();
         match trail {
-            Some(_) if height == agreed.height => {}
+            Some(_) if height == agreed.height => claims = agreed.claims,
             Some(trail) => {
                 claims = self.enforcer.plan(trail, height, |it| review.spender(it, mempools)).claims
             }

@@ -63,8 +63,18 @@ impl Follower {
             if !is_on_ours && dissent.lead.is_none() && (lasted >= READ_AFTER || !can_agree) {
                 dissent.lead = Lead::new(recent, &reading, &self.headers);
             }
-            dissent.lead.take_if(|lead| !lead.advance(&source.rpc, &reading, sieve));
+            dissent.lead.take_if(|lead| !lead.advance(source, &reading, sieve));
         }
+    }
+
+    /// Whether the sources do not agree that the chain ends with `tip`, and one that has not failed to
+    /// give its later blocks has more of them than were read.
+    pub fn has_unread_lead(&self, Agreed(Height(tip), hash): Agreed) -> bool {
+        let is_unread = |(source, dissent): (&Source, &Dissent)| {
+            let read = dissent.lead.as_ref().map_or(tip, |lead| lead.tip().0.0.max(tip));
+            source.reading().is_some_and(|it| it.info.blocks > read) && !source.fails_at(Job::Lead)
+        };
+        !self.ends_with(hash) && self.sources.iter().zip(&self.dissents).any(is_unread)
     }
 
     /// Each source's blocks that are not agreed.
@@ -91,6 +101,7 @@ fn opposes(source: &Source, lead: &Lead) -> bool {
     let is_open_to_it = |it: &Reading| it.info.headers >= height && !it.is_synced;
     match source.reading() {
         Some(it) => lead.differs_from(&it) || it.info.blocks < height && !is_open_to_it(&it),
+        None if source.was_behind() => false,
         None => source.fault().is_none() || source.last_good().elapsed() < SILENT_AFTER,
     }
 }

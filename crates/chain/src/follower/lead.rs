@@ -10,7 +10,8 @@ use bitcoin::{Block, BlockHash, OutPoint, Transaction};
 use picket_channel::{ChannelKey, Height};
 
 use crate::fetches::{next_batch, start};
-use crate::source::{Headers, Job, Reading, Recent, Rpc, hash_at};
+use crate::source::{Headers, Job, Reading, Recent, Rpc, Source, hash_at};
+use crate::state::spent_by;
 
 /// A source can invent any number of blocks, and fill them with payments to the wallet.
 const MAX_BLOCKS: usize = 20_000;
@@ -31,6 +32,8 @@ pub(crate) struct Sifted {
 pub(crate) struct Traces {
     /// The outputs of its closes.
     pub followed: HashSet<OutPoint>,
+    /// Those of them that it has spent.
+    pub spent: HashSet<OutPoint>,
     /// The fundings whose spends were checked. A valid chain has one for each, and a check is dear.
     pub tried: HashSet<(ChannelKey, OutPoint)>,
 }
@@ -100,9 +103,10 @@ impl Lead {
         is_followed(&self.chain[0])
     }
 
-    /// Takes in what has come and asks for more, without waiting. Returns whether the source is still
-    /// on this branch.
-    pub fn advance(&mut self, rpc: &Rpc, reading: &Reading, sieve: Sieve) -> bool {
+    /// Takes in what has come and asks for more, without waiting. Returns whether the source's chain
+    /// still leaves the node's where this does.
+    pub fn advance(&mut self, source: &Source, reading: &Reading, sieve: Sieve) -> bool {
+        let rpc = &source.rpc;
         if let Some(outcome) = self.fetch.as_ref().and_then(|it| it.try_recv().ok()) {
             self.fetch = None;
             let is_left = |blocks: &Vec<Block>| {
@@ -110,12 +114,17 @@ impl Lead {
                 first.prev_blockhash != tip && first.block_hash() != tip
             };
             if outcome.as_ref().is_ok_and(is_left) {
-                return false;
+                return self.take_back();
             }
             let outcome = outcome.and_then(|blocks| self.extend(rpc, blocks, sieve));
             rpc.note(Job::Lead, &outcome);
             if outcome.is_err() {
                 (self.batch, self.rests_until) = (1, Instant::now() + RETRY_AFTER);
+            }
+        }
+        while self.differs_from(reading) {
+            if !self.take_back() {
+                return false;
             }
         }
         let (Height(tip), hash) = self.tip();
@@ -125,10 +134,28 @@ impl Lead {
             let fetch = move |rpc: &Rpc| {
                 rpc.blocks_of(&Vec::from_iter(parent.into_iter().chain(rpc.hashes(heights)?)))
             };
-            self.fetch =
-                start(rpc, fetch, move |_, it| drop(sender.send(it))).ok().and(Some(outcome));
+            let wake = source.waker();
+            let done = move |_: &Rpc, blocks| sender.send(blocks).into_iter().for_each(|()| wake());
+            self.fetch = start(rpc, fetch, done).ok().and(Some(outcome));
         }
-        !self.differs_from(reading)
+        true
+    }
+
+    /// Drops its last block, if it has any. What that has left in `traces` still counts as kept.
+    fn take_back(&mut self) -> bool {
+        if self.chain.len() == 1 {
+            return false;
+        }
+        self.chain.pop_back();
+        self.fetch = None;
+        let (tip, _) = self.tip();
+        if let Some(Sifted { block, .. }) = self.sifted.pop_back_if(|it| it.height > tip) {
+            let spent = HashSet::<_>::from_iter(block.txdata.iter().flat_map(spent_by));
+            self.traces.tried.retain(|(_, funding)| !spent.contains(funding));
+            let followed = spent.into_iter().filter(|it| self.traces.spent.remove(it));
+            self.traces.followed.extend(followed);
+        }
+        true
     }
 
     fn extend(&mut self, rpc: &Rpc, blocks: Vec<Block>, sieve: Sieve) -> Result<()> {

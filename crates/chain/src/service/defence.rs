@@ -4,6 +4,7 @@
 //! signature. It credits nothing, fails nothing upstream, and is never logged.
 
 use std::collections::HashSet;
+use std::time::{Duration, Instant};
 
 use bitcoin::{Amount, Block, BlockHash, OutPoint, Transaction, TxIn};
 use picket_channel::commitment::{has_signed, is_commitment};
@@ -13,7 +14,7 @@ use picket_onchain::{Finding, preimage_in};
 use super::Running;
 use crate::books::outputs;
 use crate::closes::Review;
-use crate::follower::{Sifted, Traces};
+use crate::follower::{Follower, Sifted, Traces};
 use crate::fundings::Fundings;
 use crate::outlook::{Agreed, Front, Outlook};
 use crate::plausible::is_plausible;
@@ -21,10 +22,28 @@ use crate::scan::Scanner;
 use crate::state::Record;
 use crate::wallet::Wallet;
 
-#[derive(Default)]
+/// How long a source can make a successor wait by naming blocks, which may be false.
+const FIRST_LEAD_WITHIN: Duration = Duration::from_secs(30);
+
 pub(super) struct Defence {
     /// What the leads came to at the latest turn.
     seen: (Option<BlockHash>, Vec<BlockHash>),
+    /// Until the first review.
+    began: Option<Instant>,
+}
+
+impl Defence {
+    pub fn new() -> Defence {
+        Defence { seen: Default::default(), began: Some(Instant::now()) }
+    }
+
+    /// Whether a successor has yet to read what its predecessor may have acted on. It would replace
+    /// transactions that have confirmed.
+    pub fn awaits_lead(&mut self, follower: &Follower, tip: Agreed) -> bool {
+        self.began
+            .take_if(|at| at.elapsed() >= FIRST_LEAD_WITHIN || !follower.has_unread_lead(tip));
+        self.began.is_some()
+    }
 }
 
 impl Running {
@@ -65,7 +84,15 @@ impl Running {
             return Some(Outlook { front, journal: self.journal.clone(), wallet: None });
         };
         let mut state = self.journal.state().clone();
+        // Undoing a close drops its claims, which may be the very ones that were made on this lead.
+        let txs =
+            lead.sifted.iter().flat_map(|it| &it.block.txdata).filter(|_| lead.fork() < height);
+        let mined = HashSet::<_>::from_iter(txs.map(Transaction::compute_txid));
+        let kept =
+            state.live_attempts().filter(|it| it.1.inputs().any(|it| mined.contains(&it.txid)));
+        let kept = Vec::from_iter(kept.map(|(txid, attempt)| (*txid, attempt.clone())));
         (lead.fork().0..height.0).for_each(|_| state.change(Record::Disconnected));
+        state.attempts.extend(kept);
         let (mut scanner, mut wallet) = (Scanner::new(&state), self.wallet.at(&state));
         for Sifted { height, block, .. } in &lead.sifted {
             if !is_plausible(block, *height, &state, &self.fundings, &wallet) {
@@ -107,7 +134,7 @@ impl Sieve<'_> {
         &self,
         height: Height,
         mut block: Block,
-        Traces { followed, tried }: &mut Traces,
+        Traces { followed, spent: gone, tried }: &mut Traces,
     ) -> Option<Sifted> {
         let mut closes = Vec::new();
         block.txdata.retain(|tx| {
@@ -132,6 +159,7 @@ impl Sieve<'_> {
                     closes.extend(is_commitment(tx).then(|| (key, tx.clone())));
                     matters = true;
                 } else if followed.remove(spent) || self.scanner.follows(spent) {
+                    gone.insert(*spent);
                     followed.insert(OutPoint::new(txid, index));
                     matters = true;
                 }

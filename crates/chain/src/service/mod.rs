@@ -11,6 +11,7 @@ mod early;
 mod evidence;
 mod following;
 mod handed;
+mod hearings;
 mod overlooked;
 mod quotes;
 mod raising;
@@ -111,6 +112,7 @@ pub(crate) struct Running {
     market: Market,
     awaited: quotes::Awaited,
     evidence: evidence::Evidence,
+    hearings: hearings::Hearings,
     /// What could pay for claims at the last review.
     funds: Amount,
     stuck: stranded::Stuck,
@@ -209,6 +211,7 @@ impl Service {
         let state = journal.state();
         let addresses = addresses.unwrap_or_else(|| Addresses::new(&seed, network));
         let (scanner, wallet) = (Scanner::new(&state), Wallet::replay(addresses, &state));
+        let hearings = hearings::Hearings::new(&state);
         let (market, fundings) = (Market::logged(state.market), watchlist.against(&state));
         drop(state);
         guard.note_wallet(wallet.scripts());
@@ -216,7 +219,7 @@ impl Service {
             inbox,
             commands,
             follower: Follower::new(sources, network),
-            defence: Default::default(),
+            defence: defence::Defence::new(),
             keys: keys.clone(),
             landmark,
             scanner,
@@ -235,6 +238,7 @@ impl Service {
             market,
             awaited: Default::default(),
             evidence: evidence::Evidence::new(network, market.rates.urgent),
+            hearings,
             funds: Amount::ZERO,
             stuck: Default::default(),
             shown: None,
@@ -424,6 +428,9 @@ impl Running {
     fn review(&mut self) {
         let tips = self.tip().zip(self.front()).filter(|_| self.follower.height().is_some());
         let Some((tip @ Agreed(height, hash), front)) = tips else { return };
+        if self.defence.awaits_lead(&self.follower, tip) {
+            return;
+        }
         let resends = self.follower.take_recoveries(front);
         let has_more = self.closes.end_rests();
         if self.reviewed.replace(hash) == Some(hash) && !resends && !has_more {
@@ -436,7 +443,8 @@ impl Running {
         self.search_for_lost_coins();
         self.drop_unsigned_handed(height);
         self.adopt_drafts();
-        let mempools = self.follower.mempools();
+        let mut mempools = self.follower.mempools();
+        mempools.dates = self.hearings.dates(&self.journal.state());
         let vacated = std::mem::take(&mut self.vacated);
         let rates = self.market.within_reason();
         let mut review = Review { vacated, resends, rates, ..Review::default() };
@@ -521,7 +529,9 @@ impl Running {
         let news = self.follower.take_news();
         self.closes.learn_preimages(&news.preimages);
         let may_free_coins = news.has_first_answers && !self.spent.is_empty();
-        if news.has_rivals || !news.vacated.is_empty() || may_free_coins {
+        let is_left_out = (self.front())
+            .is_some_and(|front| self.hearings.note(news.heard, &self.journal.state(), front));
+        if news.has_rivals || !news.vacated.is_empty() || may_free_coins || is_left_out {
             self.reviewed = None;
         }
         self.vacated.extend(news.vacated);

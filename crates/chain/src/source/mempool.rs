@@ -12,8 +12,8 @@ use anyhow::Result;
 use bitcoin::sighash::SighashCache;
 use bitcoin::{OutPoint, Transaction, TxIn, Txid};
 use parking_lot::Mutex;
-use picket_channel::Preimage;
-use picket_onchain::{Input, is_rival, preimage_in};
+use picket_channel::{Height, Preimage};
+use picket_onchain::{Bid, Input, is_rival, preimage_in};
 
 use super::rpc::Refused;
 use super::{Rpc, most_of};
@@ -50,6 +50,8 @@ pub(crate) struct News {
     pub preimages: Vec<Preimage>,
     /// The outputs whose spender has gone.
     pub vacated: HashSet<OutPoint>,
+    /// The broadcasts that a source has [heard](super::ChainInfo::heard_at), and when.
+    pub heard: Vec<(Txid, Height)>,
 }
 
 /// The spenders of the watched outputs, in the mempools of all sources.
@@ -63,6 +65,8 @@ pub(crate) struct Mempools {
     pub count: usize,
     /// How many there would be if every source answered.
     configured: usize,
+    /// The last block that each of our bids could not have been in, if that is not its own height.
+    pub dates: HashMap<Txid, Height>,
     /// A source decides how large a rival is, so each is hashed only once.
     hashed: RefCell<HashMap<Txid, SighashCache<Arc<Transaction>>>>,
 }
@@ -84,6 +88,11 @@ impl Mempools {
                 .extend(tx.input.iter().map(|it| (it.previous_output, spender.clone())));
         }
         mempools
+    }
+
+    /// The `bid` of the attempt `txid`, which only blocks past its height have left out.
+    pub fn dated(&self, txid: &Txid, bid: Bid) -> Bid {
+        Bid { height: self.dates.get(txid).copied().unwrap_or(bid.height), ..bid }
     }
 
     pub fn spenders(
@@ -162,6 +171,7 @@ impl Lookout {
         all.has_first_answers |= news.has_first_answers;
         all.preimages.extend(news.preimages);
         all.vacated.extend(news.vacated);
+        all.heard.extend(news.heard);
     }
 
     pub fn add_to(&self, mempools: &mut Mempools) {
@@ -176,6 +186,10 @@ impl Lookout {
             let known = seen.transactions.get(txid).map(|tx| (*txid, tx.clone()));
             mempools.spenders.entry(*outpoint).or_default().extend(known);
         }
+    }
+
+    pub(super) fn note_heard(&self, txid: Txid, height: Height) {
+        self.0.lock().news.heard.push((txid, height));
     }
 
     /// Notes that the source has taken `package`, so that it is missed even if no look sees it.

@@ -2,6 +2,7 @@
 //! nor a call that hangs delays another.
 
 mod faults;
+mod hearing;
 mod landmark;
 mod lane;
 mod mempool;
@@ -34,6 +35,7 @@ use picket_log::Gate;
 use picket_onchain::Feerates;
 
 pub(crate) use self::faults::Job;
+pub use self::hearing::is_heard;
 pub use self::landmark::Landmark;
 pub(crate) use self::landmark::{Recent, hash_at};
 use self::mempool::Lookout;
@@ -57,8 +59,7 @@ const FIRST_ANSWERS_WITHIN: Duration = Duration::from_secs(1);
 /// Whether a source has no reason to think that it is cut off or still loading the chain.
 fn is_synced(info: &ChainInfo, network: Network, is_recent: bool) -> bool {
     // A private chain may stand still for days.
-    (network == Network::Regtest || is_recent && !info.initialblockdownload)
-        && info.headers.saturating_sub(info.blocks) <= NEAR
+    (network == Network::Regtest || is_recent && !info.initialblockdownload) && info.is_level()
 }
 
 /// What a source said when it was last asked.
@@ -78,11 +79,14 @@ pub(crate) struct Source {
     pub rpc: Rpc,
     started: Instant,
     shared: Arc<Shared>,
+    changed: Arc<dyn Fn() + Send + Sync>,
 }
 
 struct Shared {
     /// When it was last found in sync, or else when polling began.
     last_good: Mutex<Instant>,
+    /// Whether it was not in sync when it last answered.
+    was_behind: AtomicBool,
     reading: Mutex<Option<Reading>>,
     queue: Mutex<Queue>,
     /// Rung when a package may be ready to leave.
@@ -106,6 +110,7 @@ impl Source {
         let (bell, rings) = mpsc::sync_channel(1);
         let shared = Arc::new(Shared {
             last_good: Instant::now().into(),
+            was_behind: AtomicBool::new(false),
             reading: Mutex::default(),
             queue: Mutex::default(),
             bell,
@@ -113,8 +118,9 @@ impl Source {
             mempool: Lookout::default(),
             is_dropped: AtomicBool::new(false),
         });
-        let source = Source { rpc: rpc.clone(), started: Instant::now(), shared: shared.clone() };
         let poller = Poller { rpc, network, landmark, gate, shared, changed: Arc::new(changed) };
+        let Poller { rpc, shared, changed, .. } = poller.clone();
+        let source = Source { rpc, started: Instant::now(), shared, changed };
         let thread = thread::Builder::new().name("chain-source".into());
         thread.spawn(move || poller.run(rings)).expect("a thread can be started");
         source
@@ -132,7 +138,7 @@ impl Source {
         let is_awaited = |(source, reading): (&Source, &Option<_>)| {
             reading.is_none()
                 && source.started.elapsed() < FIRST_ANSWERS_WITHIN
-                && source.rpc.faults.latest(Job::Tip).is_none()
+                && !source.fails_at(Job::Tip)
         };
         let is_early = readings.iter().flatten().count() < most_of(sources.len())
             && sources.iter().zip(&readings).any(is_awaited);
@@ -146,9 +152,23 @@ impl Source {
         behind.or_else(|| self.rpc.faults.latest(Job::Tip))
     }
 
+    /// Whether its latest try at `job` has failed.
+    pub fn fails_at(&self, job: Job) -> bool {
+        self.rpc.faults.latest(job).is_some()
+    }
+
+    /// Tells the service that it has news.
+    pub fn waker(&self) -> Arc<dyn Fn() + Send + Sync> {
+        self.changed.clone()
+    }
+
     /// Whether it has another block in place of the landmark.
     pub fn is_stranger(&self) -> bool {
         self.rpc.faults.latest(Job::Tip) == Some(landmark::another_chain(&self.rpc))
+    }
+
+    pub fn was_behind(&self) -> bool {
+        self.shared.was_behind.load(Relaxed)
     }
 
     pub fn last_good(&self) -> Instant {
@@ -208,6 +228,7 @@ mod tests {
         let (is_synced, feerates) = (is_synced(&info, Network::Bitcoin, true), Feerates::default());
         let shared = Shared {
             last_good: at.into(),
+            was_behind: false.into(),
             reading: Some(Reading {
                 at,
                 info,
@@ -225,7 +246,7 @@ mod tests {
         };
         let url = "http://127.0.0.1:1".parse().unwrap();
         let rpc = Rpc::ungated(ChainEndpoint { url, credentials_file: None, ca_file: None });
-        Source { rpc, started: Instant::now(), shared: shared.into() }
+        Source { rpc, started: Instant::now(), shared: shared.into(), changed: Arc::new(|| ()) }
     }
 
     #[test]

@@ -101,9 +101,13 @@ impl Poller {
                 return false;
             }
         };
+        let (info, outcome) = (self.info(), self.rpc.broadcast(&package));
+        if let Some(height) = info.as_ref().and_then(|info| info.heard_at(&outcome)) {
+            self.shared.mempool.note_heard(txid, height);
+        }
         // One that has crashed may be behind without knowing it.
-        let height = self.info().map(|info| info.blocks);
-        match self.rpc.broadcast(&package) {
+        let height = info.map(|info| info.blocks);
+        match outcome {
             Ok(()) => self.shared.mempool.note_accepted(&package),
             // Refusals are routine: it may be mined already, or have lost a race.
             Err(error) if error.is::<Refused>() => {
@@ -159,6 +163,7 @@ impl Reader {
         if let Some(good) = next.as_ref().filter(|next| next.is_synced) {
             *poller.shared.last_good.lock() = good.at;
         }
+        next.iter().for_each(|next| poller.shared.was_behind.store(!next.is_synced, Relaxed));
         let news = |it: &Reading| (it.info.clone(), it.chain.back().copied());
         let now = next.as_ref().map(news);
         let before = std::mem::replace(&mut *poller.shared.reading.lock(), next);

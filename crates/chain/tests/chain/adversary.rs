@@ -23,8 +23,8 @@ const DELTA: u32 = 40;
 const PEAK_SAT_VB: u64 = 40;
 const WITHDRAWAL_SAT: u64 = 200_000;
 
-struct Game {
-    world: World,
+pub struct Game {
+    pub world: World,
     rng: ChaCha8Rng,
     rate_sat_vb: u64,
     /// The large HTLCs that we offered, and those whose preimages we have, with their amounts.
@@ -41,7 +41,7 @@ struct Game {
 }
 
 impl Game {
-    fn new(seed: u64, can_borrow: bool, limits: Limits) -> Game {
+    pub fn new(seed: u64, can_borrow: bool, limits: Limits) -> Game {
         let mut world = World::new(false);
         world.hosts.iter_mut().for_each(|host| host.limits = limits.clone());
         let (mut world, mut rng) = (world.with_channel(), ChaCha8Rng::seed_from_u64(seed));
@@ -175,7 +175,7 @@ impl Game {
         world.settle();
     }
 
-    fn turn(&mut self) {
+    pub fn turn(&mut self) {
         let (world, rng) = (&mut self.world, &mut self.rng);
         if rng.random_bool(0.3) {
             self.rate_sat_vb = rng.random_range(3..=PEAK_SAT_VB);
@@ -229,7 +229,12 @@ fn play(seed: u64, limits: Limits, has_wallet_tricks: bool) {
     play_out(seed, Game::new(seed, false, limits), has_wallet_tricks);
 }
 
-fn play_out(seed: u64, mut game: Game, has_wallet_tricks: bool) {
+fn play_out(seed: u64, game: Game, has_wallet_tricks: bool) {
+    play_with(seed, game, has_wallet_tricks, |_| ());
+}
+
+/// The `fault` strikes as we close.
+pub fn play_with(seed: u64, mut game: Game, has_wallet_tricks: bool, fault: fn(&mut Game)) {
     if has_wallet_tricks {
         game.clutter();
     }
@@ -238,6 +243,7 @@ fn play_out(seed: u64, mut game: Game, has_wallet_tricks: bool) {
     }
     game.open();
     game.world.hosts[US].force_close();
+    fault(&mut game);
     while !game.check() {
         game.turn();
         if has_wallet_tricks {

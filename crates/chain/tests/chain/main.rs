@@ -21,6 +21,7 @@ mod liars;
 mod limits;
 mod mempools;
 mod open_losses;
+mod outages;
 mod payments;
 mod penalties;
 mod pending;

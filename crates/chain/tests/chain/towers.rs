@@ -275,6 +275,28 @@ fn a_cheat_with_most_funds_in_htlcs_gains_nothing_through_a_fee_spike_and_a_reor
 }
 
 #[test]
+fn a_penalty_does_not_rise_while_bitcoind_catches_up_or_refuses_it() {
+    for is_behind in [true, false] {
+        let mut world = World::open(false);
+        let (mut post, old) = (Post::new(&world), revoked(&mut world));
+        post.tell(&world);
+        let output = cheat(&mut world, old);
+        let (first, blocks) = (world.height().0, delay(&world) / 2);
+        world.chain.mine(if is_behind { blocks } else { 0 }).unwrap();
+        for height in first..=first + blocks {
+            let service = if is_behind { Service::StuckAt } else { Service::Reindexing };
+            world.chain.set_service(1, service(height)).unwrap();
+            world.chain.mine((!is_behind).into()).unwrap();
+            post.catch_up();
+        }
+        world.chain.set_service(1, Service::Normal).unwrap();
+        post.restart();
+        let fee = eventually("the penalty", || world.spender(output)).fee;
+        assert!(fee.to_sat() < 500, "{fee}");
+    }
+}
+
+#[test]
 fn a_cheat_is_punished_on_any_funding_of_a_spliced_channel() {
     // On the first while a splice waits, on the candidate, and on a splice that two others have followed.
     for funding in 0..3 {

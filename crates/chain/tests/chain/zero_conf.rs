@@ -13,7 +13,7 @@ use crate::random::for_each_seed;
 use crate::world::{CAPACITY, DEPOSIT, PEER, US, World};
 
 /// We have paid the peer over it.
-fn in_use(mut world: World) -> World {
+pub fn in_use(mut world: World) -> World {
     world.zero_conf = true;
     world.fund();
     world.exchange();
@@ -54,7 +54,7 @@ fn a_channel_that_is_closed_before_its_funding_confirms_is_claimed_afterwards() 
 }
 
 /// The peer has been paid 300,000 sat over a channel whose funding, which is returned, no mempool has.
-fn on_trust() -> (World, Transaction) {
+pub fn on_trust() -> (World, Transaction) {
     let mut world = World::new(false);
     (world.zero_conf, world.push) = (true, Amount::ZERO);
     let funding = sign_only(&mut world);
@@ -90,7 +90,7 @@ fn seen_and_taken_back(mut world: World, funding: Transaction) -> (World, Transa
     (world, funding)
 }
 
-fn take_back(world: &mut World, funding: &Transaction) {
+pub fn take_back(world: &mut World, funding: &Transaction) {
     let mut rival = funding.clone();
     rival.output[0].script_pubkey = bitcoin::ScriptBuf::new().to_p2wsh();
     world.chain.mine_with(vec![rival]).unwrap();

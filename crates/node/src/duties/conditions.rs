@@ -7,7 +7,7 @@ use picket_api::shared::Outage;
 use picket_channel::Height;
 use serde::{Deserialize, Serialize};
 
-use crate::health::{Disks, Space};
+use crate::health::{Disks, Grace, Space};
 use crate::instance::Instance;
 
 const ASK_EVERY: Duration = Duration::from_secs(1);
@@ -19,6 +19,8 @@ pub struct Condition {
     source_height: Option<Height>,
     /// Only from the active.
     fresh_for: Option<Duration>,
+    /// The height that this is for. Without it there is no grace.
+    fresh_at: Option<Height>,
     /// `None` also stands for no answer.
     space: Option<Space>,
     outages: Vec<Outage>,
@@ -28,10 +30,12 @@ pub struct Condition {
 
 pub fn own(instance: &Instance) -> Condition {
     let (health, is_active) = (&instance.health, instance.active.get().is_some());
-    let left = |until: Instant| until.saturating_duration_since(Instant::now());
+    let left = |it: Grace| it.until.saturating_duration_since(Instant::now());
+    let grace = *health.grace.lock();
     Condition {
         source_height: health.source_height.lock().filter(|_| !is_active),
-        fresh_for: is_active.then(|| health.fresh_until.lock().map(left).unwrap_or_default()),
+        fresh_for: is_active.then(|| grace.map(left).unwrap_or_default()),
+        fresh_at: grace.map(|it| it.tip).filter(|_| is_active),
         space: Some(health.disks.get(Disks::OWN)),
         outages: instance.outages.all(),
         floating: Some(floating(instance)),
@@ -68,7 +72,8 @@ async fn listen(instance: Arc<Instance>, other: usize) {
             tracing::warn!("{host} has another floating address, so a takeover resets all peers");
         }
         if let Some(left) = condition.fresh_for.filter(|_| instance.active.get().is_none()) {
-            *instance.health.fresh_until.lock() = asked.checked_add(left);
+            let grace = asked.checked_add(left).zip(condition.fresh_at);
+            *instance.health.grace.lock() = grace.map(|(until, tip)| Grace { until, tip });
         }
         tokio::time::sleep(ASK_EVERY).await;
     }

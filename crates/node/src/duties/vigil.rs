@@ -30,7 +30,7 @@ pub fn keep(instance: &Arc<Instance>, screen: &Screen) {
     instance.spawn("stalls", stalls::watch);
 
     let began = Instant::now();
-    let mut following = Following::new(began, *health.fresh_until.lock());
+    let mut following = Following::new(began, *health.grace.lock());
     let mut watch = Watch::new(&active.workers);
     let (gate, mut stop, mut was_troubled) = (active.journal.log.gate(), None, false);
     let mut chain_thread = Stillness::default();
@@ -43,7 +43,7 @@ pub fn keep(instance: &Arc<Instance>, screen: &Screen) {
         let pulse = active.chain.pulse();
         let verdict = following.judge(Instant::now(), &pulse, elsewhere);
         screen.overrule(verdict.overruled);
-        *health.fresh_until.lock() = verdict.fresh_until;
+        *health.grace.lock() = verdict.grace;
         watch.tick(TICK, &active.workers);
 
         // A full store leaves the gate open, with nothing new to let through.

@@ -64,10 +64,17 @@ impl Screen {
     }
 }
 
+/// Until when a view may be relied on, if it has reached this tip. That of a lead is never logged.
+#[derive(Clone, Copy, Debug)]
+pub struct Grace {
+    pub until: Instant,
+    pub tip: Height,
+}
+
 pub struct Following {
     began: Instant,
     /// The grace that the predecessor had left, until a source answers.
-    inherited: Option<Instant>,
+    inherited: Option<Grace>,
     /// A height that a standby's source had, and when, which this host has yet to come near.
     target: Option<(Height, Instant)>,
     /// The tip while forwards are stopped, and for how long it has been that.
@@ -83,13 +90,13 @@ pub struct Following {
 pub struct ChainVerdict {
     /// What the shards should believe in place of the chain thread's word.
     pub overruled: Option<bool>,
-    pub fresh_until: Option<Instant>,
+    pub grace: Option<Grace>,
     pub trouble: Option<String>,
     pub should_yield: bool,
 }
 
 impl Following {
-    pub fn new(began: Instant, inherited: Option<Instant>) -> Self {
+    pub fn new(began: Instant, inherited: Option<Grace>) -> Self {
         Self {
             began,
             inherited,
@@ -124,15 +131,16 @@ impl Following {
         self.target = elsewhere.filter(is_ahead).map(|height| unmet.unwrap_or((height, now)));
         let is_outpaced = self.target.is_some_and(|(_, since)| now - since >= CATCH_UP_WITHIN);
 
-        self.inherited = self.inherited.filter(|until| now < *until && !pulse.has_source);
-        let fresh_until = pulse.fresh_until.or(self.inherited).filter(|_| !is_outpaced);
+        self.inherited = self.inherited.filter(|it| now < it.until && !pulse.has_source);
+        let inherited = self.inherited.filter(|it| it.tip <= tip).map(|it| it.until);
+        let fresh_until = pulse.fresh_until.or(inherited).filter(|_| !is_outpaced);
         let left = fresh_until.and_then(|until| until.checked_duration_since(now));
         let turn = now.saturating_duration_since(pulse.at);
         let is_in_long_turn = turn > USUAL_TURN;
         let has_tried = pulse.obstacle.is_some() || now - self.began >= FIRST_READING_WITHIN;
         let overruled = match left {
             None if is_outpaced || is_in_long_turn && pulse.fresh_until.is_some() => Some(false),
-            Some(_) if self.inherited.is_some() && has_tried => Some(true),
+            Some(_) if inherited.is_some() && has_tried => Some(true),
             _ => None,
         };
 
@@ -161,7 +169,8 @@ impl Following {
         let trouble = cause.map(|cause| {
             format!("it is not following the chain, so new forwards {effect}: {cause}")
         });
-        ChainVerdict { overruled, fresh_until, trouble, should_yield }
+        let grace = fresh_until.map(|until| Grace { until, tip });
+        ChainVerdict { overruled, grace, trouble, should_yield }
     }
 }
 
@@ -239,10 +248,19 @@ mod tests {
         let clock = Clock(Instant::now());
         let overruled = |second, has_source| {
             let pulse = Pulse { fresh_until: None, has_source, ..clock.healthy(second, 100) };
-            let mut following = Following::new(clock.at(0), Some(clock.at(6)));
-            following.judge(clock.at(second), &pulse, None).overruled
+            let grace = Grace { until: clock.at(6), tip: Height(100) };
+            Following::new(clock.at(0), Some(grace)).judge(clock.at(second), &pulse, None).overruled
         };
         assert_eq!([0, 1, 5, 7].map(|s| overruled(s, false)), [None, Some(true), Some(true), None]);
         assert_eq!(overruled(1, true), None);
+    }
+
+    #[test]
+    fn a_successor_that_lacks_the_height_which_earned_a_grace_neither_uses_nor_hands_on_that() {
+        let clock = Clock(Instant::now());
+        let pulse = Pulse { fresh_until: None, has_source: false, ..clock.healthy(1, 100) };
+        let grace = Grace { until: clock.at(6), tip: Height(250) };
+        let verdict = Following::new(clock.at(0), Some(grace)).judge(clock.at(1), &pulse, None);
+        assert!(verdict.overruled.is_none() && verdict.grace.is_none(), "{verdict:?}");
     }
 }

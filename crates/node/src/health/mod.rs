@@ -18,7 +18,7 @@ use picket_channel::Height;
 use picket_succession::Judge;
 
 pub use self::disks::{Disks, Space};
-pub use self::following::{Following, Screen};
+pub use self::following::{Following, Grace, Screen};
 pub use self::growth::Growth;
 pub use self::threads::{Stillness, Threads};
 use self::work::Work;
@@ -42,7 +42,7 @@ pub struct Health {
     /// The calls that keep failing at its chain sources.
     pub source_faults: Mutex<Vec<String>>,
     /// Until when the active, whichever host that is, may forward without news of the chain.
-    pub fresh_until: Mutex<Option<Instant>>,
+    pub grace: Mutex<Option<Grace>>,
     pub others_heights: Mutex<[Option<Height>; 2]>,
     pub unwatched: Arc<Mutex<picket_api::Unwatched>>,
     pub recollection: Mutex<Option<picket_api::Recollection>>,

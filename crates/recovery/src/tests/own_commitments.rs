@@ -49,7 +49,10 @@ fn an_htlc_on_our_own_commitment_is_taken_back_once_the_wallet_has_a_coin() {
         assert_eq!((waiting.unfunded.to_sat(), waiting.is_done), (70_000, false));
         let coin = deposit(claimer, 30_000);
         let first = claims(claimer, 0, &[]);
-        let raised = claims(claimer, 1, &first).remove(0);
+        let unheard = claims(claimer, 1, &[]);
+        assert_eq!(unheard[0].output, first[0].output);
+        claimer.note_heard(&unheard[0]);
+        let raised = claims(claimer, 2, &unheard).remove(0);
         assert_eq!(spent(&raised), [htlcs[0], coin]);
         assert!(raised.output[1].value < first[0].output[1].value);
         assert_eq!(claimer.progress(EXPIRY.plus(1)).unfunded, Amount::ZERO);

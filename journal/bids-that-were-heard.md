@@ -1,0 +1,18 @@
+# When a bid counts as left out
+
+A claim with a deadline rises for each block that leaves it out. Any greater height was taken for such a block, so a bitcoind that
+[caught up](bugs/sentry-1.md) or [forbade broadcasts](bugs/sequel-2.md) drove claims to half their stake.
+
+| Option | Outcome |
+|---|---|
+| Log each bid under the best header | Rejected. One false header would keep a bid from ever rising, and it does nothing for a refusal |
+| Raise only while a source is level | Not enough: a source that forbids broadcasts is level |
+| Raise only what a mempool holds | Rejected. A bid that is below the minimum, or pinned, is in none, and must rise most of all |
+| Log when a bid was heard | Needs a new format level, and a second record for each bid |
+| **Note in memory when a level source took the bid, or refused it for its fee or a rival** | Chosen |
+
+The earliest source counts, so a liar can hold nothing back. It can make a bid rise at each true block, as every block did before.
+A source with one or two headers past its blocks dates the bid by those, or the end of each catching up would cost two doublings.
+
+A successor does not know when a bid was heard. It sends that bid again, and once a source hears it, counts from its logged height. That is one step too many at most.
+The tower and `picket recover` log nothing before a broadcast, so they just keep the last bid that was heard.
