@@ -21,14 +21,14 @@ The bounds are for a channel of 25,000,000 sat on the default settings.
 | [Whoever controls one host has the seed](edge-21.md), even a sealed one. There is no remote signer | Guard each host as you would the funds |
 | [Whoever controls a tower](../../docs/operating/towers.md) can empty the channels of a peer that helps | Guard each tower as a host, and seal it |
 | [The cluster is offline](listed-19.md), or [an attacker surrounds all its chain sources](listed-18.md), for a whole contest delay, with no tower. Even with one, a shorter time can lose the pending HTLCs, and the states revoked in the last 0.2 s before all hosts failed go unpunished | Add a [tower](../../docs/operating/towers.md), act on the alerts, and use sources on different networks |
-| An admin token is stolen, and the node has no spending policy, or nobody acts on its alert within the delay | [Set a policy](../../docs/operating/spending-policy.md) |
+| An admin token is stolen, and the node has no spending policy, or one with no key whose alert nobody acts on within the delay | [Set a policy](../../docs/operating/spending-policy.md) |
 
 **These losses have a bound:**
 
 | What happens | Bound | What to do |
 |---|---|---|
 | [A trusted peer takes back the funding of a zero-conf channel](listed-11.md). If no bitcoind had that funding, the node stops using the channel only after 72 blocks, and it stays pending for good | `channels.max_zero_conf_sat`. By default no peer is trusted | [Trust few peers](../../docs/operating/channels-and-wallet.md#zero-conf-channels) |
-| [An admin token is stolen under a spending policy](stolen-token.md). It can also close every channel, lock the wallet in channels with its own node, forward for nothing, divert or cancel incoming payments, vouch for a channel in doubt, remove a tower, and sign messages | The limit for each 144 blocks, the fees of those closes, the income, and for each new channel the bounds in this table | [Rotate the token](../../docs/operating/spending-policy.md#if-a-token-is-stolen) |
+| [An admin token is stolen under a spending policy](stolen-token.md). It can also close every channel, lock the wallet in channels with its own node, forward for nothing, divert or cancel incoming payments, and sign messages. With no key it can vouch for a channel in doubt, and remove a tower | The limit for each 144 blocks, the fees of those closes, the income, and for each new channel the bounds in this table | [Rotate the token](../../docs/operating/spending-policy.md#if-a-token-is-stolen) |
 | [An outside wallet broadcasts a funding](funding-broadcast-too-early.md), and the opening ends before `picket fund` and before that confirms | What it paid to that channel | [Never let that wallet broadcast](../../docs/operating/cold-storage.md#fund-channels-by-psbt) |
 | [An absent peer's HTLCs expire unclaimed](edge-3.md) while its channel is in doubt, as after most machines lost power together. That peer can also [claim a forward too late](edge-4.md) for the node to collect it | That channel's pending HTLCs | Reach the peer, or [vouch for the channel](../../docs/operating/runbooks.md#a-channel-in-doubt). Run arbiters, and use [`picket stop`](../../docs/operating/runbooks.md#stop-all-hosts) for planned work |
 | [A peer fills a channel's slots in a fee spike](edge-1.md), so that closing it costs more than its HTLCs are worth | At 100 sat/vB, 1,100,000 sat of fees or 1,500,000 of HTLCs. With 483 slots, as old or imported channels may have, 4,200,000 or 5,600,000 | Lower `channels.max_htlcs` for new channels, and reopen those with many slots |
@@ -168,7 +168,7 @@ Each of these [cannot be told](../../docs/internals/giving-way.md#what-no-judge-
 | [A channel stays `opening`](teller-2.md) with Core Lightning or LDK, if an outside wallet's funding confirmed before `picket fund` | `picket close --force` returns its coins |
 | [Core Lightning's public zero-conf channel cannot be paid](route-7.md) from its first confirmation until it is deep enough | Wait |
 | [A crash over a committed record, a block or a timer repeats on every host](crash-loop.md). None is known | Report the lines around `panicked` in the log |
-| With two chain sources, [one's false number of headers stops forwards](crash-4.md) | Use three |
+| With two chain sources, [one's false number of headers stops forwards](crash-4.md) | Use three, as mainnet requires |
 | [A peer may keep choosing a channel whose funding is late](verify-3.md) over a sound one | Close that channel |
 | [Strangers cannot open channels](edge-25.md) for 2,016 blocks, because other strangers left openings unfunded | Open the channel from our side, or set `channels.allow_peers` |
 | [A peer cannot open channels](trace-3.md) for 2,016 blocks, once 1,024 of its openings have closed unconfirmed | Open the channel from our side |

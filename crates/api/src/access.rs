@@ -29,7 +29,7 @@ pub enum Access {
     /// Reading, and setting the terms on which channels forward.
     Fees,
     Admin,
-    /// Changing tokens, and nothing else. Its token derives from the seed, so a stolen admin token
+    /// Changing tokens, and approving loosenings. Its token derives from the seed, so a stolen admin token
     /// can neither make another nor lock the operator out.
     Keyholder,
 }
@@ -148,7 +148,8 @@ impl Tokens {
         let (call, needs) = methods::find(path)?;
         let refusal = match holder.access {
             access if (needs == SEED) != (access == Access::Keyholder) => {
-                "tokens are managed by `picket token`, with a key that allows nothing else".into()
+                "tokens are managed by `picket token`, with a key that serves only for that and for \
+                 `picket spending approve --seed`".into()
             }
             _ if holder.is_macaroon() && !holder.grant.permissions.allows(path) => {
                 format!("permission denied: this call needs {needs}")

@@ -117,6 +117,7 @@ pub const METHODS: &[(&str, Call, &str)] = &[
     ("/picket.Operator/AddToken", Set, SEED),
     ("/picket.Operator/AddTower", Set, WHOLE_NODE),
     ("/picket.Operator/ApproveLoosening", Set, WHOLE_NODE),
+    ("/picket.Operator/ApproveWithSeed", Set, SEED),
     ("/picket.Operator/Bump", Set, "onchain:write"),
     ("/picket.Operator/CancelLoosening", Set, WHOLE_NODE),
     ("/picket.Operator/ChangeSettings", Set, WHOLE_NODE),
@@ -309,7 +310,7 @@ mod tests {
                       DeriveSharedKey BakeMacaroon DeleteMacaroonID AddToken RevokeToken \
                       ChannelAcceptor HtlcInterceptor ReleaseTool DisconnectPeer UpdateChannelPolicy \
                       UpdateChanStatus SetFees SetPeerLimits ChangeSettings ResetMissionControl \
-                      ChangeSpendingPolicy ApproveLoosening CancelLoosening \
+                      ChangeSpendingPolicy ApproveLoosening ApproveWithSeed CancelLoosening \
                       ReleaseOutput BookDeposit WriteOffHistory FinishUpgrade Handover Import \
                       MoveEntry Start Stop Vouch EndPayment AddTower RemoveTower";
         for &(path, call, _) in METHODS.iter().filter(|row| !row.1.is_read()) {

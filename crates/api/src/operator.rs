@@ -170,7 +170,9 @@ impl Operator for Operations {
 
     async fn vouch(&self, request: Request<VouchRequest>) -> Answer<Empty> {
         let active = self.0.active()?;
-        let (key, _) = locate(active, &request.get_ref().channel).await?;
+        let name = request.into_inner().channel;
+        let (key, _) = locate(active, &name).await?;
+        spending::require_key(&self.0, format!("vouch for the channel {name}")).await?;
         active.change(move |node| node.vouch(key)).await?;
         Ok(Response::new(Empty {}))
     }
@@ -269,8 +271,10 @@ impl Operator for Operations {
     }
 
     async fn remove_tower(&self, request: Request<RemoveTowerRequest>) -> Answer<TowerList> {
+        let name = request.into_inner().name;
+        spending::require_key(&self.0, format!("remove the tower {name}")).await?;
         let remove = move |choices: &mut Choices| {
-            choices.remove_tower(&request.get_ref().name);
+            choices.remove_tower(&name);
             Ok(())
         };
         Ok(towers::list(&self.0, &*self.choose(remove).await?)?.into())
@@ -340,6 +344,10 @@ impl Operator for Operations {
 
     async fn approve_loosening(&self, request: Request<Approval>) -> Answer<SpendingPolicy> {
         Ok(spending::approve(&self.0, request.into_inner()).await?.into())
+    }
+
+    async fn approve_with_seed(&self, request: Request<LooseningId>) -> Answer<SpendingPolicy> {
+        Ok(spending::approve_with_seed(&self.0, request.into_inner().id).await?.into())
     }
 
     async fn cancel_loosening(&self, request: Request<LooseningId>) -> Answer<SpendingPolicy> {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::WINDOW_BLOCKS;
 
 const MAX_ADDRESSES: usize = 100;
-/// A thief can raise the delay, so this is the longest that an operator with no key is locked out.
+/// A thief can raise the delay, and a policy that has no key then holds for this long.
 const MAX_DELAY_BLOCKS: u32 = 2_016;
 
 /// As the log and `picket.toml` have it.
@@ -23,7 +23,7 @@ pub struct Policy {
     /// Where withdrawals, closes and splices may pay, beside the node's own wallet.
     #[serde(default)]
     pub addresses: BTreeSet<Address<NetworkUnchecked>>,
-    /// How long a loosening waits, unless the key approves it.
+    /// How long a loosening waits, if there is no key to approve it.
     #[serde(default = "usual_delay_blocks")]
     pub delay_blocks: u32,
     /// The public half of that [key](crate::Key).

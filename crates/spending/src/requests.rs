@@ -1,4 +1,4 @@
-//! Loosenings that wait for the key or the delay.
+//! Loosenings that wait for the key, or for the delay if the policy has none. The seed can stand in for either.
 //!
 //! A request never takes effect by itself. It lets one later call do exactly what it names, so one
 //! that a thief has left behind is of no use to him once his token is revoked.
@@ -31,9 +31,9 @@ pub struct Request {
 pub struct Requests(Vec<Request>);
 
 impl Request {
-    /// The tip from which it needs no approval, if its delay has begun.
+    /// The tip from which it needs no approval, if the policy has no key and the delay has begun.
     pub fn due(&self, policy: &Policy) -> Option<Height> {
-        self.asked.map(|asked| asked.plus(policy.delay_blocks))
+        self.asked.filter(|_| policy.key.is_none()).map(|asked| asked.plus(policy.delay_blocks))
     }
 }
 
@@ -61,16 +61,16 @@ impl Requests {
             return Ok(());
         }
         let id = &request.id;
-        let by_key =
-            policy.key.map(|_| format!("after `picket spending approve {id} --key FILE`, or "));
-        let by_delay = due.map_or(
-            "once the node is in step with the chain, which begins the delay".into(),
-            |due| format!("from block {due} on"),
-        );
+        let when = match (policy.key, due) {
+            (Some(_), _) => format!("after `picket spending approve {id} --key FILE`"),
+            (None, Some(due)) => format!("from block {due} on"),
+            (None, None) => {
+                "once the node is in step with the chain, which begins the delay".into()
+            }
+        };
         bail!(
             "nothing has changed, since the spending policy does not let a token {what}. That is now \
-             request {id}. Repeat this call {}{by_delay}",
-            by_key.unwrap_or_default()
+             request {id}. Repeat this call {when}"
         )
     }
 
@@ -88,9 +88,14 @@ impl Requests {
 
     /// Takes the key's signature for one.
     pub fn approve(&mut self, id: &str, signature: &[u8], policy: &Policy) -> Result<()> {
-        let key = policy.key.context("the spending policy has no key; wait for the delay")?;
+        let key = policy.key.context("the spending policy has no key; give `--seed` on a host")?;
+        crate::key::verify(&key, id, &self.0[self.place(id)?].what, signature)?;
+        self.approve_with_seed(id)
+    }
+
+    /// The same for a caller that has shown the seed, and so could take everything anyway.
+    pub fn approve_with_seed(&mut self, id: &str) -> Result<()> {
         let place = self.place(id)?;
-        crate::key::verify(&key, id, &self.0[place].what, signature)?;
         self.0[place].is_approved = true;
         Ok(())
     }
@@ -143,6 +148,16 @@ mod tests {
         assert!(!passes(&mut requests, "a", &policy, 9_000));
         requests.cancel(&requests.all()[0].id.clone()).unwrap();
         assert!(!passes(&mut requests, "a", &policy, 9_432));
+    }
+
+    #[test]
+    fn no_delay_stands_in_for_a_key_but_the_seed_does() {
+        let policy = Policy { key: Some(Key::generate().public()), ..Policy::new(0) };
+        let mut requests = Requests::default();
+        assert!(!passes(&mut requests, "a", &policy, 1_000));
+        assert!(!passes(&mut requests, "a", &policy, 100_000));
+        requests.approve_with_seed(&requests.all()[0].id.clone()).unwrap();
+        assert!(passes(&mut requests, "a", &policy, 100_000));
     }
 
     #[test]

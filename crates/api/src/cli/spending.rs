@@ -25,7 +25,7 @@ enum Action {
     /// Make a policy, or change it
     ///
     /// A first policy, and any tightening, holds at once. Anything else is refused and becomes a
-    /// request: approve that or wait for the delay, and then repeat the command.
+    /// request: approve that, or with no key wait for the delay, and then repeat the command.
     Set(Change),
     /// Go without a policy. That is a loosening
     Remove,
@@ -36,8 +36,11 @@ enum Action {
         /// As `picket spending requests` lists it
         id: String,
         /// The key's file, such as the spending.key that `picket init` wrote
-        #[arg(long, value_name = "FILE")]
-        key: PathBuf,
+        #[arg(long, value_name = "FILE", required_unless_present = "seed")]
+        key: Option<PathBuf>,
+        /// Use the seed in place of a key that is lost. Do that on a host
+        #[arg(long, conflicts_with = "key")]
+        seed: bool,
     },
     /// Drop a request. If it was not yours, run `picket token rotate admin` first
     Cancel {
@@ -58,7 +61,7 @@ struct Change {
     /// Undo --allow
     #[arg(long, value_name = "ADDRESS,...", value_delimiter = ',')]
     disallow: Vec<String>,
-    /// How long a loosening waits without the key: 144 to 2016, and at first 432
+    /// How long a loosening waits if the policy has no key: 144 to 2016, and at first 432
     #[arg(long, value_name = "BLOCKS")]
     delay: Option<u32>,
     /// Let the key in this file approve loosenings. It is made if there is none. Keep it off the hosts
@@ -70,6 +73,7 @@ impl Spending {
     pub(super) fn access(&self) -> Access {
         match self.action {
             None | Some(Action::Requests) => Access::Read,
+            Some(Action::Approve { seed: true, .. }) => Access::Keyholder,
             Some(_) => Access::Admin,
         }
     }
@@ -87,7 +91,10 @@ impl Spending {
                 let change = SpendingChange { remove: true, ..Default::default() };
                 operator.change_spending_policy(change).await?
             }
-            Some(Action::Approve { id, key }) => {
+            Some(Action::Approve { id, key: None, .. }) => {
+                operator.approve_with_seed(LooseningId { id }).await?
+            }
+            Some(Action::Approve { id, key: Some(key), .. }) => {
                 let key = Key::read(&key)?;
                 let all = operator.get_spending_policy(Empty {}).await?.into_inner().requests;
                 let request = all.into_iter().find(|it| it.id == id);

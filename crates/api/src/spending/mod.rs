@@ -81,6 +81,21 @@ pub(crate) async fn approve(
     .await
 }
 
+pub(crate) async fn approve_with_seed(
+    instance: &Instance,
+    id: String,
+) -> Result<SpendingPolicy, Status> {
+    choose(instance, move |choices| choices.requests.approve_with_seed(&id)).await
+}
+
+/// Makes `what` a loosening if the policy has a key. It can be too urgent to wait for a delay.
+pub(crate) async fn require_key(instance: &Instance, what: String) -> Result<(), Status> {
+    if instance.member.credentials().spending.as_ref().is_some_and(|it| it.key.is_some()) {
+        instance.active()?.change(|node| node.permit(what)).await?;
+    }
+    Ok(())
+}
+
 pub(crate) async fn cancel(instance: &Instance, id: String) -> Result<SpendingPolicy, Status> {
     choose(instance, move |choices| choices.requests.cancel(&id)).await
 }

@@ -10,7 +10,7 @@ use crate::shared::Choices;
 pub enum Rule {
     /// Its address is checked and its cost is counted, by the thread that lets the value out.
     Counted,
-    /// It may loosen, and then needs the key or the delay.
+    /// It may loosen, and then needs the key, or the delay if there is none.
     Loosens,
     /// Its handler refuses the requests that would give a thief the node's own key.
     Restricted,
@@ -26,6 +26,8 @@ pub const RULES: &[(Rule, &str)] = &[
     (Rule::Counted, "ProposeChannels CloseChannel CloseChannelOnTerms BumpForceCloseFee Splice"),
     // A stopped node punishes no cheat, and claims no HTLC.
     (Rule::Loosens, "ChangeSpendingPolicy ChangeSettings AddTower Stop"),
+    // Only where the policy has a key, as neither can wait for a delay.
+    (Rule::Loosens, "Vouch RemoveTower"),
     // With that key its caller could speak to peers as the node, and read the node's onions.
     (Rule::Restricted, "DeriveSharedKey"),
     // The wallet's signatures come only from `FinalizePsbt`, and a push is counted when it is proposed.
@@ -35,12 +37,10 @@ pub const RULES: &[(Rule, &str)] = &[
     // Under a policy its tool cannot trust a peer that the settings do not.
     (Rule::Free, "ChannelAcceptor ReleaseTool"),
     (Rule::Free, "AddInvoice AddHoldInvoice SettleInvoice CancelInvoice NewAddress"),
-    // A forced close may need the first, and must never be held back.
-    (Rule::Free, "Vouch EndPayment ResetMissionControl ConnectPeer DisconnectPeer SignMessage"),
+    (Rule::Free, "EndPayment ResetMissionControl ConnectPeer DisconnectPeer SignMessage"),
     // The policy binds every credential alike.
     (Rule::Free, "BakeMacaroon DeleteMacaroonID AddToken RevokeToken"),
-    // A tower that may be stolen must be cut off at once.
-    (Rule::Free, "ApproveLoosening CancelLoosening RemoveTower"),
+    (Rule::Free, "ApproveLoosening ApproveWithSeed CancelLoosening"),
     (Rule::Free, "BookDeposit WriteOffHistory Import FinishUpgrade Handover MoveEntry Start"),
 ];
 

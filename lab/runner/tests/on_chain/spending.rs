@@ -216,6 +216,13 @@ async fn steal(stage: &Stage, link: Transport, name: &str, stuck: &str) -> tonic
             let tower = args.write(picket_config::Network::Regtest, &hosts).unwrap();
             operator.add_tower(EnrolledTower::from(&tower)).await.map(drop)
         }
+        "/picket.Operator/RemoveTower" => {
+            let name = "127.0.0.9:1".into();
+            operator.remove_tower(picket::RemoveTowerRequest { name }).await.map(drop)
+        }
+        "/picket.Operator/Vouch" => {
+            operator.vouch(picket::VouchRequest { channel: close.channel }).await.map(drop)
+        }
         "/picket.Operator/Stop" => {
             let holder = operator.get_epoch(Empty {}).await.unwrap().into_inner().holder;
             let stop = picket_log::Receipt(rand::random()).stop().to_string();
@@ -243,7 +250,9 @@ fn no_method_takes_more_than_the_policy_allows_and_a_forced_close_is_never_held_
         let script_pubkey =
             script_pubkey.parse::<Address<_>>().unwrap().assume_checked().script_pubkey();
         wait_until_wallet_is_whole(stage);
-        stage.rows(&format!("spending set --limit {LIMIT} --allow {}", address(1)));
+        let folder = tempfile::tempdir().unwrap();
+        let key = folder.path().join("key").display().to_string();
+        stage.rows(&format!("spending set --limit {LIMIT} --allow {} --new-key {key}", address(1)));
         stage.chain.fund(vec![bitcoin::TxOut { value: Amount::ONE_BTC, script_pubkey }]).unwrap();
         stage.eventually("a second coin", || {
             stage.mine(1);
@@ -264,6 +273,9 @@ fn no_method_takes_more_than_the_policy_allows_and_a_forced_close_is_never_held_
             assert!(refusal.message().contains("spending policy"), "{path}: {refusal}");
             assert_eq!(used(stage), before, "{path}");
         }
+        let id = stage.rows("spending requests")[0]["id"].as_str().unwrap().into();
+        let mut operator = OperatorClient::new(link.clone());
+        runtime.block_on(operator.approve_with_seed(picket::LooseningId { id })).unwrap_err();
         assert_eq!(stage.chain.mempool().unwrap().len(), 1);
         assert_eq!(stage.rows("channels")[0]["state"], "active");
 
@@ -345,6 +357,20 @@ fn the_count_outlasts_races_and_takeovers_and_only_the_key_or_the_delay_loosens(
         refusal(stage, "spending set --limit 60001");
         assert_eq!(stage.rows(raise)[0]["limit_sat"], 60_000);
 
+        assert!(!stage.with_receipt("stop"));
+        let stop = stage.rows("spending requests").pop().unwrap();
+        assert!(stop["due_height"].is_null(), "no delay stands in for a key");
+        stage.rows(&format!("spending approve {} --key {key}", stop["id"].as_str().unwrap()));
+        assert!(stage.with_receipt("stop") && stage.with_receipt("start"));
+        assert!(!stage.rows("spending requests").iter().any(|it| it["what"] == stop["what"]));
+
+        refusal(stage, "spending remove");
+        let removal = stage.rows("spending requests").pop().unwrap();
+        stage.rows(&format!("spending approve {} --seed", removal["id"].as_str().unwrap()));
+        stage.rows("spending remove");
+        stage.rows(&format!("spending set --limit {LIMIT} --delay 144"));
+        assert_eq!(used(stage), counted);
+
         let risk = "settings set channels.max_dust_sat=900000";
         let due = stage.eventually("the delay to begin", || {
             refusal(stage, risk)
@@ -363,11 +389,5 @@ fn the_count_outlasts_races_and_takeovers_and_only_the_key_or_the_delay_loosens(
         stage.mine(1);
         stage.eventually("the delay to end", || run(stage, risk).ok());
         stage.eventually("the count to lapse", || (used(stage) == 0).then_some(()));
-
-        assert!(!stage.with_receipt("stop"));
-        let stop = stage.rows("spending requests").pop().unwrap();
-        stage.rows(&format!("spending approve {} --key {key}", stop["id"].as_str().unwrap()));
-        assert!(stage.with_receipt("stop") && stage.with_receipt("start"));
-        assert!(!stage.rows("spending requests").iter().any(|it| it["what"] == stop["what"]));
     });
 }
