@@ -229,7 +229,7 @@ Each of these [cannot be told](../../docs/internals/giving-way.md#what-no-judge-
 | [A withdrawal stays unconfirmed for good](seals-1.md) if a reorganisation took its only coin under 0.5.0, and no source has that branch | Nothing. It holds no coin |
 | [`ClosedChannels`, and `GetTransactions` with no limit, take much memory](listed-22.md) on an old node. A channel that was never funded stays in `channels.json` | Call them seldom, or give `max_transactions` |
 | [The books are dated ahead, and invoices expire early](books-14.md), if one host's clock is fast while another host is away. The error is under three hours if the chain's tip is recent | Correct the clock, and bring that host back |
-| [After a takeover, `SubscribeHtlcEvents` repeats its last few events](../events-over-a-takeover.md). Of two tools with one credential, only the first to call again gets those that it missed | Tell events apart by their ids, and give each tool its own macaroon |
+| [After a takeover, `SubscribeHtlcEvents` repeats its last few events](../events-over-a-takeover.md). A tool that stays away for over a minute [gets no sign of the gap](witness-1.md) | Tell events apart by their ids, and call again within a minute |
 | [A payee once listed a forward as unsettled](listed-23.md). The cause is unknown, and it was not reproduced | Report it, with both nodes' records |
 | [A line that 0.5.0 exported as a `rebalance`](latch-2.md) can now be a `payment` or a `receipt`, with the same amount | Export that period again |
 | [The books lack the fees of sweeps](edge-30.md) from before they began, and value a revoked or unknown commitment only by its sweeps | Nothing. They still add up |

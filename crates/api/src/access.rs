@@ -179,6 +179,11 @@ impl Tokens {
 }
 
 impl Holder {
+    /// Names its token or macaroon. Several macaroons can have one `name`.
+    pub fn credential(&self) -> String {
+        format!("{} {}", self.name, hex::encode(&self.grant.nonce))
+    }
+
     pub fn is_macaroon(&self) -> bool {
         !self.grant.lineage.is_empty()
     }

@@ -109,6 +109,12 @@ impl Learned {
         Self(self.0, binding)
     }
 
+    /// Other facts, for the same machine, unless its address is among those that `newcomers` take.
+    pub fn fork<'a>(&self, facts: Facts, mut newcomers: impl Iterator<Item = &'a Address>) -> Self {
+        let is_taken = newcomers.any(|it| self.bound_ip(it).is_some());
+        Self::new(facts).with_binding(self.1.clone().filter(|_| !is_taken))
+    }
+
     /// Where this machine listens, if `address` is its own and it has a `bind`.
     pub fn bound_ip(&self, address: &Address) -> Option<IpAddr> {
         self.1.as_ref()?.ip_of(address)

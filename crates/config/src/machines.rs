@@ -162,10 +162,9 @@ impl Machines {
             self.iter().filter(|it| seats.iter().all(|new| new.machine.id != it.id)),
         );
         check_roster(&roster)?;
-        Ok(Self {
-            listed: listed.into(),
-            learned: Learned::new(Facts { roster: Some(roster), found, is_unchecked: false }),
-        })
+        let facts = Facts { roster: Some(roster), found, is_unchecked: false };
+        let learned = self.learned.fork(facts, seats.iter().map(|it| &it.machine.address));
+        Ok(Self { listed: listed.into(), learned })
     }
 
     /// What is learned from now on.

@@ -258,6 +258,11 @@ fn a_host_listens_and_calls_itself_where_it_binds_and_announces_its_listed_addre
     let called = HostId::ALL.map(|host| bound.member_address(host, Service::StoreMesh).to_string());
     assert_eq!(called, ["172.17.0.2:9738", "192.0.2.2:9738", "192.0.2.3:9738"]);
     assert_eq!(bound.peer_addresses(), config.peer_addresses());
+
+    let (machines, own) = (bound.cluster.machines(), bound.cluster.hosts[0].clone());
+    let mut seat = machines.roster().seats[2].clone();
+    seat.machine.address = "192.0.2.13".parse().unwrap();
+    assert_eq!(machines.with(&[seat]).unwrap().ip_of(&own), Some([172, 17, 0, 2].into()));
 }
 
 #[test]

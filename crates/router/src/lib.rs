@@ -55,5 +55,5 @@ pub use shard::{
 };
 pub use stale::Stale;
 pub use state::{Link, State};
-pub use untold::{EventNote, Untold};
+pub use untold::{EventNote, ReaderId, Untold};
 pub use uptime::Uptime;

@@ -49,9 +49,9 @@ pub trait Accounts: Send + Sync {
     ) -> Result<Vec<(Action, Option<Answer>)>, Failure>;
     /// Shows `visit` the failed forwards that are still kept, oldest first.
     fn visit_failures(&self, visit: &mut dyn FnMut(&Failed));
-    /// The HTLC events that a reader with this credential has missed through a takeover, and those
+    /// The HTLC events that a reader with this credential has missed since its last call, and those
     /// from now on.
-    fn subscribe(&self, credential: &str) -> (Vec<Observed>, broadcast::Receiver<Arc<[Observed]>>);
+    fn subscribe(&self, credential: &str) -> broadcast::Receiver<Arc<[Observed]>>;
 }
 
 /// The books beside what the node owns, at one position in the log.

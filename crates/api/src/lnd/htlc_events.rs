@@ -14,8 +14,7 @@ use crate::proto::routerrpc::*;
 pub type Events = BoxStream<'static, Result<HtlcEvent, Status>>;
 
 pub async fn subscribe(active: &Active, credential: String) -> Result<Events, Status> {
-    let (missed, rounds) =
-        active.read(move |node| Ok(node.accounts().subscribe(&credential))).await?;
+    let rounds = active.read(move |node| Ok(node.accounts().subscribe(&credential))).await?;
     let first =
         HtlcEvent { event: Some(Event::SubscribedEvent(SubscribedEvent {})), ..Default::default() };
     let rounds = stream::unfold(rounds, |mut rounds| async {
@@ -25,8 +24,7 @@ pub async fn subscribe(active: &Active, credential: String) -> Result<Events, St
         };
         Some((stream::iter(events), rounds))
     });
-    let missed = missed.into_iter().filter_map(|it| event(&it));
-    Ok(stream::iter([first].into_iter().chain(missed).map(Ok)).chain(rounds.flatten()).boxed())
+    Ok(stream::iter([Ok(first)]).chain(rounds.flatten()).boxed())
 }
 
 fn event(Observed { event, incoming_scid, outgoing_scid }: &Observed) -> Option<HtlcEvent> {

@@ -478,7 +478,7 @@ impl Router for Lnd {
         request: Request<crate::proto::routerrpc::SubscribeHtlcEventsRequest>,
     ) -> Answer<htlc_events::Events> {
         let holder = request.extensions().get::<Holder>().expect("each call has been admitted");
-        Ok(htlc_events::subscribe(self.0.active()?, holder.name.clone()).await?.into())
+        Ok(htlc_events::subscribe(self.0.active()?, holder.credential()).await?.into())
     }
 
     async fn update_chan_status(

@@ -30,6 +30,8 @@ pub struct Grant {
     /// The salts of the root keys that it needs: its baker's, if a macaroon baked it, and its own.
     pub lineage: Vec<u64>,
     pub caveats: Caveats,
+    /// Tells it from others of that lineage, whatever caveats are added. Baking draws a new one.
+    pub nonce: Vec<u8>,
 }
 
 /// Signs macaroons, and knows its own signature.
@@ -76,6 +78,6 @@ impl Oven {
             .and_then(|()| MacaroonId::decode(macaroon.identifier().get(1..)?).ok())
             .ok_or("this cluster did not bake the macaroon; `picket macaroon bake` makes one")?;
         let pairs = id.ops.iter().flat_map(|op| op.actions.iter().map(|it| (&*op.entity, &**it)));
-        Ok(Grant { permissions: pairs.collect(), lineage: id.lineage, caveats })
+        Ok(Grant { permissions: pairs.collect(), lineage: id.lineage, caveats, nonce: id.nonce })
     }
 }

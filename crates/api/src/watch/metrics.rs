@@ -50,6 +50,18 @@ impl Metrics {
     }
 }
 
+/// `takeover`, counted from the start of an outage that ran into it, though the lease was renewed meanwhile.
+pub fn with_outage(mut takeover: Takeover, outages: &[crate::shared::Outage]) -> Takeover {
+    const MOST_GAP_MS: u64 = 2_000;
+    let renewed_at = takeover.at_unix_ms.saturating_sub(takeover.outage_ms.unwrap_or_default());
+    let last = outages.iter().rfind(|it| it.epoch + 1 == takeover.epoch.0);
+    if let Some(outage) = last.filter(|it| it.at_unix_ms + MOST_GAP_MS >= renewed_at) {
+        let length = takeover.at_unix_ms.saturating_sub(outage.at_unix_ms) + outage.outage_ms;
+        takeover.outage_ms = takeover.outage_ms.max(Some(length));
+    }
+    takeover
+}
+
 pub fn render(
     verdict: &HealthVerdict,
     store: Option<&Report>,
@@ -68,7 +80,7 @@ pub fn render(
     metrics.gauge("store_hosts_voting", "Hosts whose members answer it, and vote", hosts_voting);
     add_arbiters(&mut metrics, arbiters);
     let outage_ms = takeover.and_then(|takeover| takeover.outage_ms);
-    let help = "Time from the last renewal of the previous epoch to the start of this one";
+    let help = "Time from the last service of the previous epoch to the start of this one";
     metrics.measure("last_outage_seconds", help, outage_ms.map(|ms| ms as f64 / 1e3));
     if let Some(activity) = activity {
         add_activity(&mut metrics, activity);

@@ -111,13 +111,14 @@ async fn scrape(State(instance): Shared) -> Response {
         instance.others_voting(),
         instance.arbiters()
     );
-    let takeovers = instance.member.takeovers();
+    let outages = instance.member.outages();
+    let takeover = instance.member.takeovers().pop().map(|it| metrics::with_outage(it, &outages));
     let text = metrics::render(
         &verdict,
         store.as_ref(),
         others_voting,
         &arbiters,
-        takeovers.last(),
+        takeover.as_ref(),
         activity.as_ref(),
     );
     typed(METRICS_TYPE, text)

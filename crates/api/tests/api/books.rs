@@ -25,6 +25,7 @@ pub struct Records {
     pub unconfirmed: Vec<picket_history::Transaction>,
     pub failures: Vec<Failed>,
     events: broadcast::Sender<Arc<[Observed]>>,
+    pub readers: Vec<String>,
 }
 
 impl Default for Records {
@@ -38,6 +39,7 @@ impl Default for Records {
             unconfirmed: Vec::new(),
             failures,
             events: broadcast::Sender::new(4),
+            readers: Vec::new(),
         }
     }
 }
@@ -105,8 +107,9 @@ impl Accounts for Scripted {
         self.1.lock().accounts.failures.iter().for_each(visit);
     }
 
-    fn subscribe(&self, _: &str) -> (Vec<Observed>, broadcast::Receiver<Arc<[Observed]>>) {
-        (Vec::new(), self.1.lock().accounts.events.subscribe())
+    fn subscribe(&self, credential: &str) -> broadcast::Receiver<Arc<[Observed]>> {
+        self.1.lock().accounts.readers.push(credential.into());
+        self.1.lock().accounts.events.subscribe()
     }
 }
 

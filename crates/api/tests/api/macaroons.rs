@@ -9,6 +9,8 @@ use picket_api::proto::lnrpc::lightning_client::LightningClient;
 use picket_api::proto::lnrpc::*;
 use picket_api::proto::picket::Empty;
 use picket_api::proto::picket::operator_client::OperatorClient;
+use picket_api::proto::routerrpc::SubscribeHtlcEventsRequest;
+use picket_api::proto::routerrpc::router_client::RouterClient;
 use picket_config::HostId;
 use picket_history::clock;
 use picket_log::Cause;
@@ -60,6 +62,19 @@ fn set_fees(cluster: &Cluster, file: &[u8]) -> Code {
     let change = PolicyUpdateRequest { global: true, time_lock_delta: 80, ..Default::default() };
     let mut lnd = LightningClient::new(cluster.connect(2, file.into()));
     cluster.wait(lnd.update_channel_policy(change)).map_or_else(|it| it.code(), |_| Code::Ok)
+}
+
+#[test]
+fn two_macaroons_of_one_root_key_are_two_readers() {
+    let cluster = Cluster::start(&[]);
+    let [a, b] =
+        [(); 2].map(|()| bake(&cluster, &cluster.admin_token(), 0, "offchain:read").unwrap());
+    for file in [with(&a, &timeout(60)), a, b] {
+        let mut router = RouterClient::new(cluster.connect(0, file));
+        cluster.wait(router.subscribe_htlc_events(SubscribeHtlcEventsRequest {})).unwrap();
+    }
+    let readers = cluster.world.lock().accounts.readers.clone();
+    assert!(readers[0] == readers[1] && readers[1] != readers[2], "{readers:?}");
 }
 
 #[test]

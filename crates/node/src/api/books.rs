@@ -135,7 +135,7 @@ impl Accounts for Ties {
         self.0.feed.failures.lock().after((0, 0)).for_each(|(_, failed)| visit(failed));
     }
 
-    fn subscribe(&self, credential: &str) -> (Vec<Observed>, broadcast::Receiver<Arc<[Observed]>>) {
+    fn subscribe(&self, credential: &str) -> broadcast::Receiver<Arc<[Observed]>> {
         let subscribed = crate::duties::feed::subscribe(&self.0, credential);
         // From then on a successor knows of the reader.
         self.commit();

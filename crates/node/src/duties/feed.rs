@@ -7,7 +7,6 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use picket_api::books::Observed;
-use picket_format::Level;
 use picket_history::{FailureId, Failures};
 use picket_router::HtlcStep;
 use tokio::sync::broadcast::Receiver;
@@ -38,41 +37,37 @@ fn publish(instance: &Instance, active: &Active) {
         feed.uncommitted.lock().extract_if(.., |(position, _)| *position <= committed).collect();
     let events = Vec::from_iter(turns.into_iter().flat_map(|(_, events)| events));
     let mut readers = feed.readers.lock();
-    let has_subscribers = feed.subscribers.receiver_count() > 0;
-    note(&mut readers, has_subscribers, active);
-    readers.add(&events);
-    let events =
-        events.into_iter().filter(|it| has_subscribers || matches!(it.step, HtlcStep::Failed(..)));
+    if instance.member.status().offline.is_some() {
+        readers.prolong(Instant::now());
+    }
+    note(&mut readers, active);
+    let is_read = readers.has_any() || readers.are_noted();
+    let events = events.into_iter().filter(|it| is_read || matches!(it.step, HtlcStep::Failed(..)));
     let events: Arc<[_]> = events.map(|it| Observed::new(it, &active.workers.directory)).collect();
     let mut failures = feed.failures.lock();
     events.iter().filter_map(Observed::failed).for_each(|it| failures.push(log.epoch().0, it));
-    if !events.is_empty() {
-        feed.subscribers.send(events).ok();
+    if is_read && !events.is_empty() {
+        readers.add(&events);
     }
 }
 
 /// Tells the log of the readers, and then the shards.
-fn note(readers: &mut Readers, has_reader: bool, active: &Active) {
+fn note(readers: &mut Readers, active: &Active) {
     let log = &active.journal.log;
-    let may_log = log.level().allows(Level::FOUR) && !log.is_pressed_for_room();
-    if let Some(note) = readers.note(has_reader, may_log, Instant::now()) {
+    let level = (!log.is_pressed_for_room()).then(|| log.level().get());
+    for note in readers.note(level, Instant::now()) {
         active.journal.append(&note.item());
     }
     active.workers.directory.logs_events.store(readers.are_noted(), SeqCst);
 }
 
-/// What a reader with this credential has missed through the takeover, and the rounds from now on.
-pub fn subscribe(
-    instance: &Instance,
-    credential: &str,
-) -> (Vec<Observed>, Receiver<Arc<[Observed]>>) {
+/// What a reader with this credential has missed, and the rounds from now on.
+pub fn subscribe(instance: &Instance, credential: &str) -> Receiver<Arc<[Observed]>> {
     let (active, mut readers) = (instance.active.wait(), instance.feed.readers.lock());
-    let rounds = instance.feed.subscribers.subscribe();
-    if !readers.are_noted() {
-        note(&mut readers, true, active);
-    }
-    let missed = readers.join(credential).iter();
-    (missed.map(|it| Observed::new(*it, &active.workers.directory)).collect(), rounds)
+    let observe = |event| Observed::new(event, &active.workers.directory);
+    let rounds = readers.join(credential, observe, Instant::now());
+    note(&mut readers, active);
+    rounds
 }
 
 /// Keeps asking one of the other hosts for what follows the last that it gave.

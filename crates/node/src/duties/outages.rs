@@ -8,6 +8,7 @@ use std::{fs, io};
 use picket_api::shared::Outage;
 
 use crate::instance::Instance;
+use crate::outages::is_untold;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 
@@ -16,16 +17,18 @@ pub fn keep(instance: &Arc<Instance>) {
     loop {
         sleep(LOOK_EVERY);
         // In this order, because the active's list has records that are not committed.
-        let logged = instance.shared.outages();
+        let (logged, takeovers) = (instance.shared.outages(), instance.member.takeovers());
         let Some(active) = instance.active.get() else {
-            instance.outages.forget(&logged);
+            instance.outages.forget(&logged, &takeovers);
             continue;
         };
         if instance.member.status().offline.is_some() {
             continue;
         }
         for outage in instance.outages.all() {
-            if outage.epoch < active.journal.log.epoch().0 && outage.is_news_to(&logged) {
+            if outage.epoch < active.journal.log.epoch().0
+                && is_untold(&outage, &logged, &takeovers)
+            {
                 instance.shared.note_outage(active, outage);
             }
         }

@@ -109,8 +109,8 @@ fn note_stop(instance: &Instance, stop: &mut Option<Stop>, is_open: bool, lacks_
         lacked_room: false,
     });
     stop.lacked_room |= lacks_room;
-    // A takeover counts the time since the last renewal by itself.
-    if let Some(outage) = stop.so_far(instance).filter(|_| is_open) {
+    // A takeover counts the time since the last renewal by itself, but one more may yet come.
+    if let Some(outage) = stop.so_far(instance).filter(|_| is_open || !stop.lacked_room) {
         instance.outages.note(outage);
     }
 }

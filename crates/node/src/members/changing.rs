@@ -236,7 +236,11 @@ impl<'a> Changer<'a> {
     fn await_links(&self, after: &MemberConfig, new: &[MemberId]) -> Result<()> {
         let client = Client::new(&after.tls()?);
         let obstacle = |pair: [MemberId; 2]| {
-            let [from, to] = pair.map(|id| after.address(id, Service::StorePeer));
+            let [from, mut to] = pair.map(|id| after.address(id, Service::StorePeer));
+            if pair[1] == after.id {
+                // No other machine reaches this one where it binds.
+                to.address = after.machines.address_of(after.id);
+            }
             let asked = picket_store::can_dial(after, &client, &from.address, &to.address);
             match self.runtime.block_on(asked) {
                 Ok(true) => None,

@@ -13,7 +13,7 @@ fn untold(node: &Fixture) -> Option<Vec<picket_router::HtlcEvent>> {
             untold.apply(&note);
         }
     }
-    untold.0
+    untold.events
 }
 
 fn note(node: &mut Fixture, note: EventNote) {
