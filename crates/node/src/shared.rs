@@ -14,7 +14,7 @@ use picket_api::shared::{Choices, Outage, Shared};
 use picket_config::{Config, Fees, Network};
 use picket_format::Level;
 use picket_history::clock;
-use picket_log::BoxError;
+use picket_log::{BoxError, Position};
 use picket_router::{Ceiling, Item, Policy, Settings, Tools};
 use picket_spending::Guard;
 
@@ -50,6 +50,8 @@ pub struct SettingsKeeper {
     copy_code: Option<String>,
     /// As of the last record applied or appended.
     logged: Mutex<Shared>,
+    /// The end of the log when this instance last changed the choices.
+    chosen_at: Mutex<Position>,
     /// The logged choices at the last reset, or another host's. They may be of another history, so
     /// they only judge tokens.
     last_known: Mutex<Option<Arc<Choices>>>,
@@ -71,6 +73,7 @@ impl SettingsKeeper {
             network_in_file: config.network,
             copy_code: config.is_sealed()?.then(|| config.copy_code()).transpose()?,
             logged: Mutex::default(),
+            chosen_at: Mutex::default(),
             last_known: Mutex::default(),
             warnings: Mutex::default(),
         })
@@ -100,6 +103,11 @@ impl SettingsKeeper {
 
     pub fn logged_choices(&self) -> Option<Arc<Choices>> {
         self.logged.lock().choices.clone()
+    }
+
+    /// Whether all the choices that have been read so far have committed.
+    pub fn have_committed(&self, active: &Active) -> bool {
+        *self.chosen_at.lock() <= active.journal.log.gate().committed()
     }
 
     pub fn outages(&self) -> Vec<Outage> {
@@ -258,6 +266,7 @@ impl SettingsKeeper {
         }
         let choices = logged.choices.insert(choices.into()).clone();
         append(logged, active);
+        *self.chosen_at.lock() = active.journal.log.tail();
         self.set_bounds(&choices);
         for shard in active.workers.shards() {
             let (choices, network) = (choices.clone(), self.network_in_file);

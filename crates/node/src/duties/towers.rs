@@ -53,9 +53,9 @@ fn is_enrolled(instance: &Instance, tower: &Enrolment) -> bool {
 fn feed(instance: &Instance, visits: &Visits, tower: &Enrolment) {
     let (name, towers) = (tower.endpoint().to_string(), &instance.health.towers);
     let mut was_active = instance.active.get().is_some();
-    if let Some(active) = instance.active.get() {
-        // The enrolment itself may not have committed.
-        instance.runtime.block_on(active.journal.confirm_change(()));
+    // The enrolment itself must have committed.
+    while instance.active.get().is_some_and(|it| !instance.shared.have_committed(it)) {
+        sleep(TELL_EVERY);
     }
     towers.begin(tower);
     while is_enrolled(instance, tower) {

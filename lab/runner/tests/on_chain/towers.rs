@@ -101,8 +101,9 @@ fn an_active_that_has_lost_its_quorum_still_tells_a_tower() {
     with_peers(2, |stage| {
         let mut tower = Tower::add(stage, 9741).unwrap();
         stage.pay(0, 1, 10_000);
-        let lost = |host| Fault::new(Target::Host(host), Action::PowerLoss, 600.0);
-        stage.testbed.inject(&stage.testbed.active().others().map(lost));
+        let lost = |host| [Target::Instance(host), Target::Member(host)];
+        let lost = stage.testbed.active().others().into_iter().flat_map(lost);
+        stage.testbed.inject(&Vec::from_iter(lost.map(|it| Fault::new(it, Action::Kill, 600.0))));
         stage.wait_for_log("parked: the lease could not be renewed");
         tower.restart().unwrap();
         stage.eventually("the tower to be told", || {
