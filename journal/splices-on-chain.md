@@ -37,7 +37,7 @@ A channel puts a splice in force only when both sides have seen it deep, and nev
 - The wallet signs only the inputs that the channel added from our order, and none that a claim has taken since.
 - A spend that looks like a splice, and that an old store lacks, fails no HTLC and is never resolved. So the channel stays in `channels.json`.
 - Unspent, a splice out with a new key of the peer's looks just like a simple close to a script hash. If no copy lists it, a recovery asks
-  the peer to close, sweeps a close that comes, does not wait for one, and says so.
+  the peer to close, waits six blocks from then, and [names the output](bugs/janitor-1.md) if no close has come.
 
 ## Tests
 

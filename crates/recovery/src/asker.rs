@@ -130,21 +130,29 @@ fn is_here(at: &SocketAddr) -> bool {
         && TcpListener::bind((at.ip(), 0)).is_ok()
 }
 
-/// Accepts the peers that dial `listen`. It dials and asks those of the channels that it was last
-/// sent.
+/// The thread that asks.
+pub struct Asker {
+    /// Takes the channels whose peers are to be dialled and asked, in place of the last ones.
+    pub wanted: Sender<Vec<ChannelKey>>,
+    /// Names a channel whenever its peer is sent the request.
+    pub asked: Receiver<ChannelKey>,
+}
+
+/// Accepts the peers that dial `listen`, and asks nobody yet.
 pub fn start(
     list: &ChannelList,
     keys: &Keys,
     network: Network,
     (listen, proxy): (SocketAddr, Option<SocketAddr>),
     gate: Gate,
-) -> Result<Sender<Vec<ChannelKey>>> {
+) -> Result<Asker> {
     let endpoint = open(keys, network, (listen, proxy), gate)?;
     let ((wanted, inbox), list, keys) = (channel(), list.clone(), keys.clone());
+    let (outbox, asked) = channel();
     thread::Builder::new()
         .name("peers".into())
-        .spawn(move || serve(endpoint, &list, &keys, inbox))?;
-    Ok(wanted)
+        .spawn(move || serve(endpoint, &list, &keys, inbox, outbox))?;
+    Ok(Asker { wanted, asked })
 }
 
 fn open(
@@ -186,7 +194,9 @@ fn serve(
     list: &ChannelList,
     keys: &Keys,
     inbox: Receiver<Vec<ChannelKey>>,
+    outbox: Sender<ChannelKey>,
 ) -> ! {
+    let mut subjects = HashMap::new();
     let listed = list.channels.keys().flat_map(|key| list.peers(*key));
     let mut peers: HashMap<PublicKey, Turns> =
         listed.map(|peer| (peer.key(), Turns::default())).collect();
@@ -201,6 +211,8 @@ fn serve(
                 let funder = if may_be_ours { Side::Local } else { Side::Remote };
                 for peer in list.peers(key) {
                     requests.entry(peer.key()).or_default().add(id, funder, keys);
+                    let [reestablish, _] = request(id, keys);
+                    subjects.insert((peer.key(), reestablish), key);
                 }
             }
             for (peer, turns) in &mut peers {
@@ -242,6 +254,7 @@ fn serve(
         let now = Instant::now();
         for (&conn, peer) in &connected {
             if let Some(message) = peers.get_mut(peer).and_then(|turns| turns.next(now)) {
+                subjects.get(&(*peer, message.clone())).map(|key| outbox.send(*key));
                 endpoint.send(conn, Held::new(Position::default(), message));
             }
         }
@@ -292,7 +305,7 @@ mod tests {
         }
         list.addresses.insert(theirs.node_id(), vec![there.into()]);
         let asker = start(&list, &ours, Network::Regtest, (here, None), gate).unwrap();
-        asker.send(list.channels.into_keys().collect()).unwrap();
+        asker.wanted.send(list.channels.keys().copied().collect()).unwrap();
 
         let (mut requests, mut events, began) = (0, Vec::new(), Instant::now());
         while requests < 2 * 17 {
@@ -305,6 +318,8 @@ mod tests {
                 }
             }
         }
+        let asked = std::collections::BTreeSet::from_iter(asker.asked.try_iter());
+        assert!(asked.iter().eq(list.channels.keys()), "{asked:?}");
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! The `picket recover` command.
 
+use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -9,8 +10,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bitcoin::address::NetworkUnchecked;
 use bitcoin::{Address, Amount, Network};
+use picket_channel::{ChannelKey, Height};
 use picket_config::{Config, ConfigArg, KeyArg};
 use picket_log::Gate;
+use picket_onchain::deadlines::FINAL;
 
 use crate::case::Why;
 use crate::claimer::Claims;
@@ -119,10 +122,12 @@ fn close_all(config: &Config, network: Network, args: CloseAll) -> Result<()> {
         list.channels.len()
     );
 
-    let mut shown = String::new();
+    let (mut shown, mut asked) = (String::new(), Asked::default());
     loop {
         if let Some(standing) = scan.advance()? {
-            if standing.is_done {
+            asked.note(asker.asked.try_iter(), standing.tip);
+            if standing.is_done && asked.awaited(scan.sweeper(), standing.tip).next().is_none() {
+                let unsure = scan.sweeper().unsure_channels().count();
                 let mismatched = scan.sweeper().mismatched_channels().count();
                 let is_whole = damaged.is_empty() && mismatched == 0 && standing.behind.is_none();
                 let range = purse::range(old.deposit_addresses());
@@ -139,16 +144,41 @@ fn close_all(config: &Config, network: Network, args: CloseAll) -> Result<()> {
                     "{mismatched} entries do not match the chain; run this again with a sound \
                      copy, or once their peers have force-closed"
                 );
+                ensure!(
+                    unsure == 0,
+                    "{unsure} channels may still be open, although their peers were asked to \
+                     close; unless you know who owns the outputs above, run this again later"
+                );
                 return standing.behind.map_or(Ok(()), Err);
             }
-            let text = progress(&list, scan.sweeper(), &standing, &wallet, proxy.is_some());
+            let text = progress(&list, scan.sweeper(), &standing, &asked, &wallet, proxy.is_some());
             if text != shown {
                 print!("{text}");
                 shown = text;
             }
-            asker.send(standing.closable).expect("it serves until the process ends");
+            asker.wanted.send(standing.closable).expect("it serves until the process ends");
         }
         sleep(POLL);
+    }
+}
+
+/// The tip by which each channel's peer had first been asked to close it.
+#[derive(Default)]
+pub(crate) struct Asked(HashMap<ChannelKey, Height>);
+
+impl Asked {
+    pub(crate) fn note(&mut self, channels: impl IntoIterator<Item = ChannelKey>, tip: Height) {
+        channels.into_iter().for_each(|key| _ = self.0.entry(key).or_insert(tip));
+    }
+
+    /// The channels that may have been spliced, and whose peers have not had time to close them.
+    pub(crate) fn awaited(
+        &self,
+        sweeper: &Sweeper,
+        tip: Height,
+    ) -> impl Iterator<Item = ChannelKey> {
+        let has_had_time = move |key: &_| self.0.get(key).is_some_and(|at| at.plus(FINAL) <= tip);
+        sweeper.unsure_channels().filter(move |key| !has_had_time(key))
     }
 }
 
@@ -156,6 +186,7 @@ fn progress(
     list: &ChannelList,
     sweeper: &Sweeper,
     standing: &Standing,
+    asked: &Asked,
     wallet: &Address,
     has_proxy: bool,
 ) -> String {
@@ -192,7 +223,12 @@ fn progress(
         );
     }
     let ends = |key| list.peers(key).into_iter().map(move |peer| (key, peer));
-    for (key, peer) in sweeper.open_channels().flat_map(ends) {
+    let unsure = Vec::from_iter(asked.awaited(sweeper, standing.tip));
+    if !unsure.is_empty() {
+        let count = unsure.len();
+        text += &format!("  {count} more have closed by agreement, or may have been spliced\n");
+    }
+    for (key, peer) in sweeper.open_channels().chain(unsure.iter().copied()).flat_map(ends) {
         let mut addresses = list.addresses.get(&peer).into_iter().flatten();
         let funding = list.channels[&key].funding.outpoint;
         if !addresses.any(|it| has_proxy || it.is_name() || it.ip().is_some()) {
@@ -200,7 +236,7 @@ fn progress(
                 "  {peer} must dial in to close {funding}: it has no address, or only an onion \
                  address and `node.tor_proxy` is not set\n"
             );
-        } else if progress.open_channels <= NAMED {
+        } else if progress.open_channels + unsure.len() <= NAMED {
             text += &format!("  waiting for {peer} to close {funding}\n");
         }
     }
@@ -216,6 +252,7 @@ pub(crate) fn last_words(
     claims: &Claims,
     is_whole: bool,
 ) -> String {
+    let is_whole = is_whole && sweeper.unsure_channels().next().is_none();
     let (progress, verdict) = (sweeper.progress(), if is_whole { "Done" } else { "So far" });
     let mut text =
         format!("{verdict}: {} sat swept to the address, after fees.\n", progress.swept.to_sat());
@@ -263,11 +300,14 @@ pub(crate) fn last_words(
             listed.funding.outpoint, listed.peer
         );
     }
-    for listed in sweeper.unsure_channels().map(|key| &list.channels[&key]) {
+    for key in sweeper.unsure_channels() {
+        let outputs = sweeper.unsure_outputs(key);
+        let outputs = outputs.map(|it| format!("{} ({} sat)", it.outpoint, it.value.to_sat()));
         text += &format!(
-            "{} with {} has closed by agreement, or may have been spliced. If it was, have that \
-             peer close it, and run this again.\n",
-            listed.funding.outpoint, listed.peer
+            "{} with {} has closed by agreement, or may have been spliced to {}.\n",
+            list.channels[&key].funding.outpoint,
+            list.channels[&key].peer,
+            Vec::from_iter(outputs).join(" or ")
         );
     }
     let mut unmined = Vec::from_iter(sweeper.unmined_channels().map(|key| &list.channels[&key]));

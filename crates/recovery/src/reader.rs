@@ -28,6 +28,7 @@ pub type Task<'a> = (&'a ChannelList, &'a Arc<OldData>, &'a Keys, &'a Script);
 
 /// Where a recovery stands at a new tip.
 pub struct Standing {
+    pub tip: Height,
     /// The channels whose funding is in a mempool, and in no block yet.
     pub confirming: Vec<ChannelKey>,
     /// The channels that a peer may be able to close.
@@ -190,6 +191,7 @@ impl<'a> Reader<'a> {
             )
         });
         Ok(Some(Standing {
+            tip,
             behind,
             is_done: self.sweeper.is_done(tip) && confirming.is_empty() && claims.is_done,
             claims,

@@ -3,13 +3,14 @@
 //! Our key is the same in every funding, and shows when one is spent. The peer's may change, so an
 //! unspent output does not always show whether it is a funding.
 
-use bitcoin::{OutPoint, Sequence, Transaction};
+use bitcoin::{Amount, OutPoint, Sequence, Transaction};
 
 use crate::Listed;
 
 /// An output to which a splice may have moved a channel.
 pub struct Heir {
     pub outpoint: OutPoint,
+    pub value: Amount,
     /// If not, it may be where a close by agreement has paid somebody.
     pub is_sure: bool,
 }
@@ -38,7 +39,8 @@ impl Listed {
         let heir = |(vout, output): (u32, &bitcoin::TxOut)| {
             let is_known =
                 self.fundings().any(|it| it.output().script_pubkey == output.script_pubkey);
-            Heir { outpoint: OutPoint::new(txid, vout), is_sure: is_only || is_known }
+            let (outpoint, value) = (OutPoint::new(txid, vout), output.value);
+            Heir { outpoint, value, is_sure: is_only || is_known }
         };
         let mut heirs = Vec::from_iter(outputs.map(heir));
         if heirs.iter().any(|it| it.is_sure) {

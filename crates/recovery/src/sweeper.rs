@@ -11,6 +11,7 @@ use picket_channel::{ChannelKey, Height, Keys, Side};
 use picket_onchain::deadlines::FINAL;
 use picket_onchain::{Claim, Input};
 
+use crate::splices::Heir;
 use crate::{ChannelList, Listed};
 
 /// Keeps a sweep far below the standard size.
@@ -29,7 +30,7 @@ pub struct Sweeper<'a> {
     /// The channels that have had more than one output in `unspent`, and those that they have now.
     spliced: HashMap<ChannelKey, Vec<OutPoint>>,
     /// Those whose outputs there may just as well be a close's.
-    unsure: BTreeSet<ChannelKey>,
+    unsure: BTreeMap<ChannelKey, Vec<Heir>>,
     /// The transaction that closed each channel.
     closes: HashMap<Txid, Vec<(ChannelKey, Transaction)>>,
     /// Our unspent balances, each with the height of its transaction.
@@ -73,7 +74,7 @@ impl<'a> Sweeper<'a> {
             funded,
             mismatched,
             spliced,
-            unsure: BTreeSet::new(),
+            unsure: BTreeMap::new(),
             closes,
             balances,
             to,
@@ -119,14 +120,15 @@ impl<'a> Sweeper<'a> {
             }
             for key in self.unspent.remove(&spent).into_iter().flatten() {
                 let listed = &self.list.channels[&key];
-                if self.unsure.contains(&key) && !listed.is_spent_by(tx, spent) {
+                if self.unsure.contains_key(&key) && !listed.is_spent_by(tx, spent) {
                     continue;
                 }
-                let heirs = listed.heirs(tx, spent);
+                let mut heirs = listed.heirs(tx, spent);
+                heirs.retain(|it| *tx.output[it.outpoint.vout as usize].script_pubkey != *self.to);
                 self.move_to(key, Vec::from_iter(heirs.iter().map(|it| it.outpoint)));
                 if let Some(heir) = heirs.first() {
                     self.funded.insert(key);
-                    self.unsure.extend((!heir.is_sure).then_some(key));
+                    self.unsure.extend((!heir.is_sure).then_some((key, heirs)));
                     self.last_change = height;
                     continue;
                 }
@@ -233,13 +235,18 @@ impl<'a> Sweeper<'a> {
     }
 
     pub fn open_channels(&self) -> impl Iterator<Item = ChannelKey> {
-        self.unclosed().filter(|key| self.funded.contains(key) && !self.unsure.contains(key))
+        self.unclosed().filter(|key| self.funded.contains(key) && !self.unsure.contains_key(key))
     }
 
     /// Those that have either closed by agreement, or been spliced to an output that no copy has.
-    /// Nothing waits for them, but a close of theirs is swept.
+    /// They may never close, but a close of theirs is swept.
     pub fn unsure_channels(&self) -> impl Iterator<Item = ChannelKey> {
-        self.unclosed().filter(|key| self.unsure.contains(key))
+        self.unclosed().filter(|key| self.unsure.contains_key(key))
+    }
+
+    /// The unspent outputs that may be the funding of such a channel.
+    pub fn unsure_outputs(&self, key: ChannelKey) -> impl Iterator<Item = &Heir> {
+        self.unsure[&key].iter().filter(|it| self.unspent.contains_key(&it.outpoint))
     }
 
     fn unclosed(&self) -> impl Iterator<Item = ChannelKey> {

@@ -9,6 +9,7 @@ use super::copies::{list_of, output};
 use super::histories::{EXPIRY, NOW, PEER, Pair, US, back_up};
 use super::*;
 use crate::claimer::Claimer;
+use crate::command::Asked;
 
 /// A spend of `funding` that shows its script.
 fn spending(funding: &Funding, sequence: u32, output: Vec<TxOut>) -> Transaction {
@@ -51,8 +52,24 @@ fn a_list_from_before_the_splices_still_finds_the_close() {
         assert_eq!(sweeper.is_done(Height(19)), !is_sure);
         let words = crate::command::last_words(&list, &sweeper, &Default::default(), true);
         assert_eq!(words.contains("may have been spliced"), !is_sure, "{words}");
+        assert_eq!(words.starts_with("Done"), is_sure, "{words}");
         assert_swept(&list, sweeper, &last);
     }
+}
+
+#[test]
+fn a_channel_that_may_have_been_spliced_is_awaited_until_its_peer_has_had_time_to_close_it() {
+    let ((list, funding), keys, to) = (one_channel(), keys(), to());
+    let (spliced, last) = splice(&list.channels[&KEY].funding, 3);
+    let (mut sweeper, mut asked) = (Sweeper::new(&list, &keys, &to), Asked::default());
+    mine(&mut sweeper, 1, vec![funding, spliced]);
+    let is_awaited = |asked: &Asked, tip| asked.awaited(&sweeper, Height(tip)).eq([KEY]);
+    assert!(is_awaited(&asked, 1_000));
+    [1_000, 1_003].into_iter().for_each(|tip| asked.note([KEY], Height(tip)));
+    assert_eq!([1_005, 1_006].map(|tip| is_awaited(&asked, tip)), [true, false]);
+    let words = crate::command::last_words(&list, &sweeper, &Default::default(), true);
+    let named = format!("{} ({} sat)", last.outpoint, last.capacity.to_sat());
+    assert!(words.starts_with("So far") && words.contains(&named), "{words}");
 }
 
 #[test]
