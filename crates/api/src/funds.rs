@@ -24,7 +24,7 @@ impl InChannels {
         let forced = pending.pending_force_closing_channels.iter();
         let forced = forced.filter(|it| it.limbo_balance > 0 || !it.pending_htlcs.is_empty());
         Self {
-            open: balance.balance.unsigned_abs().saturating_add_signed(balance.splicing_balance),
+            open: balance.balance.unsigned_abs(),
             opening: balance.pending_open_balance.unsigned_abs(),
             closing: pending.total_limbo_balance.unsigned_abs().saturating_sub(sweeping_sat),
             closes: (waiting.count() + forced.count()) as u64,

@@ -210,6 +210,11 @@ impl Channel {
         self.splices.as_ref().map_or(&[], |it| &it.replaced)
     }
 
+    /// Their short ids.
+    pub(crate) fn replaced_ids(&self) -> impl Iterator<Item = u64> {
+        self.replaced().iter().map(|it| it.scid.0)
+    }
+
     pub(crate) fn id(&self) -> u64 {
         self.terms.usable_id(self.scid, self.alias).map_or(0, |scid| scid.0)
     }

@@ -74,13 +74,22 @@ impl Splices {
         self.ordered.is_some() || !self.versions.is_empty()
     }
 
+    /// What our balance is to gain by the splice that a block holds, or else by the splice in that is out.
+    /// The wallet counts each of those.
+    pub(crate) fn unsettled(&self) -> SignedAmount {
+        let is_mined = self.versions.iter().any(|it| Some(it.txid) == self.mined);
+        let out = self.versions.iter().rfind(|it| it.may_confirm && !is_mined);
+        self.gained_on_chain - self.gained
+            + out.map_or(SignedAmount::ZERO, |it| it.change.max(SignedAmount::ZERO))
+    }
+
     pub(crate) fn pending(&self) -> Vec<PendingSplice> {
         let mined = self.versions.iter().position(|it| Some(it.txid) == self.mined);
         let leading = mined.or(self.versions.iter().rposition(|it| it.may_confirm));
         let describe = |(at, it): (usize, &Version)| {
             let stage = match it {
                 _ if Some(at) == mined => "confirming",
-                Version { may_confirm: false, .. } => "negotiating",
+                Version { may_confirm: false, .. } => "signing",
                 _ if Some(at) != leading => "replaced",
                 Version { awaits_peer: true, .. } => "awaiting-peer",
                 _ => "unconfirmed",
@@ -123,18 +132,24 @@ pub async fn splice(instance: &Instance, request: SpliceRequest) -> Result<Splic
     active.note_change();
     let view = active.view().await?;
     let channel = find(&view, &name)?;
-    // By a name that the first has ended, a late repeat would pay again.
-    let is_named = |it: &Replaced| {
-        short_id::parse(&name) == Some(it.scid.0) || name.parse() == Ok(it.funding.outpoint)
-    };
-    if channel.replaced().iter().any(is_named) {
+    // By a name that it had before its last splice, a late repeat of that would pay again.
+    let is_present = channel.scid.is_some_and(|scid| short_id::parse(&name) == Some(scid.0))
+        || name.parse() == Ok(channel.funding.outpoint);
+    if !is_present && !channel.replaced().is_empty() {
         return Err(Status::failed_precondition(format!(
-            "{name} has been spliced, and is now {}; to splice it again, give that name",
+            "{name} has been spliced by {}, and is now {}; if that was not this order, give that name",
+            channel.funding.outpoint.txid,
             channel.scid.map_or(channel.funding.outpoint.to_string(), |it| it.to_string())
         )));
     }
     let (key, consent) = (channel.key, Consent::of_call()?);
     drop(view);
     let txid = active.spend(move |node| node.splice(key, resize, rate, consent)).await?;
-    Ok(Spliced { txid: txid.map(|it| it.to_string()) })
+    let txid = txid.map(|it| it.to_string());
+    // The order stands, whether or not it can be looked up.
+    let listed = active.view().await.ok().and_then(|view| {
+        let pending = find(&view, &name).ok()?.splices.as_ref()?.pending();
+        pending.into_iter().rfind(|it| it.initiator && (txid.is_none() || it.txid == txid))
+    });
+    Ok(Spliced { txid, stage: listed.map(|it| it.stage) })
 }

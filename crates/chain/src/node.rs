@@ -71,8 +71,10 @@ pub struct Needs {
     pub reserve: Option<Amount>,
     /// What it has [towards that](picket_onchain::reserve::funds).
     pub funds: Amount,
-    /// What PSBTs hold of its confirmed coins.
+    /// What PSBTs and splices hold of its confirmed coins.
     pub leased: Amount,
+    /// What the splices that are out spend of that, and their change.
+    pub spliced_in: (Amount, Amount),
     /// Transactions that no source has taken, although they were sent again at a new block.
     pub refused: u32,
     /// Claims that are worth making and have missed their deadline.

@@ -100,6 +100,8 @@ impl Scanner {
                     known.or_else(|| state.splices.undone(key, txid).cloned())
                 });
                 if let Some((key, splice)) = channel.zip(splice) {
+                    // A payout is listed among the wallet's transactions, wherever it goes.
+                    touches_wallet |= !splice.outputs.is_empty();
                     let Funding { outpoint, capacity, .. } = splice.funding;
                     self.spliced.insert(outpoint, (key, capacity));
                     let place = ShortChannelId::new(height, position, outpoint.vout as u16);

@@ -6,7 +6,7 @@ use super::channels::open_channels;
 use super::output::{Printer, row};
 use super::session::Session;
 use crate::proto::lnrpc::{Channel, PendingSplice};
-use crate::proto::picket::SpliceRequest;
+use crate::proto::picket::{SpliceRequest, Spliced};
 use crate::short_id;
 
 #[derive(clap::Args)]
@@ -33,10 +33,9 @@ impl Splice {
         let Self { channel, added: in_sat, out: out_sat, to: address, fee_rate: sat_per_vb } = self;
         let request =
             SpliceRequest { channel: channel.clone(), in_sat, out_sat, address, sat_per_vb };
-        let listed = "`picket channels --splices` lists the splice";
-        let txid =
-            session.spend_as(listed, request, async |to, it| to.splice(it).await).await?.txid;
-        let stage = if txid.is_some() { "unconfirmed" } else { "negotiating" };
+        let listed = "`picket channels --splices` or `picket transactions` lists the splice";
+        let Spliced { txid, stage } =
+            session.spend_as(listed, request, async |to, it| to.splice(it).await).await?;
         printer.print(["channel", "stage", "txid"], [row![channel, stage, txid]])
     }
 }

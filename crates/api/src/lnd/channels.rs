@@ -73,7 +73,7 @@ pub fn describe(view: &View, channel: &model::Channel) -> Channel {
         push_amount_sat: if channel.is_imported { 0 } else { terms.pushed.0 / 1000 },
         local_constraints: Some(constraints(terms, Side::Local)),
         remote_constraints: Some(constraints(terms, Side::Remote)),
-        alias_scids: vec![channel.alias.0],
+        alias_scids: [channel.alias.0].into_iter().chain(channel.replaced_ids()).collect(),
         zero_conf: terms.is_zero_conf(),
         zero_conf_confirmed_scid: channel
             .scid
@@ -126,16 +126,23 @@ pub fn balance(view: &View) -> ChannelBalanceResponse {
         let htlcs = view.open_channels().flat_map(|channel| &channel.htlcs);
         total(htlcs.filter(|htlc| htlc.direction == direction).map(|htlc| htlc.amount))
     };
-    let splices = view.open_channels().filter_map(|channel| channel.splices.as_ref());
+    // The wallet has what a mined splice takes out. What one adds is pending, as an opening is.
+    let (mut local, mut pending_local) = (open(Side::Local).msat, pending(Side::Local).msat);
+    for splices in view.open_channels().filter_map(|channel| channel.splices.as_ref()) {
+        let change_msat = splices.unsettled().to_sat() * 1000;
+        local = local.saturating_add_signed(change_msat.min(0));
+        pending_local = pending_local.saturating_add_signed(change_msat.max(0));
+    }
+    let [local, pending_local] =
+        [local, pending_local].map(|msat| Amount { sat: msat / 1000, msat });
     ChannelBalanceResponse {
-        splicing_balance: splices.map(|it| (it.gained_on_chain - it.gained).to_sat()).sum(),
-        balance: super::signed(open(Side::Local).sat),
-        pending_open_balance: super::signed(pending(Side::Local).sat),
-        local_balance: Some(open(Side::Local)),
+        balance: super::signed(local.sat),
+        pending_open_balance: super::signed(pending_local.sat),
+        local_balance: Some(local),
         remote_balance: Some(open(Side::Remote)),
         unsettled_local_balance: Some(unsettled(Direction::Incoming)),
         unsettled_remote_balance: Some(unsettled(Direction::Outgoing)),
-        pending_open_local_balance: Some(pending(Side::Local)),
+        pending_open_local_balance: Some(pending_local),
         pending_open_remote_balance: Some(pending(Side::Remote)),
     }
 }

@@ -25,13 +25,25 @@ pub async fn history(
     let limit = if request.num_max_events == 0 { DEFAULT_PAGE } else { request.num_max_events };
     let limit = limit.min(LARGEST_PAGE).min(u32::MAX - request.index_offset) as usize;
     let skip = request.index_offset.into();
-    let [incoming, outgoing] =
-        [request.incoming_chan_ids, request.outgoing_chan_ids].map(FromIterator::from_iter);
-    let view = if request.peer_alias_lookup { Some(active.view().await?) } else { None };
+    // A splice renames a channel, and the ledger keeps the id of the time.
+    let view = active.view().await?;
+    let with_earlier = |id: u64| {
+        let channel = view.with_scid(id).filter(|channel| channel.id() == id);
+        channel.into_iter().flat_map(Channel::replaced_ids).chain([id])
+    };
+    let [incoming, outgoing] = [request.incoming_chan_ids, request.outgoing_chan_ids]
+        .map(|ids| ids.into_iter().flat_map(with_earlier).collect());
     let answer = active.query(move |node| {
-        let forwards = node.forwards(Selection { unix_ms, incoming, outgoing }, skip, limit)?;
-        let (last_offset_index, view) =
-            (request.index_offset + forwards.len() as u32, view.as_deref());
+        let mut forwards = node.forwards(Selection { unix_ms, incoming, outgoing }, skip, limit)?;
+        let renamed = view.snapshot.channels.iter();
+        let renamed = renamed.flat_map(|it| it.replaced_ids().map(|old| (old, it.id())));
+        let renamed = FxHashMap::from_iter(renamed);
+        for id in forwards.iter_mut().flat_map(|it| [&mut it.incoming_scid, &mut it.outgoing_scid])
+        {
+            *id = renamed.get(id).copied().unwrap_or(*id);
+        }
+        let last_offset_index = request.index_offset + forwards.len() as u32;
+        let view = request.peer_alias_lookup.then_some(&*view);
         let (forwarding_events, columns) = match request.in_columns {
             true => (Vec::new(), Some(columns(&forwards, view))),
             false => (forwards.iter().map(|forward| event(forward, view)).collect(), None),

@@ -16,7 +16,7 @@ fn long_queries_run_two_at_a_time_and_hold_up_no_other_read() {
     let cluster = Cluster::start(&[]);
     let mut lnd = cluster.lnd(0);
     let queries = Vec::from_iter((0..40).map(|_| ask_for_ever(&cluster, lnd.clone())));
-    cluster.await_calls(2);
+    eventually(|| cluster.world.lock().count("forwards") >= 2);
     for _ in 0..20 {
         let mut request = tonic::Request::new(WalletBalanceRequest::default());
         request.set_timeout(std::time::Duration::from_secs(10));
@@ -35,9 +35,9 @@ fn a_query_stops_when_its_caller_hangs_up_on_the_active_or_on_a_standby() {
     for host in [0, 1] {
         let cluster = Cluster::start(&[]);
         let query = ask_for_ever(&cluster, cluster.lnd(host));
-        cluster.await_calls(1);
+        eventually(|| cluster.world.lock().count("forwards") > 0);
         query.abort();
-        cluster.await_calls(2);
+        eventually(|| cluster.world.lock().count("abandoned") > 0);
         assert_eq!(cluster.world.lock().count("abandoned"), 1);
     }
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use bitcoin::consensus::serialize;
 use bitcoin::{Amount, Block, OutPoint, Transaction, TxOut, Txid, Witness};
 use picket_channel::commitment::ANCHOR;
-use picket_channel::{ChannelKey, Height, ShortChannelId};
+use picket_channel::{ChannelKey, Height, ShortChannelId, Splice};
 use picket_history::{Kind, Line};
 use picket_onchain::{Trail, Watch};
 
@@ -37,6 +37,10 @@ pub(crate) fn forgotten_sweeps(state: &State) -> impl Iterator<Item = &Line> {
     let others: HashSet<_> = others.map(|tx| Some(written(tx.compute_txid()))).collect();
     let lines = state.tip().and_then(|(height, _)| state.booked.get(&height)).into_iter().flatten();
     lines.filter(move |line| line.kind == Kind::Sweep && others.contains(&line.reference))
+}
+
+fn our_fee_msat(splice: &Resizing) -> i64 {
+    (splice.brought - splice.change).to_sat() * 1000 - msat(total(&splice.outputs))
 }
 
 /// The wallet's transactions, read against the channels that they fund, close and sweep.
@@ -159,7 +163,8 @@ impl<'a> Classifier<'a> {
             }
             // The scan also keeps a stranger's child of a transaction that pays the wallet.
             let Reading { record, is_ours, .. } = &reading;
-            if *is_ours || !record.own_outputs.is_empty() || !record.own_inputs.is_empty() {
+            let is_touched = !record.own_outputs.is_empty() || !record.own_inputs.is_empty();
+            if *is_ours || is_touched || record.kind == Kind::Withdrawal {
                 transactions.push(reading.record);
                 lines.extend(reading.lines);
             }
@@ -192,7 +197,7 @@ impl<'a> Classifier<'a> {
             ..self.line(kind, change_msat, txid, None)
         };
         let kind = if change_msat > 0 { Kind::Open } else { Kind::Close };
-        let fee_msat = splice.brought.to_sat() * 1000 - change_msat - msat(total(&splice.outputs));
+        let fee_msat = our_fee_msat(splice);
         let sent = splice.outputs.iter().filter(|output| !self.wallet.owns(output));
         let sent = sent.map(|it| self.paid(Kind::Withdrawal, -msat(it.value), txid, it));
         let own = [
@@ -203,7 +208,12 @@ impl<'a> Classifier<'a> {
     }
 
     /// Our transactions that are out and not confirmed.
-    pub fn unconfirmed(mut self, attempts: &[&Attempt]) -> Vec<picket_history::Transaction> {
+    pub fn unconfirmed(
+        mut self,
+        attempts: &[&Attempt],
+        splices: &[&Splice],
+    ) -> Vec<picket_history::Transaction> {
+        self.splices.extend(splices.iter().map(|it| (ShortChannelId(0), Resizing::from(*it))));
         for attempt in attempts {
             for tx in &attempt.package {
                 let own = outputs(tx).filter(|(_, output)| self.wallet.owns(output));
@@ -217,7 +227,8 @@ impl<'a> Classifier<'a> {
             fee_sat: Some(attempt.fee.to_sat()),
             ..self.read(attempt.tx()).record
         };
-        attempts.iter().map(read).collect()
+        let splices = splices.iter().map(|it| self.read(&it.transaction).record);
+        attempts.iter().map(read).chain(splices).collect()
     }
 
     fn line(&self, kind: Kind, change_msat: i64, txid: Txid, key: Option<ChannelKey>) -> Line {
@@ -295,7 +306,17 @@ impl<'a> Classifier<'a> {
             let ours = splices.iter().flat_map(|it| &it.outputs).filter(|it| self.wallet.owns(it));
             let gift_msat = msat(received) - msat(total(ours));
             lines.extend((gift_msat != 0).then(|| self.line(Kind::Deposit, gift_msat, txid, None)));
-            if received > sent { Kind::Close } else { Kind::Open }
+            let fee_msat: i64 = splices.iter().map(|it| our_fee_msat(it)).sum();
+            fee_sat = u64::try_from(fee_msat / 1000).ok().filter(|sat| *sat > 0);
+            let paid = splices.iter().flat_map(|it| &it.outputs).filter(|it| !self.wallet.owns(it));
+            match total(paid) {
+                Amount::ZERO if received > sent => Kind::Close,
+                Amount::ZERO => Kind::Open,
+                paid => {
+                    sent += paid + Amount::from_sat(fee_sat.unwrap_or(0));
+                    Kind::Withdrawal
+                }
+            }
         } else if is_ours {
             let (mut spare, mut channels) = (msat(sent) - msat(received), Vec::new());
             for (&key, &value) in &claimed {

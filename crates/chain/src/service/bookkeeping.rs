@@ -277,6 +277,8 @@ impl Running {
 
     pub(super) fn purse(&self) -> Option<Purse> {
         let reserved = self.taken();
+        let splices = self.splices_out().map(|(_, splice)| splice);
+        let splices = Vec::from_iter(splices.filter(|it| it.ours != Default::default()));
         let (mempools, state) = (self.follower.mempools(), self.journal.state());
         let live = state.live_attempts().map(|(_, attempt)| attempt);
         let live = live.filter(|attempt| !mempools.replace_parent(&attempt.package));
@@ -292,7 +294,8 @@ impl Running {
         let all =
             self.wallet.unspent().chain(change.map(|(at, output)| (at, output.clone(), None)));
         let classifier = Classifier::new(&state, &self.fundings, &self.wallet, unix_ms());
-        let (coins, unconfirmed) = (all.map(coin).collect(), classifier.unconfirmed(&due));
+        let (coins, unconfirmed) =
+            (all.map(coin).collect(), classifier.unconfirmed(&due, &splices));
         let raised = due.iter().filter_map(|attempt| {
             let key = attempt.key?;
             let close = state.closes.get(&key).filter(|close| close.confirmed.is_none())?;

@@ -18,7 +18,7 @@ use super::cover::Planned;
 use crate::bidder::{Allowance, Lineage};
 use crate::books::total;
 use crate::state::{Attempt, spent_by};
-use crate::{Balance, Handle};
+use crate::{Balance, Handle, Needs};
 
 const LEASE: Duration = Duration::from_secs(600);
 const MAX_DRAFTS: usize = 100;
@@ -45,7 +45,7 @@ pub struct Lease {
 pub struct Funds {
     /// In confirmed coins that a new payment may spend.
     pub free: Amount,
-    /// In confirmed coins that PSBTs and splices hold.
+    /// In confirmed coins that PSBTs and unsigned splices hold.
     pub leased: Amount,
     /// What our unconfirmed transactions pay the wallet.
     pub unconfirmed: Amount,
@@ -65,8 +65,12 @@ impl Handle {
     /// It never waits for the service.
     pub fn funds(&self) -> Funds {
         let Balance { confirmed, unconfirmed, .. } = self.with_state(|state| state.balance());
-        let leased = self.needs().leased.min(confirmed);
-        Funds { free: confirmed - leased, leased, unconfirmed }
+        let Needs { leased, spliced_in: (spent, change), .. } = self.needs();
+        Funds {
+            free: confirmed.checked_sub(leased).unwrap_or_default(),
+            leased: leased.min(confirmed).checked_sub(spent).unwrap_or_default(),
+            unconfirmed: unconfirmed + change,
+        }
     }
 
     /// An unsigned PSBT in which the wallet pays these channels' `outputs`.
@@ -174,7 +178,13 @@ impl Running {
         self.drafted().values().flat_map(spent_by).chain(splices).collect()
     }
 
-    /// What those hold of the [confirmed](Balance::confirmed) balance.
+    pub(super) fn note_leases(&self) {
+        let (leased, spliced_in) = (self.leased_value(), self.spliced_in());
+        let needs = &mut *self.needs.lock();
+        (needs.leased, needs.spliced_in) = (leased, spliced_in);
+    }
+
+    /// What leases hold of the [confirmed](Balance::confirmed) balance.
     pub(super) fn leased_value(&self) -> Amount {
         let leased = self.leased();
         if leased.is_empty() {

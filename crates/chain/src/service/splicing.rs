@@ -9,10 +9,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use bitcoin::{Amount, BlockHash, FeeRate, OutPoint, ScriptBuf, TxOut, Txid, Witness};
 use picket_channel::{ChannelKey, Coin, Contribution, Feerate, Side, Splice, SpliceOrder};
-use picket_onchain::Finding;
+use picket_onchain::{Finding, Splices};
 
 use super::Running;
 use crate::Handle;
+use crate::books::total;
 use crate::closes::Review;
 
 /// Time for a shard to take a plan up.
@@ -54,20 +55,44 @@ impl Handle {
 }
 
 impl Running {
+    /// The channels' splices, until a block has spent the funding in force, in whatever way.
+    fn unmined(&self) -> Vec<(ChannelKey, &Splices)> {
+        let state = self.journal.state();
+        let is_unspent = |(key, splices): &(ChannelKey, &Splices)| {
+            let is_mined = |it: &Splice| state.splices.place(*key, it.txid()).is_some();
+            !state.trails.contains_key(key) && !splices.candidates.iter().any(is_mined)
+        };
+        self.fundings.splicing().filter(is_unspent).collect()
+    }
+
     /// Our parts of the splices that may yet confirm.
     pub(super) fn contributions(&self) -> Vec<(ChannelKey, &Contribution)> {
         let plans = self.splicing.plans.iter().filter(|(_, (_, at))| at.elapsed() < PLAN_LEASE);
         let mut all = Vec::from_iter(plans.map(|(key, (plan, _))| (*key, plan)));
-        let state = self.journal.state();
-        for (key, splices) in self.fundings.splicing() {
-            // They are free once a block has spent the funding, in whatever way.
-            let is_mined = |it: &Splice| state.splices.place(key, it.txid()).is_some();
-            if !state.trails.contains_key(&key) && !splices.candidates.iter().any(is_mined) {
-                let pending = splices.all().filter(|it| !is_mined(it)).map(|it| &it.ours);
-                all.extend(pending.chain(&splices.ordered).map(|it| (key, it)));
-            }
+        for (key, splices) in self.unmined() {
+            let state = self.journal.state();
+            let pending = splices.all().filter(|it| state.splices.place(key, it.txid()).is_none());
+            all.extend(pending.map(|it| &it.ours).chain(&splices.ordered).map(|it| (key, it)));
         }
         all
+    }
+
+    /// The newest version that we have signed of each splice that no block holds.
+    pub(super) fn splices_out(&self) -> impl Iterator<Item = (ChannelKey, &Splice)> {
+        let all = self.unmined().into_iter();
+        all.filter_map(|(key, it)| Some((key, it.candidates.iter().rfind(|it| it.may_confirm())?)))
+    }
+
+    /// What the splices in of open channels that are out take from the wallet, and what they give back.
+    pub(super) fn spliced_in(&self) -> (Amount, Amount) {
+        let (mut spent, mut change) = (Amount::ZERO, Amount::ZERO);
+        for (key, Splice { ours, .. }) in self.splices_out() {
+            if ours.change.is_positive() && !self.closes.has(key) {
+                spent += total(ours.coins.iter().filter_map(Coin::output));
+                change += total(&ours.outputs);
+            }
+        }
+        (spent, change)
     }
 
     fn plan_splice(
@@ -78,6 +103,12 @@ impl Running {
     ) -> Result<SpliceOrder> {
         let rate = self.checked_rate(rate)?;
         ensure!(self.fundings.contains(key) && !self.closes.has(key), "the channel is not open");
+        let splices = self.fundings.get(key).and_then(|watch| watch.splices.as_ref());
+        let is_mined = |it: &Splice| self.journal.state().splices.place(key, it.txid()).is_some();
+        ensure!(
+            !splices.is_some_and(|it| it.candidates.iter().any(is_mined)),
+            "its pending splice is in a block; wait until `picket channels --splices` has dropped that"
+        );
         let feerate = Feerate(rate.to_sat_per_kwu().try_into()?);
         let change = self.wallet.payout_script();
         let (Resize::In(value) | Resize::Out(value, _)) = resize;

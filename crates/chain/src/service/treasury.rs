@@ -153,7 +153,7 @@ impl Running {
         if self.sized_at.is_none_or(|at| at.elapsed() >= SIZING_PERIOD) {
             self.sized_at = Some(Instant::now());
             // A lease may have lapsed.
-            self.needs.lock().leased = self.leased_value();
+            self.note_leases();
             let (reserve, refused) = (self.reserve(0), self.count_refused());
             let needs = &mut *self.needs.lock();
             (needs.reserve, needs.funds, needs.refused) = (Some(reserve), self.funds, refused);
@@ -164,7 +164,7 @@ impl Running {
         let (balance, funds) = (self.balance(starved_claims), self.cover(None));
         let before = self.journal.state().balance;
         (self.funds, self.needs.lock().funds) = (funds, funds);
-        self.needs.lock().leased = self.leased_value();
+        self.note_leases();
         if balance.starved_claims > before.starved_claims {
             error!(
                 claims = starved_claims,

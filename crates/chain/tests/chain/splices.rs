@@ -4,7 +4,7 @@ use bitcoin::{Amount, OutPoint, Script, Transaction, TxIn, TxOut};
 use lightning::ln::msgs::{SpliceInit, Stfu, TxAbort, TxAddInput, TxAddOutput, TxComplete};
 use picket_chain::{LateClose, Resize};
 use picket_channel::{Channel, Message, Outcome, Splice, decode, encode};
-use picket_history::Kind;
+use picket_history::{Booking, Kind};
 use picket_onchain::{CloseKind, Standing};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -74,6 +74,39 @@ fn a_splice_out_to_another_wallet_is_a_withdrawal() {
     let splice = splice(&mut world, US, Resize::Out(AMOUNT, Some(Script::new().to_p2wsh())), 2);
     lock(&mut world, &splice);
     assert_eq!(booked(&world, Kind::Withdrawal), -1_000_000);
+}
+
+#[test]
+fn a_payout_is_among_the_transactions_from_its_signature_on_even_if_its_channel_closes() {
+    let mut world = World::open(false);
+    let splice = splice(&mut world, US, Resize::Out(AMOUNT, Some(Script::new().to_p2wsh())), 2);
+    world.hosts[PEER].crash();
+    world.hosts[US].force_close();
+    world.until_closing();
+    let fee = splice.ours.change.unsigned_abs() - AMOUNT;
+    let is_it = |it: &picket_history::Transaction| {
+        (it.kind, it.amount_sat, it.fee_sat)
+            == (Kind::Withdrawal, splice.ours.change.to_sat(), Some(fee.to_sat()))
+    };
+    assert!(world.hosts[US].service().purse().unwrap().unconfirmed.iter().any(is_it));
+    world.chain.mine_with(vec![splice.signed().unwrap()]).unwrap();
+    world.mine(0);
+    assert!(!world.hosts[US].service().purse().unwrap().unconfirmed.iter().any(is_it));
+    let bookings = world.hosts[US].ties.bookings.lock();
+    let is_in = |it: &_| matches!(it, Booking::Connected(it) if it.transactions.iter().any(is_it));
+    assert!(bookings.iter().any(is_in));
+}
+
+#[test]
+fn a_splice_in_that_is_out_is_shown_as_an_opening_is_and_none_replaces_it_in_a_block() {
+    let mut world = World::open(false);
+    let splice = splice(&mut world, US, IN, 2);
+    world.settle();
+    let funds = world.hosts[US].service().funds();
+    assert_eq!((funds.leased, funds.unconfirmed), (Amount::ZERO, splice.ours.outputs[0].value));
+    world.mine(1);
+    let refusal = world.hosts[US].service().plan_splice(KEY, OUT, None).unwrap_err();
+    assert!(refusal.to_string().contains("is in a block"), "{refusal}");
 }
 
 #[test]
