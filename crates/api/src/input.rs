@@ -146,10 +146,11 @@ pub fn checked_bounds(
 ) -> Result<Bounds, String> {
     let (least, most) = Bounds::default().range(&channel.terms, &channel.funding);
     let old = channel.bounds;
+    let (low, high) = old.range(&channel.terms, &channel.funding);
+    let is_in_order = [least, min.unwrap_or(low), max.unwrap_or(high), most].is_sorted();
     let (min, max) = (min.or(old.min).filter(|min| *min != least), max.or(old.max));
     let bounds = Bounds { min, max: max.filter(|max| *max != most), ..old };
-    let (min, max) = bounds.range(&channel.terms, &channel.funding);
-    if bounds == old || [least, min, max, most].is_sorted() {
+    if bounds == old || is_in_order {
         return Ok(bounds);
     }
     Err(format!(

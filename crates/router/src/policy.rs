@@ -76,7 +76,9 @@ impl Bounds {
     /// The smallest and the largest forward over a channel with `terms` and `funding`.
     pub fn range(&self, terms: &Terms, funding: &Funding) -> (Msat, Msat) {
         let most = terms.remote.max_in_flight.min(funding.capacity.into());
-        (self.min.unwrap_or(terms.remote.htlc_minimum), self.max.unwrap_or(most))
+        // A splice may have shrunk the channel since they were set, and BOLT 7 voids such an update.
+        let max = self.max.map_or(most, |max| max.min(most));
+        (self.min.map_or(terms.remote.htlc_minimum, |min| min.min(max)), max)
     }
 
     pub(crate) fn check(&self, amount: Msat) -> Result<(), FailureCode> {

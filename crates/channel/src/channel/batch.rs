@@ -72,6 +72,9 @@ impl Channel {
             self.on_first_commitment(env, &signed, effects)
         } else if self.is_aborting() && signed.funding_txid != Some(self.funding().outpoint.txid) {
             Ok(())
+        } else if self.has_locked_splice() {
+            // LDK loses a `splice_locked` that it makes while it reconnects. Its next greeting has that.
+            Err(Violation::Warn("a lone signature came before `splice_locked`".into()))
         } else {
             self.on_signed(env, &signed, &[], effects)
         }

@@ -33,6 +33,24 @@ impl Channel {
         effects: &mut Effects,
     ) -> Result<(), Violation> {
         self.check_turn(&message)?;
+        let is_update = self.is_live()
+            && matches!(
+                message,
+                Message::AddHtlc(_) | Message::RemoveHtlc { .. } | Message::UpdateFee(_)
+            );
+        self.take(env, message, effects)?;
+        if is_update {
+            self.end_signing_by_update(effects);
+        }
+        Ok(())
+    }
+
+    fn take(
+        &mut self,
+        env: &Env,
+        message: Message,
+        effects: &mut Effects,
+    ) -> Result<(), Violation> {
         match message {
             Message::Warning(_) => {
                 self.raise_close(env, effects);
@@ -62,7 +80,8 @@ impl Channel {
             _ if self.is_deaf() => Ok(()),
             // LND sends one for any passing trouble, and closes nothing. A peer that wants a close
             // broadcasts, or shows in `channel_reestablish` that it has lost its state.
-            Message::Error(_) => {
+            Message::Error(error) => {
+                self.splice_warned(&error.data, effects);
                 self.disconnected();
                 self.session.link = Link::Failed;
                 Ok(())

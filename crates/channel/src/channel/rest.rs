@@ -3,6 +3,7 @@
 use bitcoin::Amount;
 use serde::{Deserialize, Serialize};
 
+use super::feerate::FRESH_TICKS;
 use super::simple_close::Offers;
 use super::{Channel, Link, Session};
 use crate::HtlcId;
@@ -152,6 +153,8 @@ impl Channel {
         self.disconnected();
         if !self.is_closed() {
             self.session.link = Link::Up;
+            // The peer may only just have had our `channel_ready` again.
+            self.session.fresh_ticks = FRESH_TICKS * u8::from(self.local.number.0 == 0);
         }
     }
 }

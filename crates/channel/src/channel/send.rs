@@ -119,7 +119,9 @@ impl Channel {
             {
                 return Msat::ZERO;
             }
-            let kept = self.kept_back(&backing, contents, outputs);
+            // Until a splice is locked, Core Lightning holds our HTLCs to the reserve in force.
+            let more = self.reserve(Side::Local).checked_sub(backing.reserve(Side::Local));
+            let kept = self.kept_back(&backing, contents, outputs) + more.unwrap_or_default();
             backing.balance(contents, Side::Local).saturating_sub(kept.into())
         };
         self.backings().map(spendable).min().unwrap_or_default()

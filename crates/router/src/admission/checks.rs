@@ -21,7 +21,7 @@ pub(super) fn usable<'a>(context: &Context<'a>) -> Result<&'a Link, Grounds> {
         Err(FailureCode::UnknownNextPeer.into())
     } else if channel.is_shutting_down()
         || channel.is_stopped()
-        || channel.is_failed_by_peer()
+        || channel.is_failed_by_peer() && !channel.is_parked_after_pause()
         || context.is_unfunded
     {
         Err(FailureCode::ChannelDisabled.into())

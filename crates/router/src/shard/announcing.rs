@@ -282,7 +282,9 @@ impl Shard {
     /// Once on each connection, so that two nodes that answer each other do not go on for ever.
     fn send_signatures(&mut self, key: ChannelKey) {
         let channel = &self.state.links[&key].channel;
-        if channel.is_live() && !channel.is_shutting_down() && self.announcing.signed.insert(key) {
+        // LDK closes a channel over signatures for the short id that a splice has replaced.
+        let is_ending = channel.is_shutting_down() || channel.has_locked_splice();
+        if channel.is_live() && !is_ending && self.announcing.signed.insert(key) {
             let signatures =
                 |ours: Announcement| ours.signatures(&self.settings.keys, channel.id());
             self.send_all(channel.peer(), self.announcement(channel).map(signatures));

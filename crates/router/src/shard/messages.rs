@@ -145,7 +145,14 @@ impl Shard {
                 }
             }
             None | Some(Ok(())) => {}
-            Some(Err(violation)) => self.answer_violation(peer, key, violation),
+            Some(Err(violation)) => {
+                if is_shutdown {
+                    // It has crossed our `stfu`, and would again on the next connection.
+                    let reason = "the peer is closing the channel";
+                    self.decide(key, |channel, _, fx| channel.withdraw_splice(reason, fx));
+                }
+                self.answer_violation(peer, key, violation)
+            }
         }
     }
 

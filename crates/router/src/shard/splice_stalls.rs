@@ -1,6 +1,6 @@
 //! A splice that gets nowhere: its peer stalls, or its transaction does not confirm.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
 use picket_channel::{Channel, ChannelKey, Height, Side};
@@ -11,6 +11,9 @@ use super::Shard;
 const BLOCKED_S: u32 = 5;
 /// At least a second, in which the peer finishes with our last message.
 const PARKED_S: u32 = 2;
+/// While another channel with the peer is being spliced, which Core Lightning may not get over on a new
+/// connection. It is as long as a pause may hold up HTLCs.
+const BESIDE_A_SPLICE_S: u32 = 60;
 /// `gossip_queries_ex`, in the second byte of a peer's features.
 const EXTENDED_QUERIES: u8 = 0b1100;
 /// Core Lightning's operator may be signing by hand, and it waits this long itself.
@@ -35,8 +38,8 @@ impl Wait {
     /// A second later.
     fn age(self, channel: &Channel, tip: Height, is_stuck: bool) -> Self {
         let (newest, number) = (channel.candidates().last(), channel.candidates().len());
-        let unsigned_s =
-            if newest.is_some_and(|it| it.awaits_peer()) { self.unsigned_s + 1 } else { 0 };
+        let is_unsigned = newest.is_some_and(|it| it.awaits_peer()) && !channel.has_mined_splice();
+        let unsigned_s = if is_unsigned { self.unsigned_s + 1 } else { 0 };
         let late_at = newest.map(|it| {
             // The peer chooses the lock time of its own.
             let is_ours = it.initiator == Side::Local;
@@ -85,6 +88,7 @@ impl Shard {
     /// Counts a second, and ends the connection of each peer that a pause has held up for too long.
     pub(super) fn review_splices(&mut self) {
         let (before, mut due) = (mem::take(&mut self.splicing.waits), Vec::new());
+        let mut negotiating = BTreeSet::new();
         let keeps_up = !self.scheduler.has_backlog() && !self.scheduler.store().is_congested;
         for channel in self.state.links().map(|link| &link.channel).filter(|it| !it.is_closed()) {
             let (key, is_parked) = (channel.key(), channel.is_parked_after_pause());
@@ -97,11 +101,22 @@ impl Shard {
                     tracing::error!(%channel, "a splice lacks its peer's signature, or is late");
                 }
                 self.splicing.waits.insert(key, wait);
-                let is_due = wait.stuck_s >= if is_parked { PARKED_S } else { BLOCKED_S };
-                due.push((key, channel.peer(), channel.id(), channel.is_pausing(), is_due));
+                if channel.is_negotiating() {
+                    negotiating.insert(channel.peer());
+                }
+                let soonest = if is_parked { PARKED_S } else { BLOCKED_S };
+                due.push((
+                    key,
+                    channel.peer(),
+                    channel.id(),
+                    channel.is_pausing(),
+                    (wait.stuck_s, soonest),
+                ));
             }
         }
-        for (key, peer, id, is_pausing, is_due) in due {
+        for (key, peer, id, is_pausing, (stuck_s, soonest)) in due {
+            let is_due =
+                stuck_s >= if negotiating.contains(&peer) { BESIDE_A_SPLICE_S } else { soonest };
             let is_overdue =
                 is_pausing && self.decide(key, |it, env, fx| it.age_pause(env, fx)) == Some(true);
             if is_overdue && self.session(peer).is_some() {

@@ -208,14 +208,13 @@ fn after_a_reconnection_no_fee_update_follows_our_channel_ready_at_once() {
 }
 
 #[test]
-#[should_panic(expected = "known bug teller 6")]
-fn known_bug_it_does_if_a_successor_has_resumed_that_connection() {
+fn nor_does_it_if_a_successor_has_resumed_that_connection() {
     let resume = |node: &mut Fixture| {
         node.connect(PAYER);
         node.wait(2);
         assert!(node.take_over_resuming()[PAYER]);
     };
-    assert_eq!(signed_after_ready(resume, |_| ()), [0, 1], "known bug teller 6");
+    assert_eq!(signed_after_ready(resume, |_| ()), [0, 1]);
 }
 
 #[test]

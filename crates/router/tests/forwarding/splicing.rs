@@ -13,7 +13,7 @@ use picket_channel::*;
 use picket_format::Level;
 use picket_gossip::Announcement;
 use picket_onchain::{Finding, Standing};
-use picket_router::{Backlog, Limit, SpliceOutcome, Store, features};
+use picket_router::{Backlog, Bounds, Limit, SpliceOutcome, Store, features};
 use picket_spending::Policy;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -795,4 +795,130 @@ fn the_new_short_id_works_at_once_after_a_takeover() {
     BOTH.into_iter().for_each(|peer| node.connect(peer));
     node.settle();
     assert_eq!((node.ledger().len(), node.refusals()), (1, Vec::new()));
+}
+
+#[test]
+fn a_largest_htlc_above_the_new_capacity_is_not_announced() {
+    let mut node = Fixture::new().with_splicing();
+    let bounds =
+        Bounds { min: Some(Msat(940_000_000)), max: Some(Msat(950_000_000)), is_disabled: false };
+    node.splice_by_peer(RECEIVER);
+    node.settle();
+    node.bury_splice(RECEIVER);
+    node.settle();
+    let channel = node.channel(RECEIVER);
+    let capacity = Msat::from(channel.funding().capacity);
+    assert_eq!(bounds.range(channel.terms(), channel.funding()), (capacity, capacity));
+}
+
+/// LDK has no replacements, and says so with an `error`.
+#[test]
+fn an_order_that_the_peer_answers_with_an_error_ends_and_forwards_wait_for_a_new_connection() {
+    let mut node = Fixture::new().with_splicing();
+    let (id, outcome) = (node.channel(RECEIVER).id(), node.order(RECEIVER, splice_out()).unwrap());
+    while node.coming_to(RECEIVER) != [80] {
+        assert!(node.step());
+    }
+    node.overlook_messages(RECEIVER);
+    node.send_raw(RECEIVER, error(id, "not supported"));
+    node.settle();
+    assert!(outcome.get().unwrap().as_ref().unwrap_err().contains("not supported"));
+    node.pay_two();
+    node.wait(2);
+    assert!(!node.is_connected(RECEIVER));
+    node.connect(RECEIVER);
+    node.settle();
+    assert_each_ended_once(&node);
+    assert_eq!(node.refusals(), []);
+}
+
+/// LDK loses one that it makes while it reconnects.
+#[test]
+fn a_lost_lock_costs_a_connection_and_not_the_channel() {
+    let mut node = Fixture::new().with_splicing();
+    node.splice_by_peer(PAYER);
+    node.settle();
+    node.bury_splice(PAYER);
+    assert_eq!(node.settle_losing(PAYER, &[77]), 1);
+    node.pay(Payment::new(2));
+    node.settle();
+    assert!(!node.channel(PAYER).is_closed() && !node.is_connected(PAYER));
+    node.connect(PAYER);
+    node.settle();
+    assert_eq!((node.channel(PAYER).scid(), node.ledger().len()), (Some(new_scid(PAYER)), 1));
+}
+
+#[test]
+fn an_update_ends_a_splice_whose_last_signatures_were_lost() {
+    let mut node = Fixture::new().with_splicing();
+    node.splice_by_peer(PAYER);
+    assert_eq!(node.settle_losing(PAYER, &[71]), 1);
+    node.pay(Payment::new(2));
+    node.settle();
+    assert!(node.is_connected(PAYER) && node.ledger().len() == 1);
+    node.bury_splice(PAYER);
+    node.settle();
+    assert_eq!(node.channel(PAYER).scid(), Some(new_scid(PAYER)));
+}
+
+#[test]
+fn no_signatures_for_the_old_short_id_follow_our_lock() {
+    let mut node = announced().with_splicing();
+    node.splice_by_peer(RECEIVER);
+    node.settle();
+    let (key, txid) = (node.key(RECEIVER), node.channel(RECEIVER).candidates()[0].txid());
+    node.turn(RECEIVER, |shard| shard.splice_confirmed(key, Some((txid, new_scid(RECEIVER)))));
+    node.settle();
+    node.hang_up(RECEIVER);
+    node.connect(RECEIVER);
+    node.peers[RECEIVER].heard.clear();
+    let Ok(Message::Reestablish(mut theirs)) = decode(&node.take_raw(RECEIVER)) else { panic!() };
+    let locked = theirs.my_current_funding_locked.as_mut().unwrap();
+    locked.retransmit(FundingLockedFlags::AnnouncementSignatures);
+    node.send_raw(RECEIVER, encode(&*theirs));
+    node.settle();
+    assert!(node.channel(RECEIVER).is_live() && node.heard(RECEIVER, 259).is_empty());
+}
+
+#[test]
+fn a_close_that_crosses_our_order_ends_that() {
+    let mut node = Fixture::new().with_splicing();
+    node.peers[RECEIVER].is_reckless = true;
+    let outcome = node.order(RECEIVER, splice_out()).unwrap();
+    node.as_peer(RECEIVER, |channel, env, effects| channel.shutdown(env, effects));
+    node.settle();
+    assert_eq!(outcome.get(), Some(&Err("the peer is closing the channel".into())));
+    node.connect(RECEIVER);
+    node.wait(2);
+    assert!(node.channel(RECEIVER).is_closed());
+}
+
+#[test]
+fn a_peer_whose_stfu_crosses_our_close_soon_gets_a_new_connection() {
+    let mut node = Fixture::new().with_splicing();
+    let (key, channel_id) = (node.key(RECEIVER), node.channel(RECEIVER).id().into());
+    node.peers[RECEIVER].is_reckless = true;
+    node.turn(RECEIVER, |shard| shard.close(key));
+    node.overlook_messages(RECEIVER);
+    node.send_raw(RECEIVER, encode(&Stfu { channel_id, initiator: true }));
+    node.settle();
+    node.wait(5);
+    assert!(!node.is_connected(RECEIVER));
+}
+
+#[test]
+fn a_renewal_waits_for_a_splice_of_another_channel_with_the_peer_but_not_for_good() {
+    let mut node = Fixture::new();
+    node.peers[RECEIVER].features |= InitFeatures::from_le_bytes(vec![0, 1 << 3]);
+    let mut node = node.with_splicing();
+    let twin = node.open_twin();
+    let channel_id = node.shards[RECEIVER].state().link(twin).unwrap().channel.id().into();
+    node.peers[RECEIVER].as_twin(|twin| twin.is_reckless = true);
+    node.send_raw(RECEIVER, encode(&Stfu { channel_id, initiator: true }));
+    node.order(RECEIVER, splice_out()).unwrap();
+    node.settle();
+    node.wait(30);
+    assert!(node.is_connected(RECEIVER) && node.channel(RECEIVER).is_parked_after_pause());
+    node.wait(31);
+    assert!(!node.is_connected(RECEIVER));
 }

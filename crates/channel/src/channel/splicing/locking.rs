@@ -34,6 +34,11 @@ impl Channel {
         self.splices().confirmed.map(|(_, scid)| scid)
     }
 
+    /// Whether we have told the peer of such a candidate. It may have put that in force already.
+    pub fn has_locked_splice(&self) -> bool {
+        self.splices().locked.is_some()
+    }
+
     fn is_committed(&self, txid: Txid) -> bool {
         self.splices().candidate(txid).is_some_and(|it| it.commitment.is_some())
     }

@@ -364,8 +364,8 @@ impl Channel {
         }
     }
 
-    /// Core Lightning and LDK refuse a splice with a warning, and hang up. To try again would only
-    /// cost more connections.
+    /// Core Lightning and LDK refuse a splice with a warning, and hang up. LDK refuses a
+    /// replacement with an `error`. To try again would only cost more connections.
     pub fn splice_warned(&mut self, text: &str, effects: &mut Effects) {
         let quiet = self.splices().quiet;
         self.session.is_stfu_refused |= quiet.sent == Some(true) && quiet.heard.is_none();

@@ -9,7 +9,7 @@ use super::{LOUD, Talk};
 use crate::channel::Channel;
 use crate::htlc::{IncomingStage as In, OutgoingStage as Out};
 use crate::splice::Step;
-use crate::{Effects, Env, Message, Owed, Side, Violation, encode};
+use crate::{Effects, Env, Message, Owed, Side, Splice, Violation, encode};
 
 /// BOLT 2's limit while HTLCs are pending, in calls of [`Channel::age_pause`].
 const TICKS_WITH_HTLCS: u16 = 60;
@@ -57,7 +57,7 @@ impl Channel {
             _ if !self.is_live() => return Ok(()),
             _ if self.session.batch.is_some() => "another message came within a batch",
             Message::AddHtlc(_) | Message::RemoveHtlc { .. } | Message::UpdateFee(_)
-                if self.is_peer_silenced() =>
+                if self.is_peer_silenced() && !self.lacks_only_peers_signatures() =>
             {
                 "an update came while the channel is quiet"
             }
@@ -67,6 +67,18 @@ impl Channel {
             _ => return Ok(()),
         };
         Err(Violation::Warn(reason.into()))
+    }
+
+    fn lacks_only_peers_signatures(&self) -> bool {
+        self.splices().unfinished().is_some_and(Splice::awaits_peer)
+    }
+
+    /// An update shows that the peer takes the splice for signed. LDK does not repeat its
+    /// `tx_signatures` if an update was lost with them, and we can do without.
+    pub(in crate::channel) fn end_signing_by_update(&mut self, effects: &mut Effects) {
+        if self.lacks_only_peers_signatures() {
+            self.step(Step::Finished, effects);
+        }
     }
 
     fn has_sent_stfu(&self) -> bool {
@@ -185,16 +197,27 @@ impl Channel {
         true
     }
 
-    /// Whether the peer has sent `stfu`, and owes a signature. Core Lightning 26.12 never sends that.
+    /// Whether the peer has sent `stfu`, and owes a signature or has met our `shutdown`. Core Lightning
+    /// 26.12 says nothing more then.
     pub fn is_pause_blocked(&self) -> bool {
-        self.splices().quiet.heard.is_some()
+        let splices = self.splices();
+        let is_crossed = self.shutdown.is_some() && !splices.is_under_way();
+        splices.quiet.heard.is_some()
             && self.is_live()
-            && matches!(self.owed_by_peer(), Some(Owed::Signature(_)))
+            && (is_crossed || matches!(self.owed_by_peer(), Some(Owed::Signature(_))))
     }
 
-    /// Whether it was [parked](Channel::park) after a pause, to go on with the next connection.
+    /// Whether it goes on with the next connection: it was [parked](Channel::park) after a pause, or
+    /// the peer has answered an order of ours with `error`.
     pub fn is_parked_after_pause(&self) -> bool {
-        self.is_parked() && self.splices().has_paused
+        let splices = self.splices();
+        self.is_parked() && splices.has_paused
+            || self.is_failed_by_peer() && splices.quiet.sent == Some(true)
+    }
+
+    /// Whether both sides have fallen quiet on this connection, for a splice that its end could ruin.
+    pub fn is_negotiating(&self) -> bool {
+        self.is_live() && self.leader().is_some() && !self.is_pause_blocked()
     }
 
     /// For how many seconds a splice has paused the channel on this connection.

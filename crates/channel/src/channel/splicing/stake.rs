@@ -22,15 +22,18 @@ impl Channel {
         let is_asked =
             self.leader().map_or(splices.quiet.heard == Some(true), |it| it == Side::Remote);
         let is_ours = !is_asked && self.candidates().iter().all(Splice::is_ours_alone);
-        let is_mined =
-            self.session.mined.as_ref().is_some_and(|it| splices.candidate(**it).is_some());
         let is_bounded = self.is_splicing() && splices.confirmed.is_none();
-        is_bounded.then(|| self.stake(limits, is_ours || is_mined))
+        is_bounded.then(|| self.stake(limits, is_ours || self.has_mined_splice()))
     }
 
     /// Takes which candidate is in a block, if any is. Only a reorganisation can then let it be pinned.
     pub fn splice_mined(&mut self, txid: Option<Txid>) {
         self.session.mined = txid.map(Box::new);
+    }
+
+    /// Whether one is, as far as this instance has heard.
+    pub fn has_mined_splice(&self) -> bool {
+        self.session.mined.as_ref().is_some_and(|it| self.splices().candidate(**it).is_some())
     }
 
     fn stake(&self, limits: &Limits, is_out_of_peers_hands: bool) -> Msat {

@@ -4,7 +4,9 @@ use bitcoin::{Amount, ScriptBuf, Witness};
 use lightning::ln::msgs::{SpliceInit, TxAddInput, TxAddOutput, TxSignatures, UpdateAddHTLC};
 use lightning::ln::wire::Type;
 use lightning::util::ser::LengthReadable;
-use picket_channel::{Coin, Effects, Feerate, Message, Msat, SpliceOrder, Violation, encode, read};
+use picket_channel::{
+    Coin, Effects, Feerate, Message, Msat, Refusal, SpliceOrder, Violation, encode, read,
+};
 use picket_format::Level;
 
 use super::pair::{Pair, SHARE, SIDES};
@@ -420,4 +422,13 @@ fn a_peer_that_has_locked_a_splice_which_we_never_signed_shows_that_our_state_is
     let theirs = Message::Reestablish(pair.channel(0).reestablish().into());
     assert_eq!(old.candidates().len(), 1);
     assert!(matches!(old.handle(&env, theirs, effects), Err(Violation::ClaimedBehind(_))));
+}
+
+/// Core Lightning holds us to that.
+#[test]
+fn until_a_splice_out_is_locked_we_keep_the_old_reserve_on_it() {
+    let mut pair = Pair::new();
+    pair.splice(1, -4_000_000, RATE.0);
+    assert_eq!(pair.offer(1, Msat(900_001_000)), Err(Refusal::Balance));
+    assert_eq!(pair.offer(1, Msat(900_000_000)), Ok(()));
 }
