@@ -9,13 +9,14 @@ from dataclasses import dataclass
 from functools import partial
 
 from cln import CoreLightning
+from flows import Flows
 from ldk import LdkNode
 from load import FEE_SAT, Load, balance
 from machines import Failure, expect, until
 from network import CONFIRMATIONS, is_funder, together, wait_for_routes
 from peer import Channel, Peer
 from streams import LANES, Streams
-from takeovers import connection
+from takeovers import connection, strike
 from web import Json
 
 AMOUNT_SAT = 400_000
@@ -206,6 +207,43 @@ class Splicing:
             if isinstance(other, CoreLightning):
                 known = partial(other.call, "listchannels", short_channel_id=short_id)
                 until(f"{short_id} at {other.name}", partial(has_both_ends, known))
+
+
+class HeldAcross(Flows):
+    """Core Lightning splices with an HTLC held each way. Both nodes then restart before the lock."""
+
+    def all(self) -> dict[str, Callable[[], str]]:
+        return {
+            f"HTLCs held over its splice {way} where {funder} funded": partial(self.splice, it, sat)
+            for it, funder in ((self.a, "it"), (self.b, "we"))
+            for way, sat in (("out", -AMOUNT_SAT), ("in", AMOUNT_SAT))
+        }
+
+    def splice(self, peer: Peer, sat: int) -> str:
+        old = self.ready()[self.peers.index(peer)]
+        held = self.hold([(self.a, self.b), (self.b, self.a)])
+        peer.splice(old, sat)
+        self.wait_for_spends([old])
+        for htlc in held:
+            htlc.payee.release(htlc.preimage, True)
+            expect(htlc.is_paid.result(), "an HTLC from before the splice failed")
+        wait_for_routes(self.peers)
+        strike(self.picket, self.picket.active(), "crash")
+        self.picket.wait_until_whole()
+        wait_for_routes(self.peers)
+        peer.stop()
+        peer.start()
+        wait_for_routes(self.peers)
+        self.network.mine(CONFIRMATIONS)
+        new = until("the lock", lambda: [it for it in peer.channels() if it.point != old.point])[0]
+        until("the new short id", partial(self.picket.has_channel, new.short_id))
+        wait_for_routes(self.peers)
+        other = self.b if peer is self.a else self.a
+        assert isinstance(other, CoreLightning)
+        known = partial(other.call, "listchannels", short_channel_id=new.short_id)
+        until("its announcement", partial(has_both_ends, known))
+        self.picket.ask("balance")
+        return f"{old.short_id} became {new.short_id}"
 
 
 def has_both_ends(known: Callable[[], Json]) -> bool:

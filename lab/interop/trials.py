@@ -29,7 +29,7 @@ from race import Race, add_channels, outage, rate
 from raising import Raising
 from rebalancing import Loop
 from rival import LndCluster
-from splicing import Splicing
+from splicing import HeldAcross, Splicing
 from streams import Streams, give_quirk
 from takeovers import take_over
 from towers import Tower
@@ -145,7 +145,10 @@ def splicing(setup: Setup, _: str) -> Iterator[bool]:
     wire, network = Wire(picket.hosts), setup.network(chain, picket, ["cln", "ldk"])
     yield judge("payments between every pair", partial(pairs, network))
     trial = Streams(network, wire, setup.takeovers, setup.seed, setup.out)
-    for what, flow in Splicing(trial).all().items():
+    flows = Splicing(trial).all()
+    if pair := [peer for peer in network.peers if isinstance(peer, CoreLightning)]:
+        flows |= HeldAcross(network, [*pair]).all()
+    for what, flow in flows.items():
         if setup.only in what:
             yield judge(what, flow)
 

@@ -132,6 +132,7 @@ fn splices_take_force_under_payments_and_takeovers_and_every_balance_is_right() 
     assert!(counts["payments settled"] > 1_000);
     assert!(counts["splices of the node's mined"] > 100);
     assert!(counts["splices of a peer's mined"] > 100);
+    assert!(counts["turns with HTLCs on a peer's unconfirmed splice"] > 100);
     assert!(counts["splices mined among several versions"] > 30);
     assert!(counts["connections carried on"] > 100);
 }

@@ -90,6 +90,12 @@ impl Channel {
         self.backing().reserve(side)
     }
 
+    /// The capacity that limits go by: that of the smallest funding which may come to back the channel.
+    pub fn least_capacity(&self) -> Amount {
+        let candidates = self.candidates().iter().map(|it| it.funding.capacity);
+        candidates.fold(self.funding().capacity, Amount::min)
+    }
+
     /// What the peer is sure to keep, whichever funding confirms.
     pub fn enforced_reserve(&self) -> Amount {
         self.backings().map(|it| it.enforced_reserve).min().expect("one is in force")

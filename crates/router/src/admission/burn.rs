@@ -11,7 +11,7 @@ use crate::Link;
 impl Link {
     /// Whether a penalty would leave us no more short than dust may, with every pending HTLC paid.
     pub(super) fn covers_burn(&self, limits: &Limits) -> bool {
-        let excess = self.burn.saturating_sub(limits.dust_for(self.channel.funding().capacity));
+        let excess = self.burn.saturating_sub(limits.dust_for(self.channel.least_capacity()));
         excess == Msat::ZERO || excess <= self.channel.remote_stake()
     }
 

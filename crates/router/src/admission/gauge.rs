@@ -171,7 +171,7 @@ impl Admission {
         let (key, channel) = (context.key, context.channel());
         let limits = &context.settings.limits;
         let shape = channel
-            .map(|channel| Shape::of(channel.terms(), channel.funding().capacity, limits))
+            .map(|channel| Shape::of(channel.terms(), channel.least_capacity(), limits))
             .unwrap_or_default();
         let mut exposure = Exposure::new(shape, limits, context.chain);
         let (line, claimed) = (self.inward.get(&key), self.claimed(key));
@@ -244,7 +244,7 @@ impl Directory {
             for direction in DIRECTIONS {
                 let htlcs = at_stake(channel, direction, waits).into_iter().map(Msat::floor);
                 let htlcs = Vec::from_iter(htlcs.filter(|amount| *amount >= channel.dust_limit()));
-                burdens.lane(direction).set(key, channel.funding().capacity, &htlcs);
+                burdens.lane(direction).set(key, channel.least_capacity(), &htlcs);
             }
         }
     }

@@ -922,3 +922,17 @@ fn a_renewal_waits_for_a_splice_of_another_channel_with_the_peer_but_not_for_goo
     node.wait(31);
     assert!(!node.is_connected(RECEIVER));
 }
+
+#[test]
+fn the_limit_on_dust_is_that_of_the_smallest_funding() {
+    let pending = [100_000, 4_800_000].map(|sat| {
+        let mut node = Fixture::large();
+        node.lift_shares();
+        node.order(RECEIVER, SpliceOrder { outputs: vec![output(sat)], ..splice_out() }).unwrap();
+        node.settle();
+        (1..=25).for_each(|half| node.pay(payment(half, 350)));
+        node.wait(100);
+        node.channel(RECEIVER).outgoing().len()
+    });
+    assert!(pending[0] == 25 && pending[1] < 20, "{pending:?}");
+}

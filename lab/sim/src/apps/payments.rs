@@ -447,7 +447,7 @@ impl App for Payments {
             if index == HOME && !node.calls.borrow().is_empty() {
                 own::make_calls(&node.calls, &mut worker.shard, io.schedule)?;
             }
-            node.splices.iter().for_each(|it| it.serve_node(&mut worker.shard, io.schedule));
+            node.splices.iter().try_for_each(|it| it.serve_node(&mut worker.shard, io.schedule))?;
             let mail = worker.finish_turn(io)?;
             worker.wake_at = now + worker.shard.patience();
             if worker.shard.patience().is_zero() {

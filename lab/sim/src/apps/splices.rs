@@ -8,7 +8,8 @@ use bitcoin::hashes::Hash;
 use bitcoin::transaction::Version;
 use bitcoin::{Amount, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Txid, Witness, absolute};
 use picket_channel::{
-    Channel, ChannelId, Coin, Effects, Env, Feerate, Height, ShortChannelId, Side, SpliceOrder,
+    Balances, Channel, ChannelId, Coin, Effects, Env, Feerate, Height, Limits, Msat,
+    ShortChannelId, Side, SpliceOrder,
 };
 use picket_router::Shard;
 use rand::Rng;
@@ -49,6 +50,38 @@ fn witnesses(channel: &Channel) -> Option<(Txid, Vec<Witness>)> {
     let splice = channel.awaits_witnesses()?;
     let witness = |_| Witness::from_slice(&[[1; 71], [2; 71]]);
     Some((splice.txid(), splice.inputs_of(Side::Local).map(witness).collect()))
+}
+
+/// The node could close on each funding that may confirm, both sides have their reserves there, and a
+/// peer that pinned its own splice would get no more than dust. It is asked at each turn.
+fn check_fundings(
+    channel: &Channel,
+    limits: &Limits,
+    schedule: &mut Schedule,
+) -> Result<(), String> {
+    for splice in channel.candidates().iter().filter(|it| it.may_confirm()) {
+        let fault =
+            |what| Err(format!("{what} on the splice {} of {}", splice.txid(), channel.id()));
+        let Some(spliced) = channel.as_spliced(splice.txid()) else {
+            return fault("the node has no commitment");
+        };
+        let Balances { local, remote, .. } = spliced.balances();
+        if local.floor() < spliced.reserve(Side::Local)
+            || remote.floor() < spliced.enforced_reserve()
+        {
+            return fault("a side is under its reserve");
+        }
+        if splice.initiator == Side::Remote && channel.next_scid().is_none() {
+            let offered = channel.outgoing().filter(|it| !it.is_resolved() && !it.is_removed());
+            let offered = offered.map(|it| it.amount).sum::<Msat>();
+            if offered > limits.dust_for(channel.funding().capacity) {
+                return fault("too much is at stake");
+            } else if offered > Msat::ZERO {
+                schedule.coverage.note("turns with HTLCs on a peer's unconfirmed splice");
+            }
+        }
+    }
+    Ok(())
 }
 
 impl Splices {
@@ -99,10 +132,11 @@ impl Splices {
     }
 
     /// The operator, the wallet and the chain service each tell `shard` what they have for it.
-    pub fn serve_node(&self, shard: &mut Shard, schedule: &mut Schedule) {
+    pub fn serve_node(&self, shard: &mut Shard, schedule: &mut Schedule) -> Result<(), String> {
         let shared = &mut *self.0.borrow_mut();
         for key in Vec::from_iter(shard.state().links().map(|link| link.channel.key())) {
             let channel = &shard.state().link(key).expect("just listed").channel;
+            check_fundings(channel, &shard.settings().limits, schedule)?;
             let is_ordered = shared.orders.pop_front_if(|id| *id == channel.id()).is_some();
             let (base, order) =
                 (channel.splice_base(), is_ordered.then(|| order(channel, schedule)));
@@ -118,6 +152,7 @@ impl Splices {
                 schedule.coverage.note("splices ordered at the node");
             }
         }
+        Ok(())
     }
 
     /// Whether both ends of a channel go on, and on the funding that the chain has.

@@ -37,7 +37,7 @@ impl Channel {
     }
 
     fn stake(&self, limits: &Limits, is_out_of_peers_hands: bool) -> Msat {
-        let capacity = self.funding().capacity;
+        let capacity = self.least_capacity();
         let allowed = Msat::from((capacity / SHARE_OF_CAPACITY).max(LEAST));
         match is_out_of_peers_hands || limits.lets_splice(self.peer) {
             true => allowed,
