@@ -87,17 +87,14 @@ pub struct Needs {
 
 pub(crate) type Audit = Box<dyn FnOnce(Worth, &Holdings) + Send>;
 
+pub(crate) type Job = Box<dyn FnOnce(&mut Running) + Send>;
+
 pub(crate) enum Command {
     Audit(Audit),
-    Job(Box<dyn FnOnce(&mut Running) + Send>),
-    Purse(Sender<Option<Purse>>),
+    Job(Job),
+    /// A job that changes nothing and grows with the wallet. It may wait behind later commands.
+    Read(Job),
     Reserve(usize, Sender<Amount>),
-    Addresses(Sender<Vec<OwnAddress>>),
-    Estimate {
-        outputs: Vec<TxOut>,
-        feerate: Option<FeeRate>,
-        reply: Sender<Result<Estimate>>,
-    },
     Feerates(Sender<Feerates>),
     Shard(ToChain),
     NewAddress(Sender<Address>),
@@ -277,16 +274,12 @@ impl Handle {
     /// What that would cost.
     pub fn estimate(&self, outputs: Vec<TxOut>, feerate: Option<FeeRate>) -> Result<Estimate> {
         self.await_first_reading();
-        let (reply, estimate) = mpsc::channel();
-        self.command(Command::Estimate { outputs, feerate, reply });
-        estimate.recv().context("the node is stopping")?
+        self.read(move |service| service.estimate(&outputs, feerate))?
     }
 
     /// The wallet's latest addresses, and any older one that holds a coin.
     pub fn addresses(&self) -> Result<Vec<OwnAddress>> {
-        let (reply, addresses) = mpsc::channel();
-        self.command(Command::Addresses(reply));
-        addresses.recv().context("the node is stopping")
+        self.read(|service| service.wallet.addresses())
     }
 
     /// Makes a payment, a close or a sweep pay `feerate`. Returns the logged transaction that does so.
@@ -320,6 +313,15 @@ impl Handle {
         answer.recv().context("the node is stopping")?
     }
 
+    fn read<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&mut Running) -> T + Send + 'static,
+    ) -> Result<T> {
+        let (reply, answer) = mpsc::channel();
+        self.command(Command::Read(Box::new(move |service| drop(reply.send(read(service))))));
+        answer.recv().context("the node is stopping")
+    }
+
     pub(crate) fn await_first_reading(&self) {
         while self.started.elapsed() < FIRST_READING_WITHIN
             && Source::readings(&self.sources).iter().all(Option::is_none)
@@ -343,9 +345,7 @@ impl Handle {
 
     /// The wallet's coins, and our unconfirmed transactions.
     pub fn purse(&self) -> Result<Purse> {
-        let (reply, purse) = mpsc::channel();
-        self.command(Command::Purse(reply));
-        let purse = purse.recv().ok().flatten();
+        let purse = self.read(|service| service.purse())?;
         purse.context("the node has not reached a chain source yet; check `[[chain]]`")
     }
 

@@ -275,7 +275,7 @@ impl Running {
         }
     }
 
-    pub(super) fn purse(&self) -> Option<Purse> {
+    pub(crate) fn purse(&self) -> Option<Purse> {
         let reserved = self.taken();
         let splices = self.splices_out().map(|(_, splice)| splice);
         let splices = Vec::from_iter(splices.filter(|it| it.ours != Default::default()));

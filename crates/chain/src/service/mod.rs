@@ -30,7 +30,7 @@ pub use self::splicing::Resize;
 pub use self::treasury::check_rate;
 pub use self::withdrawals::Payees;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
@@ -50,7 +50,7 @@ use crate::filing::file_closes;
 use crate::follower::Follower;
 use crate::fundings::Fundings;
 use crate::labels::Subject;
-use crate::node::{Command, Journal};
+use crate::node::{Command, Job, Journal};
 use crate::outlook::{Agreed, Front};
 use crate::scan::Scanner;
 use crate::source::{Landmark, Source};
@@ -60,6 +60,8 @@ use crate::{Handle, Needs, Node, Pulse, State, Watchlist};
 
 /// The longest sleep, so that fee rates and freshness are noticed without a new block.
 const TICK: Duration = Duration::from_millis(250);
+/// For how long in each turn it begins to answer readers, so that no number of them holds up a block.
+const READERS_TURN: Duration = Duration::from_millis(100);
 
 /// What the service is started with.
 #[derive(Clone)]
@@ -90,6 +92,7 @@ pub struct Service {
 
 pub(crate) struct Running {
     inbox: Receiver<Command>,
+    readers: VecDeque<Job>,
     commands: Sender<Command>,
     journal: Journal,
     follower: Follower,
@@ -107,7 +110,7 @@ pub(crate) struct Running {
     vetting: vetting::Vetting,
     overlooked: overlooked::Overlooked,
     closes: Closes,
-    wallet: Wallet,
+    pub wallet: Wallet,
     guard: Arc<Guard>,
     market: Market,
     awaited: quotes::Awaited,
@@ -217,6 +220,7 @@ impl Service {
         guard.note_wallet(wallet.scripts());
         let running = Running {
             inbox,
+            readers: VecDeque::new(),
             commands,
             follower: Follower::new(sources, network),
             defence: defence::Defence::new(),
@@ -274,6 +278,7 @@ impl Running {
         // The first turn can wait for a source, and no caller that asks for the reserve should.
         self.size_reserve();
         self.take_commands();
+        self.answer_readers();
         while !self.is_stopped {
             self.open_books();
             self.return_to_agreed_chain();
@@ -295,11 +300,14 @@ impl Running {
                 self.look_for_overlooked();
                 file_closes(&self.journal, &self.fundings);
                 self.markers.clear();
-                if let Ok(command) = self.inbox.recv_timeout(TICK) {
+                if self.readers.is_empty()
+                    && let Ok(command) = self.inbox.recv_timeout(TICK)
+                {
                     self.obey(command);
                 }
             }
             self.take_commands();
+            self.answer_readers();
         }
     }
 
@@ -333,9 +341,17 @@ impl Running {
         self.journal.book(Record::Forgot(key), last_lines);
     }
 
+    /// Only those that wait already, since callers could otherwise keep it here for good.
     fn take_commands(&mut self) {
-        while let Ok(command) = self.inbox.try_recv() {
-            self.obey(command);
+        Vec::from_iter(self.inbox.try_iter()).into_iter().for_each(|command| self.obey(command));
+    }
+
+    fn answer_readers(&mut self) {
+        let until = Instant::now() + READERS_TURN;
+        while Instant::now() < until
+            && let Some(read) = self.readers.pop_front()
+        {
+            read(self);
         }
     }
 
@@ -343,14 +359,10 @@ impl Running {
         match command {
             Command::Wake => {}
             Command::Job(job) => job(self),
-            Command::Audit(audit) => self.audit(audit),
+            Command::Audit(audit) => self.readers.push_back(Box::new(|it| it.audit(audit))),
             Command::Ended(key, late) => self.journal.note_late_close(key, &late, &self.wallet),
-            Command::Purse(reply) => drop(reply.send(self.purse())),
+            Command::Read(read) => self.readers.push_back(read),
             Command::Reserve(more, reply) => _ = reply.send(self.reserve(more)),
-            Command::Addresses(reply) => drop(reply.send(self.wallet.addresses())),
-            Command::Estimate { outputs, feerate, reply } => {
-                reply.send(self.estimate(&outputs, feerate)).ok();
-            }
             Command::Feerates(reply) => _ = reply.send(self.market.within_reason()),
             Command::Marker(marker) => self.markers.push(marker),
             Command::Stop => self.is_stopped = true,

@@ -103,7 +103,7 @@ impl Running {
     }
 
     /// What a withdrawal of `outputs` would spend and pay. Nothing is signed.
-    pub(super) fn estimate(
+    pub(crate) fn estimate(
         &mut self,
         outputs: &[TxOut],
         rate: Option<FeeRate>,

@@ -1,8 +1,13 @@
 //! Calls that the service makes only if they are still wanted when it comes to them.
 
+use std::sync::{Arc, OnceLock};
+
 use bitcoin::{Address, Amount, Network, Script, TxOut};
+use picket_chain::Handle;
+use picket_onchain::ToChain;
 use picket_simchain::{Client, Service, faucet};
 
+use crate::host::KEY;
 use crate::world::*;
 
 #[test]
@@ -31,4 +36,17 @@ fn a_funding_waits_for_no_source_once_it_is_found_to_be_wanted() {
     });
     service.hand(tx.clone(), true).ok();
     assert!(service.with_state(|state| state.outside().handed(&tx.compute_txid()).is_some()));
+}
+
+#[test]
+fn calls_that_never_cease_keep_no_block_from_being_read() {
+    let mut world = World::new(false);
+    let caller = Arc::new(OnceLock::<Handle>::new());
+    let again = Arc::downgrade(&caller);
+    let service = world.hosts[US].service().provided(move || {
+        again.upgrade().inspect(|it| it.wait().send(ToChain::Release(KEY)));
+        false
+    });
+    caller.get_or_init(|| service).send(ToChain::Release(KEY));
+    world.mine(1);
 }
