@@ -173,7 +173,6 @@ Each of these [cannot be told](../../docs/internals/giving-way.md#what-no-judge-
 | [Strangers cannot open channels](edge-25.md) for 2,016 blocks, because other strangers left openings unfunded | Open the channel from our side, or set `channels.allow_peers` |
 | [A peer cannot open channels](trace-3.md) for 2,016 blocks, once 1,024 of its openings have closed unconfirmed | Open the channel from our side |
 | Below format level 4, [offered channels are refused for 90 s after a takeover](edge-22.md), unless a channel acceptor calls | Run `picket upgrade finish` |
-| [A bitcoind turns out to forbid broadcasts](standby-cannot-try-broadcasts.md) only once its host is active | After changing sources or credentials, run `picket handover --to N` for each host, and read `picket status` |
 | After a stopped upgrade from 0.7.0, [LND's payers count on an inbound discount that has ended](../old-levels.md), for up to a week | Change that channel's fees |
 | [Two peers jam a channel](listed-17.md) with HTLCs that they hold | Set [limits on those peers](../../docs/operating/forwarding.md#limits-on-peers) |
 | [An old channel whose funder started under its reserve](peers-14.md) carries nothing | Close it by agreement |

@@ -87,5 +87,5 @@ checked on a later commit.
 
 - With a kill just after the raise to level 4, 3 of 38 crowded runs lost one connection. Two followed a stall, and one was not traced. Those tests have a floating address.
 - A relay of 0.8.0 drops the request for a replay. That is known only from reading: the tests of upgrades have no relays.
-- By reading, `picket recover` waits for a source that hangs on broadcasts or drips blocks.
+- By reading, `picket recover` waits for up to two minutes a round for a source that drips blocks of its own.
 - By reading, `clock::hear_tip` keeps any one source's greatest time for good, which spoils the choice between two hosts' clocks.

@@ -6,9 +6,9 @@
 `sendrawtransaction` or `submitpackage`. An instance without an epoch may only test its reach, and the lab's capture counts any request that names
 either as a broadcast.
 
-**Fix.** None. A trial with no transaction would be harmless, and is one line. But `a_standby_names_each_reading_call_that_fails_and_makes_no_other` requires the
-opposite of the test below, and the capture would have to excuse requests by their arguments, which a packet may cut off. That would weaken the check that a superseded
-instance is silent. It matters only if hosts have different sources or credentials. The instance tries both calls as soon as it takes over, and then uses
-its fallback and raises the alert.
+**Fix.** A standby names both, with no transaction, which only tests its reach. It was left open until after 0.9.0 for fear of weakening the capture. That now
+excuses only the exact text of a whole trial, so one that a packet cuts off still counts as a broadcast. A superseded instance is caught for any call, as before.
 
-**Test.** `a_standby_names_a_forbidden_call_that_broadcasts` in `crates/chain/tests/chain/sources.rs` is expected to fail.
+**Test.** `a_standby_names_each_call_that_fails_and_sends_no_transaction` in `crates/chain/tests/chain/sources.rs`, and `only_a_whole_trial_is_no_broadcast` in `lab/testbed`.
+
+**Cost.** Two more calls from each standby in 30 s.

@@ -54,10 +54,11 @@ impl LastKnown {
             }
         };
         let distance = match (self.blocks_left, self.is_reckoned) {
-            (None, _) => ", and no chain source says how near that is".into(),
+            (None, _) | (_, true) => {
+                ". No chain source tells it the height: ask `bitcoin-cli getblockcount`".into()
+            }
             (Some(0), false) => ", which the chain has reached".into(),
             (Some(blocks), false) => format!(", {blocks} from now"),
-            (Some(blocks), true) => format!(", about {blocks} from now at ten minutes a block"),
         };
         let deadline =
             self.deadline.map(|it| format!(" The nearest deadline is block {it}{distance}."));

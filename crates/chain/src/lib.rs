@@ -45,7 +45,7 @@ pub use retired::retired_htlcs;
 pub use service::{Found, Funds, Lease, Options, Payees, Resize, Service, check_rate};
 pub use source::{
     BLOCK_TIMEOUT, CALL_TIMEOUT, ChainInfo, Headers, Landmark, Quorum, Rpc, Scout, addresses,
-    agreed, drop_twins, is_heard, probe, reached,
+    agreed, drop_twins, is_heard, probe, probe_most, reached,
 };
 pub use state::{Balance, Close, State};
 pub use wallet::{Addresses, descriptors, first_keys};

@@ -4,6 +4,7 @@
 use bitcoin::{Amount, Transaction, Txid};
 use picket_channel::{ChannelKey, Height};
 use picket_format::Level;
+use picket_onchain::{CloseKind, Finding};
 use serde::{Deserialize, Serialize};
 
 use crate::books::total;
@@ -51,7 +52,9 @@ impl State {
             (close.confirmed, close.capacity) = (Some(confirmed), capacity);
             (close.progress.recovered, close.is_resolved) = (recovered, true);
         }
-        Some(Close { reason, ..close })
+        let was_early =
+            reason == Finding::UNSPENT && close.progress.kind == Some(CloseKind::RemoteForce);
+        Some(Close { reason: if was_early { String::new() } else { reason }, ..close })
     }
 }
 

@@ -185,6 +185,11 @@ pub enum Finding {
     Witnessed(Txid, Result<Vec<Witness>, String>),
 }
 
+impl Finding {
+    /// The reason for a close that is forced on [`Finding::Unspent`]. That source may only have been early.
+    pub const UNSPENT: &str = "a close that one source showed is in no agreed block";
+}
+
 /// How a funding output stands, against what its shard has logged.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Standing {

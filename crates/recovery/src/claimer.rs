@@ -193,9 +193,9 @@ impl<'a> Claimer<'a> {
         txs
     }
 
-    /// Lets later blocks raise the claim `tx`, which a source [has heard](picket_chain::is_heard).
-    pub fn note_heard(&mut self, tx: &Transaction) {
-        self.bids.extend(self.offers.remove(&tx.compute_txid()));
+    /// Lets later blocks raise the claim `txid`, which a source [has heard](picket_chain::is_heard).
+    pub fn note_heard(&mut self, txid: Txid) {
+        self.bids.extend(self.offers.remove(&txid));
     }
 
     /// No claim takes a coin from another unconfirmed transaction, such as the node's last withdrawal.

@@ -151,7 +151,8 @@ fn close_all(config: &Config, network: Network, args: CloseAll) -> Result<()> {
                 );
                 return standing.behind.map_or(Ok(()), Err);
             }
-            let text = progress(&list, scan.sweeper(), &standing, &asked, &wallet, proxy.is_some());
+            let sweeper = scan.sweeper_of(&standing);
+            let text = progress(&list, sweeper, &standing, &asked, &wallet, proxy.is_some());
             if text != shown {
                 print!("{text}");
                 shown = text;
@@ -197,6 +198,12 @@ fn progress(
         progress.unswept.to_sat(),
         progress.swept.to_sat()
     );
+    if let Some(url) = &standing.alone {
+        text += &format!(
+            "  unconfirmed: too few chain sources agree with {url}, so this cannot end; mend the \
+             others, or remove their `[[chain]]` tables and run this again\n"
+        );
+    }
     if standing.awaiting_lower_fees > Amount::ZERO {
         let sat = standing.awaiting_lower_fees.to_sat();
         text += &format!("  {sat} sat wait for lower fees: a sweep would take over half\n");

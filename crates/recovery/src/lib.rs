@@ -19,6 +19,7 @@ mod purse;
 mod reader;
 mod rows;
 mod scan;
+mod sending;
 mod splices;
 mod strays;
 mod sweeper;

@@ -3,14 +3,13 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::thread;
 use std::time::Instant;
 
 use anyhow::{Result, anyhow};
 use bitcoin::{Amount, BlockHash, Network, OutPoint, Script, Transaction, Txid};
 use picket_chain::{Headers, Quorum, Rpc};
 use picket_channel::{ChannelKey, Height, Keys};
-use picket_log::{Gate, Held, Position};
+use picket_log::Gate;
 use picket_onchain::deadlines::FUNDING;
 use picket_onchain::{Feerates, Market};
 
@@ -18,6 +17,7 @@ use crate::ChannelList;
 use crate::claimer::{Claimer, Claims};
 use crate::old_data::OldData;
 use crate::purse::Purse;
+use crate::sending::Sending;
 use crate::sweeper::Sweeper;
 
 /// A thousand times all coins. False blocks that pay more would overflow the sums.
@@ -38,6 +38,8 @@ pub struct Standing {
     pub is_done: bool,
     /// Names a channel that was not found, and that is listed as newer than the tip.
     pub behind: Option<anyhow::Error>,
+    /// The one source whose word all this is, if too few agree.
+    pub alone: Option<String>,
 }
 
 pub struct Reader<'a> {
@@ -58,6 +60,9 @@ pub struct Reader<'a> {
     stuck_at: Option<(Height, Height)>,
     /// For a chain that is not agreed: the height past which only real work ripens an output or raises a fee.
     vouched: Option<Height>,
+    /// That limit lapses while no other source can speak against this chain.
+    pub is_unopposed: bool,
+    sending: Option<Sending>,
 }
 
 impl<'a> Reader<'a> {
@@ -83,6 +88,8 @@ impl<'a> Reader<'a> {
             swept_at,
             stuck_at,
             vouched,
+            is_unopposed: false,
+            sending: None,
         }
     }
 
@@ -105,7 +112,8 @@ impl<'a> Reader<'a> {
     }
 
     fn believed(&self, height: Height) -> Height {
-        self.vouched.filter(|_| !self.headers.is_real_work()).map_or(height, |it| it.min(height))
+        let is_proven = self.is_unopposed || self.headers.is_real_work();
+        self.vouched.filter(|_| !is_proven).map_or(height, |it| it.min(height))
     }
 
     /// Goes back to where it stood after its first so many `blocks`.
@@ -193,6 +201,7 @@ impl<'a> Reader<'a> {
         Ok(Some(Standing {
             tip,
             behind,
+            alone: None,
             is_done: self.sweeper.is_done(tip) && confirming.is_empty() && claims.is_done,
             claims,
             closable: self.sweeper.open_channels().chain(unsure).collect(),
@@ -207,27 +216,11 @@ impl<'a> Reader<'a> {
         let quotes = Vec::from_iter(all.iter().filter_map(Rpc::quote));
         let market = Market::of(&quotes).unwrap_or(Market::logged(Feerates::default()));
         let rates = market.within_reason();
+        let heard = self.sending.take().into_iter().flat_map(Sending::heard);
+        heard.for_each(|txid| self.claimer.note_heard(txid));
         let mut txs = self.claimer.claims(tip, &market, |outputs| usual_spenders(all, outputs));
         txs.extend(self.sweeper.sweeps(tip, rates.normal));
-        let release = |tx: Transaction| self.gate.release(Held::new(Position::default(), vec![tx]));
-        let released = txs.into_iter().map(|tx| release(tx).expect("a detached gate is open"));
-        let released = Vec::from_iter(released);
-        let send = |rpc: &Rpc| {
-            let is_heard = |tx: &&_| {
-                let outcome = rpc.broadcast(tx);
-                // A refusal is routine while an earlier spend of the same outputs is in the mempool.
-                if let Err(error) = &outcome {
-                    tracing::info!("a transaction was refused, and will be tried again: {error:#}");
-                }
-                picket_chain::is_heard(&outcome)
-            };
-            Vec::from_iter(released.iter().filter(is_heard))
-        };
-        let heard = thread::scope(|scope| {
-            let senders = Vec::from_iter(all.iter().map(|rpc| scope.spawn(|| send(rpc))));
-            Vec::from_iter(senders.into_iter().flat_map(|it| it.join().expect("it does not panic")))
-        });
-        heard.into_iter().for_each(|package| self.claimer.note_heard(&package[0]));
+        self.sending = Some(Sending::start(txs, all, &self.gate));
         rates
     }
 

@@ -67,6 +67,12 @@ impl<'a> Scan<'a> {
         &self.agreed.sweeper
     }
 
+    /// What the chain that `standing` is of shows of them.
+    pub fn sweeper_of(&self, standing: &Standing) -> &Sweeper<'a> {
+        let lead = standing.alone.as_ref().and_then(|url| self.leads.get(url)?.as_ref());
+        &lead.unwrap_or(&self.agreed).sweeper
+    }
+
     /// Why each call fails that does, at any source.
     pub fn try_calls(&self) -> Vec<String> {
         self.sources.iter().flat_map(|(_, rpc)| rpc.try_calls(self.network)).collect()
@@ -99,10 +105,12 @@ impl<'a> Scan<'a> {
                 tracing::warn!("{} has blocks that too few other chain sources have", rpc.url());
                 self.agreed.fork(tip)
             });
+            lead.is_unopposed = current.len() == 1;
             let (alone, until) = (Quorum::new(vec![rpc.clone()], 1), Instant::now() + LEAD_TURN);
             let standing = lead.follow(&alone, *height, Some(until), &all).inspect_err(warn);
-            unagreed =
-                unagreed.or(standing.ok().flatten().filter(|_| lead.sweeper.has_found_any()));
+            let standing = standing.ok().flatten().filter(|_| lead.sweeper.has_found_any());
+            let alone = Some(rpc.url().into());
+            unagreed = unagreed.or(standing.map(|it| Standing { is_done: false, alone, ..it }));
         }
         match agreed {
             Ok(Some(it))
@@ -117,7 +125,7 @@ impl<'a> Scan<'a> {
             }
             Ok(standing) => Ok(standing),
             // Peers are still asked to close.
-            Err(_) => Ok(unagreed.map(|it| Standing { is_done: false, ..it })),
+            Err(_) => Ok(unagreed),
         }
     }
 }

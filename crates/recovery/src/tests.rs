@@ -306,14 +306,58 @@ fn one_source_of_several_gets_a_balance_swept_but_cannot_end_the_recovery() {
     assert!(alone.client().spender(first_output(&close)).unwrap().is_some());
 }
 
+/// The peer's commitment, which has just closed the listed channel on `server`.
+fn closed_on(server: &Server, list: &mut ChannelList) -> Transaction {
+    let close = server.client().fund(peers_commitment(list, 500_000).output).unwrap();
+    list.channels.get_mut(&KEY).unwrap().funding.outpoint = close.input[0].previous_output;
+    close
+}
+
+#[test]
+fn the_last_source_of_three_gets_later_closes_swept_and_gives_the_figures() {
+    let ([left, first, second], (mut list, _)) = ([10, 0, 0].map(chain), one_channel());
+    [&first, &second].iter().for_each(|it| it.client().set_service(0, Service::WarmingUp).unwrap());
+    let close = closed_on(&left, &mut list);
+    let follow = |scan: &mut Scan| {
+        scan.advance().unwrap();
+        left.client().mine(1).unwrap();
+        scan.advance().unwrap();
+        left.client().mine(10).unwrap();
+        let standing = scan.advance().unwrap().unwrap();
+        assert!(!standing.is_done && standing.alone.is_some());
+        assert!(scan.sweeper_of(&standing).progress().swept.to_sat() > 490_000);
+    };
+    scanning(&list, &[&left, &first, &second], follow).unwrap();
+    assert!(left.client().spender(first_output(&close)).unwrap().is_some());
+}
+
+#[test]
+fn a_source_that_hangs_on_broadcasts_is_left_behind() {
+    let (server, (gate, _keeper)) = (chain(1), Gate::detached());
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let credentials = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&credentials, picket_simchain::CREDENTIALS).unwrap();
+    let sources = [silent.local_addr().unwrap(), server.addresses()[0]].map(|at| {
+        let (url, file) = (format!("http://{at}").parse().unwrap(), credentials.path().into());
+        let endpoint = ChainEndpoint { url, credentials_file: Some(file), ca_file: None };
+        picket_chain::Rpc::gated(endpoint, gate.clone())
+    });
+    let output = TxOut { value: Amount::from_sat(10_000), script_pubkey: to() };
+    let txs =
+        Vec::from_iter((0..20).map(|_| picket_simchain::faucet::transaction(vec![output.clone()])));
+    let sending = crate::sending::Sending::start(txs, &sources, &gate);
+    silent.set_nonblocking(true).unwrap();
+    assert!(silent.incoming().map_while(Result::ok).take(20).count() < 20);
+    assert_eq!(sending.heard().len(), 20);
+}
+
 #[test]
 fn a_call_or_a_later_block_that_keeps_failing_holds_up_no_sweep() {
     let forbid = |method| Service::Failing(method, Failure::Forbidden);
     let calls = [Method::GetMempoolInfo, Method::EstimateSmartFee, Method::SendRawTransaction];
     for service in calls.map(forbid).into_iter().chain([Service::LacksBlock(13)]) {
         let (server, (mut list, _)) = (chain(10), one_channel());
-        let close = server.client().fund(peers_commitment(&list, 500_000).output).unwrap();
-        list.channels.get_mut(&KEY).unwrap().funding.outpoint = close.input[0].previous_output;
+        let close = closed_on(&server, &mut list);
         server.client().mine(5).unwrap();
         server.client().set_service(0, service).unwrap();
         scan(&list, &[&server]).ok();

@@ -45,7 +45,8 @@ fn the_deadline_is_counted_from_the_chain_or_else_from_the_age_and_amounts_need_
     // A source that was cut off with the host still answers, with the height that it had.
     for height_now in [None, Some(Height(100)), Some(Height(500)), Some(Height(501))] {
         let said = shown(&cluster, Some(Recollection { as_of, height_now, ..recalling(FORWARD) }));
-        assert!(said.contains(", 31m") && said.contains("about 27 from now"), "{said}");
+        assert!(said.contains(", 31m") && said.contains("known_blocks_left 27.0"), "{said}");
+        assert!(said.contains("530. No chain source") && !said.contains(", 27"), "{said}");
     }
 }
 

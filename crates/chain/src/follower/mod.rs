@@ -211,6 +211,11 @@ impl Follower {
         self.fresh_until.is_some_and(|until| Instant::now() < until)
     }
 
+    /// Whether a source knows of hardly any block past the `Front`, and has nearly all before it.
+    pub fn is_level(&self, Front(tip, _): Front) -> bool {
+        self.heard().iter().any(|it| it.info.is_level() && it.info.headers.abs_diff(tip.0) <= NEAR)
+    }
+
     /// Whether the tip has never been [fresh](Self::is_fresh), or has since been seen far behind.
     pub fn may_lag_far(&self) -> bool {
         self.fresh_until.is_none()

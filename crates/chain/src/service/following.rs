@@ -83,6 +83,12 @@ impl Running {
             !self.may_be_rewound || height.0 + NEAR >= reached,
             "the node is at block {height} of {reached}; try again once it has caught up"
         );
+        // A charge at an old height would leave the limit's window as the blocks come in.
+        ensure!(
+            !self.guard.has_policy() || self.front().is_some_and(|it| self.follower.is_level(it)),
+            "the spending limit counts by blocks; try again once the node and its chain sources \
+             have caught up"
+        );
         Ok(())
     }
 

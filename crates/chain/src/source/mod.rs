@@ -48,7 +48,7 @@ pub(crate) use self::quorum::most_of;
 pub use self::quorum::{Quorum, agreed, reached};
 use self::recency::Recency;
 pub use self::rpc::{BLOCK_TIMEOUT, CALL_TIMEOUT, ChainInfo, Rpc};
-pub use self::scout::{Scout, probe};
+pub use self::scout::{Scout, probe, probe_most};
 pub(crate) use self::stale::Displaced;
 
 /// This few blocks behind the best known header counts as near the tip.

@@ -123,7 +123,7 @@ impl Rpc {
         Rpc { agent, endpoint, gate: None, is_31_or_later, took, faults }
     }
 
-    pub(super) fn is_gated(&self) -> bool {
+    fn is_gated(&self) -> bool {
         self.gate.is_some()
     }
 

@@ -1,4 +1,4 @@
-//! Tests the sources of an instance that has no epoch, with calls that only read.
+//! Tests the sources of an instance that has no epoch, with calls that change nothing.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, mpsc};
@@ -13,7 +13,7 @@ use picket_suspects::blame;
 
 use super::poller::TRIAL_PERIOD;
 use super::trial::SourceTrials;
-use super::{ChainInfo, Job, Landmark, NEAR, Recency, Rpc, is_synced, reached};
+use super::{ChainInfo, Job, Landmark, NEAR, Recency, Rpc, is_synced, most_of, reached};
 
 /// Probes do not wait for a slow source, and would otherwise take all the connections that it allows.
 const PROBES_AT_ONCE: usize = 2;
@@ -31,6 +31,23 @@ pub struct Scout {
 /// One [`Scout::probe`] of these sources.
 pub fn probe(endpoints: &[ChainEndpoint], network: Network, landmark: &Landmark) -> Result<Height> {
     Scout::new(endpoints, network, landmark.clone()).probe()
+}
+
+/// Requires that enough of these sources to agree on a block would each pass that alone.
+pub fn probe_most(
+    endpoints: &[ChainEndpoint],
+    network: Network,
+    landmark: &Landmark,
+) -> Result<()> {
+    let outcomes = endpoints.chunks(1).map(|one| probe(one, network, landmark));
+    let faults = Vec::from_iter(outcomes.filter_map(Result::err).map(|it| format!("{it:#}")));
+    let (all, most) = (endpoints.len(), most_of(endpoints.len()));
+    ensure!(
+        all - faults.len() >= most,
+        "{most} of the {all} chain sources must serve; mend or remove the others: {}",
+        faults.join("; ")
+    );
+    Ok(())
 }
 
 impl Scout {

@@ -55,9 +55,10 @@ fn calls<'a>(
         };
         (method, Box::new(call))
     };
-    // These carry no transaction. Even so, only the holder of an epoch may name them.
-    let sending = [in_vain(SEND, json!([""])), in_vain(SUBMIT, json!([[]]))];
-    let reading: [Call; _] = [
+    let calls: [Call; _] = [
+        // These carry no transaction, so they only test a host's reach.
+        in_vain(SEND, json!([""])),
+        in_vain(SUBMIT, json!([[]])),
         ("gettxspendingprevout", Box::new(move || rpc.learn_release(nothing))),
         in_vain("getrawtransaction", json!([nothing.txid])),
         ("gettxout", Box::new(move || rpc.unspent(&[nothing]).map(drop))),
@@ -69,7 +70,7 @@ fn calls<'a>(
             false => (BLOCK, Box::new(|| rpc.blocks_of(&[info.bestblockhash]).map(drop))),
         },
     ];
-    sending.into_iter().filter(|_| rpc.is_gated()).chain(reading)
+    calls.into_iter()
 }
 
 impl Rpc {

@@ -132,6 +132,7 @@ pub struct Host {
     /// What it was last told of a confirmed close.
     pub evidence: Option<Option<picket_onchain::Evidence>>,
     pub options: Options,
+    pub guard: Arc<picket_spending::Guard>,
     gate: Gate,
     /// Where a successor starts to read the log.
     first_record: usize,
@@ -191,6 +192,7 @@ impl Host {
                 keys: Keys::from_seed(&[seed; 32]),
                 level: picket_format::Level::NEWEST.into(),
             },
+            guard: Arc::default(),
             gate,
             first_record: 0,
             running: None,
@@ -243,7 +245,8 @@ impl Host {
         self.crash();
         (*self.ties.are_fees_known.lock(), *self.ties.are_shards_busy.lock()) = (false, false);
         let service =
-            Service::new(self.options.clone(), self.replay(), self.gate.clone(), self.ties.clone());
+            Service::new(self.options.clone(), self.replay(), self.gate.clone(), self.ties.clone())
+                .with_guard(self.guard.clone());
         let handle = service.handle();
         if self.is_in_doubt {
             handle.send(ToChain::Withhold(self.key));

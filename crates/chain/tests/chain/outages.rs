@@ -1,10 +1,13 @@
 //! A source that is away, behind or refusing costs no money.
 
-use bitcoin::Amount;
+use std::collections::HashSet;
+use std::time::Duration;
+
+use bitcoin::{Amount, Transaction};
 use picket_chain::Resize;
 use picket_channel::Limits;
-use picket_onchain::Standing;
 use picket_onchain::deadlines::{CONFIRM, GRACE, LATE};
+use picket_onchain::{Finding, Standing, ToChain};
 use picket_simchain::Service;
 
 use crate::adversary::{Game, play_with};
@@ -13,7 +16,7 @@ use crate::liars::with_forgers;
 use crate::random::for_each_seed;
 use crate::splicer::splice;
 use crate::splices::lock;
-use crate::world::{PEER, US, World};
+use crate::world::{CAPACITY, PEER, US, World};
 use crate::zero_conf::{in_use, on_trust, take_back};
 
 /// It has every block, and takes no transaction, for a reason that no fee would change.
@@ -166,4 +169,82 @@ fn a_splice_that_was_replaced_or_is_old_closes_nothing() {
         liar.mend();
         world.until("its end", |world| world.hosts[US].service().source_faults().is_empty());
     }
+}
+
+#[test]
+fn a_reorganisation_has_only_its_own_blocks_read_again() {
+    let mut world = World::open(false);
+    let revoked = world.commitment_of(PEER);
+    world.pay(PEER, 10_000);
+    world.hosts[PEER].crash();
+    world.stop_a_source();
+    world.mine(200);
+    let fetched = |world: &World| {
+        world.chain.requests().unwrap().iter().filter(|it| it.method == "getblock").count()
+    };
+    let before = fetched(&world);
+    world.chain.mine_with(vec![world.commitment_of(US)]).unwrap();
+    world.mine(0);
+    world.chain.reorg(1, vec![revoked.clone()]).unwrap();
+    world.mine(0);
+    let theirs = World::output(&revoked, CAPACITY / 2);
+    world.until("the penalty", |world| world.spender(theirs).is_some());
+    assert!(fetched(&world) - before < 50);
+}
+
+#[test]
+fn a_successor_replaces_no_child_that_a_lead_has_confirmed() {
+    let mut world = World::open(false);
+    let payment = world.lock_in(US, 1_000_000, 20);
+    world.hosts[PEER].crash();
+    let [slow, silent] = with_forgers(&mut world, 0);
+    silent.lies.lock().is_silent = true;
+    world.mine_to(payment.expiry.plus(GRACE));
+    world.hosts[US].force_close();
+    world.settle();
+    let commitment = world.confirm(world.funding).compute_txid();
+    world.hosts[US].crash();
+    world.set_fees(1, 50, 50);
+    slow.lies.lock().tamper = Some(|_| std::thread::sleep(Duration::from_millis(50)));
+    world.hosts[US].take_over();
+    world.mine(0);
+    world.settle();
+    let heard = slow.lies.lock().overheard.clone();
+    let spent = |tx: &Transaction| tx.input[0].previous_output;
+    let anchor = heard.iter().map(spent).find(|it| it.txid == commitment).unwrap();
+    let children = heard.iter().filter(|it| spent(it) == anchor).map(Transaction::compute_txid);
+    assert_eq!(HashSet::<_>::from_iter(children).len(), 1);
+}
+
+#[test]
+fn nothing_is_charged_to_a_policy_while_the_sources_catch_up() {
+    let mut world = World::open(false);
+    let (addresses, key) = Default::default();
+    let policy = picket_spending::Policy { limit_sat: 100_000, addresses, delay_blocks: 144, key };
+    let guard = &world.hosts[US].guard;
+    guard.take_over(Default::default(), || ());
+    guard.note_payments(Default::default(), Default::default());
+    guard.set_policy(Some(policy));
+    let stuck = Service::StuckAt(world.height().0);
+    world.serve(stuck);
+    world.chain.mine(200).unwrap();
+    world.until("a stale view", |world| !world.hosts[US].view().unwrap().is_fresh);
+    let withdraw = |world: &World| {
+        let us = world.hosts[US].service();
+        us.withdraw(&us.new_address().unwrap(), Amount::from_sat(50_000), None)
+    };
+    assert!(withdraw(&world).unwrap_err().to_string().contains("caught up"));
+    world.serve(Service::Normal);
+    world.mine(0);
+    withdraw(&world).unwrap();
+}
+
+#[test]
+fn a_close_that_one_source_showed_early_is_not_blamed_on_that_source() {
+    let mut world = World::open(false);
+    world.hosts[US].service().send(ToChain::Explain(KEY, Finding::UNSPENT.into()));
+    world.chain.mine_with(vec![world.commitment_of(PEER)]).unwrap();
+    world.until_closing();
+    world.until_agreed();
+    assert_eq!(world.hosts[US].closes()[&KEY].reason, "");
 }

@@ -223,12 +223,12 @@ fn scout(sources: &[SocketAddr], faults: usize, seconds: u64) -> (Vec<String>, b
 }
 
 #[test]
-fn a_standby_names_each_reading_call_that_fails_and_makes_no_other() {
-    let server = forbidding(&READING);
-    let (faults, could_follow) = scout(server.addresses(), READING.len(), 60);
-    assert!(name_each(&faults, &server, &READING) && could_follow, "{faults:?}");
-    let sending = SENDING.map(Method::name);
-    assert!(server.client().requests().unwrap().iter().all(|it| !sending.contains(&it.method)));
+fn a_standby_names_each_call_that_fails_and_sends_no_transaction() {
+    let methods = [&READING[..], &SENDING].concat();
+    let server = forbidding(&methods);
+    let (faults, could_follow) = scout(server.addresses(), methods.len(), 60);
+    assert!(name_each(&faults, &server, &methods) && could_follow, "{faults:?}");
+    assert!(server.client().broadcasts().unwrap().is_empty());
 }
 
 #[test]
@@ -240,11 +240,14 @@ fn a_standby_whose_source_gives_no_block_could_not_follow_the_chain() {
 }
 
 #[test]
-#[should_panic(expected = "known bug standby-cannot-try-broadcasts")]
-fn a_standby_names_a_forbidden_call_that_broadcasts() {
-    let server = forbidding(&SENDING);
-    let (faults, _) = scout(server.addresses(), SENDING.len(), 4);
-    assert!(name_each(&faults, &server, &SENDING), "known bug standby-cannot-try-broadcasts");
+fn an_upgrade_needs_enough_sources_to_agree() {
+    let world = World::new(false);
+    let mut endpoints = world.hosts[US].options.endpoints.clone();
+    world.chain.set_service(1, Service::WarmingUp).unwrap();
+    let check = |all: &[_]| picket_chain::probe_most(all, Network::Regtest, &Landmark::default());
+    assert!(check(&endpoints).unwrap_err().to_string().contains("2 of the 2"));
+    endpoints.push(endpoints[0].clone());
+    check(&endpoints).unwrap();
 }
 
 #[test]

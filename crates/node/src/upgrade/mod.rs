@@ -105,8 +105,8 @@ fn check(args: Check) -> Result<()> {
          upgrade finish` on 0.8.0 first",
         head.level
     );
-    picket_chain::probe(&config.chain, config.network.bitcoin(), &leftovers.landmark())
-        .context("this host could not take over, since no `[[chain]]` serves it")?;
+    picket_chain::probe_most(&config.chain, config.network.bitcoin(), &leftovers.landmark())
+        .context("this host could not follow the chain")?;
     if config.entry.is_some() {
         crate::entry::check_level(&config, &head.level.into())?;
     }

@@ -51,7 +51,7 @@ fn an_htlc_on_our_own_commitment_is_taken_back_once_the_wallet_has_a_coin() {
         let first = claims(claimer, 0, &[]);
         let unheard = claims(claimer, 1, &[]);
         assert_eq!(unheard[0].output, first[0].output);
-        claimer.note_heard(&unheard[0]);
+        claimer.note_heard(unheard[0].compute_txid());
         let raised = claims(claimer, 2, &unheard).remove(0);
         assert_eq!(spent(&raised), [htlcs[0], coin]);
         assert!(raised.output[1].value < first[0].output[1].value);

@@ -54,7 +54,7 @@ impl Shard {
         if self.is_overdue(channel) {
             self.overrule_claim(key);
         }
-        self.force(key, "a close that one source showed is in no agreed block");
+        self.force(key, Finding::UNSPENT);
     }
 
     /// A forced close pays the wallet.

@@ -160,9 +160,12 @@ impl Flows {
     }
 }
 
+/// Whether it names a call that broadcasts, other than in a whole trial that has no transaction.
 fn is_broadcast(request: &[u8]) -> bool {
     let request = String::from_utf8_lossy(request);
-    ["sendrawtransaction", "submitpackage"].iter().any(|method| request.contains(method))
+    [("sendrawtransaction", r#"[""]"#), ("submitpackage", "[[]]")].iter().any(|(method, empty)| {
+        request.replace(&format!(r#""{method}","params":{empty}"#), "").contains(method)
+    })
 }
 
 #[cfg(test)]
@@ -173,6 +176,14 @@ mod tests {
     use picket_config::init;
 
     use super::*;
+
+    #[test]
+    fn only_a_whole_trial_is_no_broadcast() {
+        let trial = r#"{"method":"submitpackage","params":[[]]}"#;
+        let real = r#"{"method":"submitpackage","params":[["02"],0]}"#;
+        let requests = [trial, &trial[..trial.len() - 3], real, &[trial, real].concat()];
+        assert_eq!(requests.map(|it| is_broadcast(it.as_bytes())), [false, true, true, true]);
+    }
 
     #[test]
     fn a_hosts_dials_messages_and_broadcasts_are_captured_with_their_times() {
