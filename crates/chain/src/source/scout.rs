@@ -44,7 +44,7 @@ pub fn probe_most(
     let (all, most) = (endpoints.len(), most_of(endpoints.len()));
     ensure!(
         all - faults.len() >= most,
-        "{most} of the {all} chain sources must serve; mend or remove the others: {}",
+        "{most} of the {all} `[[chain]]` sources must serve; mend or remove the others: {}",
         faults.join("; ")
     );
     Ok(())
