@@ -33,7 +33,6 @@ A channel puts a splice in force only when both sides have seen it deep, and nev
 - A splice in force that leaves the chain makes its channel `Missing`, as a first funding does. It is sent again, and never given up.
 - A closed channel broadcasts no candidate. Its commitment spends the newest funding of the agreed chain, or of a lead with real work.
 - A candidate in a mempool can be too dear to replace. So our commitment also goes out on it, and the anchor's child pays for both.
-- Two pending splices may not have an equal output. A peer could join them in one transaction, and let one output stand for both.
 - The wallet signs only the inputs that the channel added from our order, and none that a claim has taken since.
 - A spend that looks like a splice, and that an old store lacks, fails no HTLC and is never resolved. So the channel stays in `channels.json`.
 - Unspent, a splice out with a new key of the peer's looks just like a simple close to a script hash. If no copy lists it, a recovery asks
@@ -47,11 +46,10 @@ A channel puts a splice in force only when both sides have seen it deep, and nev
 ## What is left
 
 1. **[A pinned candidate](bugs/pinned-splice.md)** can lose a bounded sum.
-2. **A candidate that can never confirm** is broadcast until it is replaced, keeps its coins, and blocks a close by agreement. That happens when the peer, or a claim of
+2. **A candidate that can never confirm** is broadcast until it is replaced, [gives its coins back](bugs/noted-14.md), and blocks a close by agreement. That happens when the peer, or a claim of
    ours, has spent one of its coins. It raises an alert after 72 blocks. No child raises a slow splice of an open channel.
 3. **[A splice that an old store lacks](bugs/store-lacks-a-splice.md)** is swept, but no HTLC is claimed there.
 4. **A commitment on a replaced funding,** after a reorganisation deeper than the splice's depth. The peer's are [claimed from](bugs/noted-24.md), revoked or not.
    We cannot close by force there.
-5. **What is shown.** `WalletBalance` has a splice's coins as leased and no change as unconfirmed, and `picket transactions` lists it only once it has confirmed. A refused plan keeps its coins for a minute.
-6. **Tests that are missing:** one transaction that splices two channels; a peer's payment to our wallet within a splice; the keeper's
+5. **Tests that are missing:** one transaction that splices two channels; a peer's payment to our wallet within a splice; the keeper's
    rewriting of `channels.json` after one; and splices in the bidder's random runs.

@@ -1,6 +1,7 @@
 //! What an operator is told of each close, alike by the commands and the page.
 
 use picket_chain::Close;
+use picket_channel::Direction;
 use picket_channel::Height;
 use picket_onchain::CloseKind;
 
@@ -20,9 +21,10 @@ pub fn account(channel: &Channel, close: Option<&Close>, tip: Height) -> CloseAc
     let returns = match (progress, kind) {
         (None, _) if channel.is_close_withheld => "not while its close is held back".into(),
         (None, Some(CloseKind::LocalForce)) => {
-            format!("{} blocks after its close confirms", channel.terms.local.delay)
+            let delay = channel.terms.local.delay;
+            format!("{delay} blocks after its close confirms{}", for_htlcs(channel, delay))
         }
-        (None, _) => "when its close confirms".into(),
+        (None, _) => format!("when its close confirms{}", for_htlcs(channel, 0)),
         (Some(it), _) if it.limbo.to_sat() > 0 => match matures.filter(|at| *at > tip) {
             Some(at) => format!("after block {}, in {}", at.0, blocks(at.0 - tip.0)),
             None => "when its sweep confirms".into(),
@@ -38,6 +40,13 @@ pub fn account(channel: &Channel, close: Option<&Close>, tip: Height) -> CloseAc
         matures: matures.map_or(0, |height| height.0),
         since: close.map_or(tip, |close| close.since).0,
     }
+}
+
+/// When the HTLCs that we have offered can return, if they are locked for this `delay` once they expire.
+fn for_htlcs(channel: &Channel, delay: u16) -> String {
+    let offered = channel.htlcs.iter().filter(|htlc| htlc.direction == Direction::Outgoing);
+    let last = offered.map(|htlc| htlc.expiry.plus(delay.into()).0).max();
+    last.map(|at| format!(", and its HTLCs after block {at} at the earliest")).unwrap_or_default()
 }
 
 fn blocks(count: u32) -> String {

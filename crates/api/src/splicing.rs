@@ -45,6 +45,8 @@ pub struct Version {
     pub may_confirm: bool,
     /// Whether we have, and the peer has not.
     pub awaits_peer: bool,
+    /// Whether one of its coins has been spent elsewhere.
+    pub is_spoilt: bool,
 }
 
 impl Splices {
@@ -59,6 +61,7 @@ impl Splices {
             feerate: it.feerate,
             may_confirm: it.may_confirm(),
             awaits_peer: it.awaits_peer(),
+            is_spoilt: false,
         }));
         let is_built = versions.iter().any(|it| it.initiator == Side::Local && !it.may_confirm);
         Some(Box::new(Self {
@@ -78,18 +81,20 @@ impl Splices {
     /// The wallet counts each of those.
     pub(crate) fn unsettled(&self) -> SignedAmount {
         let is_mined = self.versions.iter().any(|it| Some(it.txid) == self.mined);
-        let out = self.versions.iter().rfind(|it| it.may_confirm && !is_mined);
+        let out = self.versions.iter().rfind(|it| it.may_confirm && !it.is_spoilt && !is_mined);
         self.gained_on_chain - self.gained
             + out.map_or(SignedAmount::ZERO, |it| it.change.max(SignedAmount::ZERO))
     }
 
     pub(crate) fn pending(&self) -> Vec<PendingSplice> {
         let mined = self.versions.iter().position(|it| Some(it.txid) == self.mined);
-        let leading = mined.or(self.versions.iter().rposition(|it| it.may_confirm));
+        let leading =
+            mined.or(self.versions.iter().rposition(|it| it.may_confirm && !it.is_spoilt));
         let describe = |(at, it): (usize, &Version)| {
             let stage = match it {
                 _ if Some(at) == mined => "confirming",
                 Version { may_confirm: false, .. } => "signing",
+                Version { is_spoilt: true, .. } if mined.is_none() => "spoilt",
                 _ if Some(at) != leading => "replaced",
                 Version { awaits_peer: true, .. } => "awaiting-peer",
                 _ => "unconfirmed",

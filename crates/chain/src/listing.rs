@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, HashMap};
 
 use bitcoin::{Amount, FeeRate, OutPoint, ScriptBuf};
+use picket_channel::ChannelKey;
 use picket_onchain::CloseKind;
 
 use crate::State;
-use crate::books::outputs;
+use crate::books::{outputs, total};
 
 /// An address that has been given out or paid.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -44,6 +45,19 @@ pub struct Sweep {
 }
 
 impl State {
+    /// The most that a version of the channel's unconfirmed close pays together with a child of ours.
+    pub fn fee_of_raised_close(&self, key: ChannelKey) -> Option<Amount> {
+        let close = self.closes.get(&key).filter(|close| close.confirmed.is_none())?;
+        let children = self.live_attempts().filter(|(_, it)| it.key == Some(key));
+        let fees = children.filter_map(|(_, child)| {
+            let [parent, _] = &child.package[..] else { return None };
+            let is_close = parent.input[0].previous_output == close.funding;
+            let own = close.capacity.checked_sub(total(&parent.output)).filter(|_| is_close)?;
+            Some(own + child.fee)
+        });
+        fees.max()
+    }
+
     /// The sweeps that are out, in order of their outputs.
     pub fn sweeps(&self) -> Vec<Sweep> {
         let mut sweeps = BTreeMap::new();

@@ -65,7 +65,7 @@ pub trait Node: Send + Sync {
 }
 
 /// What the service needs from the operator.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Needs {
     /// What the wallet must hold so that every pending HTLC can be enforced in a fee spike.
     pub reserve: Option<Amount>,
@@ -75,6 +75,8 @@ pub struct Needs {
     pub leased: Amount,
     /// What the splices that are out spend of that, and their change.
     pub spliced_in: (Amount, Amount),
+    /// The splices that cannot confirm, since one of their coins has been spent elsewhere.
+    pub spoilt_splices: Vec<Txid>,
     /// Transactions that no source has taken, although they were sent again at a new block.
     pub refused: u32,
     /// Claims that are worth making and have missed their deadline.
@@ -222,7 +224,7 @@ impl Handle {
 
     /// What the service needs, as of the last few seconds.
     pub fn needs(&self) -> Needs {
-        *self.needs.lock()
+        self.needs.lock().clone()
     }
 
     /// [`Needs::reserve`], which the service is asked for until it has started.

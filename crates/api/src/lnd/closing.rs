@@ -48,8 +48,9 @@ pub fn pending(
     let tip = view.snapshot.tip.height;
     let mut pending = PendingChannelsResponse::default();
     for channel in view.pending_channels() {
-        let summary = Some(summarise(channel, closes.get(&channel.key), tip));
-        let confirmed = closes.get(&channel.key).and_then(|close| Some((close, close.confirmed?)));
+        let close = closes.get(&channel.key);
+        let summary = Some(summarise(channel, close, tip));
+        let confirmed = close.and_then(|close| Some((close, close.confirmed?)));
         // A peer that never funds its channel has none to close, and owes us nothing.
         let may_be_unfunded = channel.terms.funder == Side::Remote && channel.id() == 0;
         let stage =
@@ -66,7 +67,7 @@ pub fn pending(
                 pending.waiting_close_channels.push(WaitingCloseChannel {
                     channel: summary
                         .map(|it| PendingChannel { chan_status_flags: flags.into(), ..it }),
-                    limbo_balance: whole_sat(channel.spendable(Side::Local)),
+                    limbo_balance: our_balance(channel, close),
                     commitments: Some(Commitments {}),
                     closing_txid: channel.agreed_close.map(|it| it.to_string()).unwrap_or_default(),
                     blocks_til_close_confirmed: channel.agreed_close.map_or(1, |_| FORGET),
@@ -133,17 +134,25 @@ fn describe_htlc(htlc: &picket_onchain::PendingHtlc, tip: Height) -> PendingHtlc
     }
 }
 
+/// The close, if it is not on the funding in force. A splice may have confirmed since the channel
+/// closed, or a reorganisation may have undone one.
+fn on_other_funding<'a>(channel: &model::Channel, close: Option<&'a Close>) -> Option<&'a Close> {
+    close.filter(|close| channel.splices.is_some() && close.funding != channel.funding.outpoint)
+}
+
+fn our_balance(channel: &model::Channel, close: Option<&Close>) -> i64 {
+    let other = on_other_funding(channel, close);
+    other.map_or(whole_sat(channel.spendable(Side::Local)), |close| sat(close.balance))
+}
+
 fn summarise(channel: &model::Channel, close: Option<&Close>, tip: Height) -> PendingChannel {
     let terms = &channel.terms;
-    // A reorganisation may have undone a splice, and let an older funding be spent.
-    let older = close
-        .filter(|close| channel.replaced().iter().any(|it| it.funding.outpoint == close.funding));
+    let other = on_other_funding(channel, close);
     PendingChannel {
         remote_node_pub: channel.peer.to_string(),
-        channel_point: older.map_or(channel.funding.outpoint, |it| it.funding).to_string(),
-        capacity: sat(older.map_or(channel.funding.capacity, |it| it.capacity)),
-        local_balance: older
-            .map_or(whole_sat(channel.spendable(Side::Local)), |it| sat(it.balance)),
+        channel_point: other.map_or(channel.funding.outpoint, |it| it.funding).to_string(),
+        capacity: sat(other.map_or(channel.funding.capacity, |it| it.capacity)),
+        local_balance: our_balance(channel, close),
         remote_balance: whole_sat(channel.spendable(Side::Remote)),
         local_chan_reserve_sat: sat(terms.local.reserve),
         remote_chan_reserve_sat: sat(terms.remote.reserve),
@@ -151,7 +160,7 @@ fn summarise(channel: &model::Channel, close: Option<&Close>, tip: Height) -> Pe
         commitment_type: CommitmentType::Anchors.into(),
         chan_status_flags: String::new(),
         private: !terms.public,
-        chan_id: older.and_then(|it| it.scid).map_or(channel.id(), |scid| scid.0),
+        chan_id: other.and_then(|it| it.scid).map_or(channel.id(), |scid| scid.0),
         close: Some(closes::account(channel, close, tip)),
         memo: channel.memo.clone(),
     }

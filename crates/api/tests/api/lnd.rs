@@ -253,3 +253,20 @@ fn a_close_on_a_funding_that_a_splice_had_replaced_is_listed_by_that_funding() {
     let raised = cluster.json("wallet bump 107x1x0 --fee-rate 9");
     assert_eq!(raised[0]["child_txid"], funding(0).txid.to_string());
 }
+
+#[test]
+fn an_unconfirmed_close_is_listed_by_the_splice_that_a_block_holds_and_dated_by_its_htlcs() {
+    let cluster = Cluster::start(&[Stage::Closed]);
+    let mut close = confirmed_close(7, CloseKind::LocalForce, false);
+    (close.confirmed, close.progress) = Default::default();
+    cluster.world.lock().closes.insert(ChannelKey(0), close);
+    cluster.world.lock().edit = Some(|snapshot| {
+        let channel = &mut snapshot.channels[0];
+        (channel.splices, channel.is_forced) = (Some(Default::default()), true);
+        channel.htlcs[0].direction = picket_channel::Direction::Outgoing;
+    });
+    let row = &cluster.json("channels --pending")[0];
+    assert_eq!(row["channel_point"], funding(7).to_string());
+    assert_eq!([&row["local_sat"], &row["limbo_sat"]], [100; 2]);
+    assert!(row["returns"].as_str().unwrap().contains("HTLCs after block 1044"), "{row}");
+}

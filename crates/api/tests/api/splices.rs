@@ -26,6 +26,7 @@ fn splice(snapshot: &mut Snapshot) {
         feerate: Feerate(250 * index as u32),
         may_confirm: true,
         awaits_peer: false,
+        is_spoilt: false,
     };
     let [gained, gained_on_chain] = [-9_000, 41_000].map(SignedAmount::from_sat);
     let (versions, mined) = (vec![version(8), version(9)], Some(funding(8).txid));

@@ -6,8 +6,9 @@
 use std::collections::HashMap;
 
 use bitcoin::{TxOut, Txid};
-use picket_channel::ChannelKey;
+use picket_channel::{ChannelKey, Msat};
 use picket_onchain::{Batch, Finding, Outlay};
+use picket_spending::Charge;
 
 use super::Running;
 use crate::state::Record;
@@ -18,11 +19,16 @@ pub(super) struct Batches {
     accepted: Vec<(Batch, ChannelKey, TxOut)>,
     /// The channels that are in a signed transaction, and have no commitment yet.
     unsigned: HashMap<ChannelKey, (Batch, Txid)>,
+    /// What the spending policy has counted for each funding that cannot go out yet, by its key.
+    pub charges: HashMap<ChannelKey, Charge>,
 }
 
 impl Batches {
     pub fn note_watched(&mut self, key: ChannelKey) {
-        self.unsigned.remove(&key);
+        let batch = self.unsigned.remove(&key).map(|(batch, _)| batch);
+        if batch.is_none_or(|batch| self.unsigned.values().all(|(other, _)| *other != batch)) {
+            self.charges.remove(&batch.map_or(key, |batch| batch.key));
+        }
     }
 }
 
@@ -53,7 +59,11 @@ impl Running {
     /// its coins are free and its other channels will never be funded.
     pub(super) fn leave_batch(&mut self, key: ChannelKey) {
         self.batches.accepted.retain(|(_, member, _)| *member != key);
-        if let Some((batch, txid)) = self.batches.unsigned.remove(&key) {
+        let unsigned = self.batches.unsigned.remove(&key);
+        if let Some(charge) = self.batches.charges.remove(&unsigned.map_or(key, |it| it.0.key)) {
+            self.guard.refund(charge, Msat::ZERO);
+        }
+        if let Some((batch, txid)) = unsigned {
             self.journal.record(Record::Forgot(batch.key));
             self.fundings.void(txid);
         }

@@ -18,6 +18,7 @@ mod raising;
 mod returning;
 mod spending;
 mod splicing;
+mod spoilt;
 mod stranded;
 mod treasury;
 mod trusting;
@@ -297,6 +298,7 @@ impl Running {
                 self.review();
                 self.look_for_trusted();
                 self.vet_splices();
+                self.look_for_spoilt();
                 self.look_for_overlooked();
                 file_closes(&self.journal, &self.fundings);
                 self.markers.clear();

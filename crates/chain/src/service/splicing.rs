@@ -37,12 +37,13 @@ pub(super) struct Splicing {
     plans: HashMap<ChannelKey, (Contribution, Instant)>,
     /// The tip at which each was last broadcast.
     sent: HashMap<Txid, BlockHash>,
+    pub(super) spoilt: super::spoilt::Spoilt,
 }
 
 impl Handle {
     /// Chooses our part of a splice, for the channel's shard to order. Its coins are kept for a minute,
     /// and then for as long as the channel needs them. Nothing is spent until the shard has logged the
-    /// order, so that is where the caller's consent must be taken.
+    /// order, so that is where the caller's consent must be taken, and the fee counted for the spending policy.
     pub fn plan_splice(
         &self,
         key: ChannelKey,
@@ -52,11 +53,21 @@ impl Handle {
         self.await_first_reading();
         self.on_service(move |service| service.plan_splice(key, resize, rate))
     }
+
+    /// Frees the coins of a plan that has been refused.
+    pub fn drop_plan(&self, key: ChannelKey, order: SpliceOrder) -> Result<()> {
+        self.on_service(move |service| {
+            let is_it = |it: &Contribution| it.coins == order.coins && it.outputs == order.outputs;
+            service.splicing.plans.retain(|of, (plan, _)| *of != key || !is_it(plan));
+            service.refresh_balance();
+            Ok(())
+        })
+    }
 }
 
 impl Running {
     /// The channels' splices, until a block has spent the funding in force, in whatever way.
-    fn unmined(&self) -> Vec<(ChannelKey, &Splices)> {
+    pub(super) fn unmined(&self) -> Vec<(ChannelKey, &Splices)> {
         let state = self.journal.state();
         let is_unspent = |(key, splices): &(ChannelKey, &Splices)| {
             let is_mined = |it: &Splice| state.splices.place(*key, it.txid()).is_some();
@@ -72,6 +83,7 @@ impl Running {
         for (key, splices) in self.unmined() {
             let state = self.journal.state();
             let pending = splices.all().filter(|it| state.splices.place(key, it.txid()).is_none());
+            let pending = pending.filter(|it| !self.is_spoilt(it));
             all.extend(pending.map(|it| &it.ours).chain(&splices.ordered).map(|it| (key, it)));
         }
         all
@@ -80,7 +92,8 @@ impl Running {
     /// The newest version that we have signed of each splice that no block holds.
     pub(super) fn splices_out(&self) -> impl Iterator<Item = (ChannelKey, &Splice)> {
         let all = self.unmined().into_iter();
-        all.filter_map(|(key, it)| Some((key, it.candidates.iter().rfind(|it| it.may_confirm())?)))
+        let may_confirm = |it: &&Splice| it.may_confirm() && !self.is_spoilt(it);
+        all.filter_map(move |(key, it)| Some((key, it.candidates.iter().rfind(may_confirm)?)))
     }
 
     /// What the splices in of open channels that are out take from the wallet, and what they give back.
@@ -127,19 +140,12 @@ impl Running {
             }
         };
         self.check_payees(&order.outputs)?;
-        // A peer can join two splices in one transaction, and let one output stand for both.
-        let others = self.contributions().into_iter().filter(|(other, _)| *other != key);
-        let mut promised = others.flat_map(|(_, it)| &it.outputs);
-        ensure!(
-            !promised.any(|it| order.outputs.contains(it)),
-            "another splice pays the same amount to the same address; change either"
-        );
         let (coins, outputs) = (order.coins.clone(), order.outputs.clone());
         let plan = Contribution { coins, outputs, ..Contribution::default() };
         let before = self.splicing.plans.insert(key, (plan, Instant::now()));
-        let affordable =
-            if order.coins.is_empty() { Ok(()) } else { self.check_reserve_after(None) };
-        if let Err(why) = affordable.and_then(|()| self.charge(order.fee())) {
+        if !order.coins.is_empty()
+            && let Err(why) = self.check_reserve_after(None)
+        {
             self.splicing.plans.remove(&key);
             self.splicing.plans.extend(before.map(|it| (key, it)));
             return Err(why);
@@ -200,8 +206,14 @@ impl Running {
             if let Some(splice) = splices.candidates.last().filter(|_| splices.awaits_wallet)
                 && let Some(vetted) = self.vetted(splice)
             {
-                let sign =
-                    |()| self.witnesses(splice).ok_or("one of its coins has been spent".into());
+                let sign = |()| {
+                    // HTLCs may have come to count on the coins that a spoilt version gave back.
+                    let was_spoilt = splices.candidates.iter().any(|it| self.is_spoilt(it));
+                    if was_spoilt && !splice.ours.coins.is_empty() {
+                        self.check_reserve_after(None).map_err(|_| "the wallet needs its coins")?;
+                    }
+                    self.witnesses(splice).ok_or("one of its coins has been spent".into())
+                };
                 let finding = Finding::Witnessed(splice.txid(), vetted.and_then(sign));
                 self.journal.node.report(key, finding);
             }

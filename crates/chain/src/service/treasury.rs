@@ -65,7 +65,8 @@ impl Running {
             self.check_payees(outputs)?;
         }
         let (attempt, fee) = self.sign_payment(key, outputs, outlay)?;
-        self.charge(self.counted_fee(&attempt))?;
+        let charge = self.charge(self.counted_fee(&attempt))?;
+        self.batches.charges.extend(key.map(|key| (key, charge)));
         let tx = attempt.tx();
         let txid = tx.compute_txid();
         let vout = |output| tx.output.iter().position(|paid| paid == output).expect("it is paid");

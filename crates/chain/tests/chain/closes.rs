@@ -315,3 +315,13 @@ fn a_later_commitment_of_our_own_proves_the_state_old() {
     world.mine(3);
     assert!(!world.hosts[PEER].is_proven_old);
 }
+
+#[test]
+fn the_date_on_which_a_close_returns_takes_in_the_delay_after_an_htlcs_expiry() {
+    let mut world = World::open(false);
+    let payment = world.lock_in(US, 300_000, 130);
+    world.hosts[US].force_close();
+    world.confirm(world.funding);
+    let delay = world.channel(US).terms().local.delay.into();
+    assert_eq!(world.hosts[US].closes()[&KEY].progress.matures, Some(payment.expiry.plus(delay)));
+}

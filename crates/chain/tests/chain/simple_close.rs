@@ -86,3 +86,25 @@ fn a_slow_version_in_the_mempool_gets_a_child_although_we_have_another() {
     assert_eq!((found.tx.compute_txid(), found.height.is_some()), (theirs.compute_txid(), true));
     world.audit(CloseKind::Cooperative, 0, 6_000);
 }
+
+#[test]
+fn a_raise_behind_a_child_reaches_the_mempool_at_the_least_rate_that_is_named() {
+    // The peer has no output to give a child of its own.
+    let mut world = World::new(false);
+    world.push = bitcoin::Amount::ZERO;
+    let mut world = world.with_channel();
+    world.set_fees(1, 50, 1);
+    order(&mut world, US, 2);
+    world.until_closing();
+    world.set_fees(1, 50, 20);
+    world.mine(COOPERATIVE + 1);
+    world.until_mempool_has(2);
+    let fee = world.hosts[US].service().with_state(|it| it.fee_of_raised_close(crate::host::KEY));
+    let least = world.channel(US).least_rate_above(fee.unwrap()).unwrap().0.div_ceil(250);
+    let [short, enough] = [least - 2, least].map(|rate| {
+        let version = order(&mut world, US, rate).compute_txid();
+        world.settle();
+        world.chain.transaction(version).unwrap().is_some()
+    });
+    assert_eq!((short, enough), (false, true));
+}

@@ -5,7 +5,8 @@ use lightning::ln::msgs::{SpliceInit, Stfu, TxAbort, TxAddInput, TxAddOutput, Tx
 use picket_chain::{LateClose, Resize};
 use picket_channel::{Channel, Message, Outcome, Splice, decode, encode};
 use picket_history::{Booking, Kind};
-use picket_onchain::{CloseKind, Standing};
+use picket_onchain::deadlines::FINAL;
+use picket_onchain::{Claim, CloseKind, Input, Standing};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -107,6 +108,42 @@ fn a_splice_in_that_is_out_is_shown_as_an_opening_is_and_none_replaces_it_in_a_b
     world.mine(1);
     let refusal = world.hosts[US].service().plan_splice(KEY, OUT, None).unwrap_err();
     assert!(refusal.to_string().contains("is in a block"), "{refusal}");
+}
+
+#[test]
+fn a_splice_gives_its_coins_back_once_one_of_them_has_long_been_spent_elsewhere() {
+    let mut world = World::open(false);
+    world.scatter(2, 4_000_000);
+    let splice = splice(&mut world, US, Resize::In(Amount::from_sat(7_000_000)), 2);
+    let (seed, free) = (world.hosts[US].options.seed, world.hosts[US].service().funds().free);
+    let [spent, kept] = &splice.ours.coins[..] else { panic!("it takes two coins") };
+    let value = spent.output().unwrap().value;
+    let coin =
+        picket_chain::first_keys(&seed, bitcoin::Network::Regtest, 5).into_iter().find_map(|key| {
+            let public = key.public_key(&bitcoin::secp256k1::Secp256k1::new());
+            let script = bitcoin::ScriptBuf::new_p2wpkh(
+                &bitcoin::CompressedPublicKey(public).wpubkey_hash(),
+            );
+            (script == spent.output()?.script_pubkey)
+                .then(|| Input::coin(spent.outpoint(), value, key, public))
+        });
+    let elsewhere = TxOut { value: value / 2, script_pubkey: Script::new().to_p2wsh() };
+    let rival = Claim::sweep(vec![coin.unwrap()], value).transaction(&[], vec![elsewhere]);
+    world.chain.mine_with(vec![rival]).unwrap();
+    world.mine(0);
+    let spoilt = |world: &World| world.hosts[US].service().needs().spoilt_splices;
+    (1..FINAL - 1).for_each(|_| world.block());
+    assert_eq!((spoilt(&world), world.hosts[US].service().funds().free), (Vec::new(), free));
+    eventually("its end", || {
+        world.block();
+        (spoilt(&world) == [splice.txid()]).then_some(())
+    });
+    world.settle();
+    let funds = world.hosts[US].service().funds();
+    assert_eq!(
+        (funds.free, funds.unconfirmed),
+        (free + kept.output().unwrap().value, Amount::ZERO)
+    );
 }
 
 #[test]

@@ -41,7 +41,7 @@ impl World {
         self.exchange();
     }
 
-    fn until_mempool_has(&mut self, count: usize) {
+    pub fn until_mempool_has(&mut self, count: usize) {
         self.until("the mempool", |world| world.chain.mempool().unwrap().len() == count);
     }
 }

@@ -219,3 +219,43 @@ fn a_payment_is_raised_for_claims_that_are_worth_that_only_together() {
     }
     world.confirm_by(htlcs, world.height().plus(18));
 }
+
+/// Sets a spending policy, and returns what it has counted.
+fn under_a_policy(world: &World) -> impl Fn() -> u64 + use<> {
+    let (guard, tip) = (world.hosts[US].guard.clone(), world.height());
+    guard.set_policy(Some(picket_spending::Policy::new(100_000)));
+    guard.note_payments(Default::default(), Default::default());
+    move || guard.used(tip).floor().to_sat()
+}
+
+#[test]
+fn a_cheap_withdrawal_counts_for_the_policy_with_the_child_that_will_raise_it() {
+    let mut world = World::new(false);
+    world.set_fees(1, 50, 50);
+    world.mine(1);
+    let (used, us) = (under_a_policy(&world), world.hosts[US].service());
+    let rate = FeeRate::from_sat_per_vb(1);
+    us.withdraw(&us.new_address().unwrap(), Amount::from_sat(50_000), rate).unwrap();
+    world.mine(picket_onchain::deadlines::COOPERATIVE);
+    world.until_mempool_has(2);
+    let paid: u64 = world.chain.mempool().unwrap().iter().map(|it| it.fee.to_sat()).sum();
+    assert!(used().abs_diff(paid) < 100, "{} of {paid}", used());
+}
+
+#[test]
+fn a_funding_counts_for_the_policy_only_once_its_peer_has_signed() {
+    let mut world = World::new(false);
+    let used = under_a_policy(&world);
+    let forget = |world: &mut World| {
+        world.hosts[US].service().send(ToChain::Forget(KEY));
+        world.settle();
+    };
+    world.ask_wallet(TxOut { value: Amount::from_sat(1_000_000), script_pubkey: vault() }).unwrap();
+    let fee = used();
+    forget(&mut world);
+    assert_eq!((fee > 0, used()), (true, 0));
+    world.fund();
+    world.funding_input();
+    forget(&mut world);
+    assert_eq!(used(), fee);
+}

@@ -112,8 +112,11 @@ impl Channel {
             Some(Closure::Cooperative(_)) => {
                 // The peer may have missed our last word, and LDK hangs up until it has that.
                 let missed = self.compare(&env.keys.channel(self.key), reestablish);
+                // A simple close can be raised whatever else it has missed: the balances are final.
+                let is_simple = self.has_simple_close();
+                let is_in_step = |it: Missed| is_simple || !it.revocation && !it.commitment;
                 if matches!(self.session.link, Link::Down | Link::Reestablishing)
-                    && missed.is_ok_and(|missed| !missed.revocation && !missed.commitment)
+                    && missed.is_ok_and(is_in_step)
                 {
                     if std::mem::replace(&mut self.session.link, Link::Recounting) == Link::Down {
                         self.send_reestablish(effects);

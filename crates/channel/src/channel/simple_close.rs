@@ -125,6 +125,13 @@ impl Channel {
         self.has_simple_close() && self.is_raise(rate)
     }
 
+    /// The least rate at which our version could replace a simple close that pays `fee` with its child.
+    pub fn least_rate_above(&self, fee: Amount) -> Option<Feerate> {
+        let (_, weight) = self.has_simple_close().then(|| self.free_offer())?;
+        let least = fee + Amount::from_sat(weight.div_ceil(4));
+        Some(Feerate((least.to_sat() * 1000).div_ceil(weight).try_into().unwrap_or(u32::MAX)))
+    }
+
     pub(super) fn has_simple_close(&self) -> bool {
         matches!(self.closure(), Some(Closure::Cooperative(it)) if is_simple_close(it))
     }
@@ -177,13 +184,19 @@ impl Channel {
     }
 
     /// Ours at `rate`, as far as we can pay that.
-    fn our_offer(&self, rate: Feerate) -> Offer {
+    /// Ours with no fee, and its weight once it is signed.
+    fn free_offer(&self) -> (Offer, u64) {
         let theirs = self.session.closing.peer_script.as_ref().or(self.peer_shutdown.as_ref());
         let [closer_script, closee_script] = [self.shutdown.as_ref(), theirs]
             .map(|script| script.expect("both sides have sent `shutdown`").clone());
         let free = Offer { closer_script, closee_script, fee: Amount::ZERO, locktime: 0 };
         let weight = self.version(Side::Local, &free, Outputs::Both).weight().to_wu();
-        let fee = rate.max(Feerate::FLOOR).fee(weight + WITNESS_WEIGHT);
+        (free, weight + WITNESS_WEIGHT)
+    }
+
+    fn our_offer(&self, rate: Feerate) -> Offer {
+        let (free, weight) = self.free_offer();
+        let fee = rate.max(Feerate::FLOOR).fee(weight);
         Offer { fee: fee.min(self.share(Side::Local)), ..free }
     }
 

@@ -10,6 +10,7 @@ mod funding;
 mod member;
 mod openings;
 mod payments;
+mod raising;
 mod snapshot;
 mod spending;
 mod splicing;
@@ -333,6 +334,9 @@ impl Node for Ties {
         }
         if how != Closing::ByForce {
             self.check_bound_address(key)?;
+        }
+        if let Closing::ByAgreement(CloseOrder { feerate: Some(rate), .. }) = how {
+            self.check_raise_of_close(key, rate)?;
         }
         let force = how == Closing::ByForce;
         let replaces = force && self.has_lost_agreed_close(key)?;

@@ -52,6 +52,7 @@ pub async fn take(Active { workers, chain, .. }: &Active) -> Snapshot {
                 (Some((address, inbound)), features.unwrap_or_default());
         }
     }
+    let spoilt = chain.needs().spoilt_splices;
     chain.with_state(|chain| {
         for channel in &mut snapshot.channels {
             channel.is_given_up = awaited_funding(&channel.terms, &channel.funding, channel.scid)
@@ -59,6 +60,7 @@ pub async fn take(Active { workers, chain, .. }: &Active) -> Snapshot {
             channel.memo = chain.memo(channel.key).unwrap_or_default().to_owned();
             if let Some(splices) = &mut channel.splices {
                 (splices.mined, splices.gained_on_chain) = chain.spliced(channel.key);
+                splices.versions.iter_mut().for_each(|it| it.is_spoilt = spoilt.contains(&it.txid));
             }
         }
     });

@@ -6,11 +6,11 @@ use std::time::{Duration, Instant};
 use bitcoin::{FeeRate, Txid};
 use picket_api::{Consent, Failure};
 use picket_chain::Resize;
-use picket_channel::{Channel, ChannelKey, Contribution, Feerate, Unfit};
-use picket_onchain::Feerates;
+use picket_channel::{Channel, ChannelKey, Contribution, Msat, Unfit};
 use picket_router::Shard;
 
 use super::control::LOOK_EVERY;
+use super::raising::check_raise_of_splice;
 use super::{Ties, refused};
 
 /// A negotiation takes some ten round trips.
@@ -28,22 +28,34 @@ impl Ties {
         self.ensure_live()?;
         let look = move |shard: &mut Shard| {
             let channel = shard.spliceable(key, matches!(resize, Some(Resize::In(_))))?;
-            check_raise(channel.candidates().last().map(|it| it.feerate), rate)?;
+            check_raise_of_splice(channel.candidates().last().map(|it| it.feerate), rate)?;
             Ok((what_to_plan(channel, resize, rate.is_some())?, channel.splice_base()))
         };
         let (resize, base) = self.on_owner(key, look)?.map_err(|Unfit(it)| not_spliced(it))?;
         let order = self.active().chain.plan_splice(key, resize, rate).map_err(not_spliced)?;
+        let planned = order.clone();
         let begin = move |shard: &mut Shard| {
             consent.take()?;
-            shard.splice(key, base, order).map_err(not_spliced)
+            let guard = shard.settings().guard.clone();
+            let charge =
+                guard.charge(shard.chain().height, order.fee().into()).map_err(not_spliced)?;
+            let refund = move || guard.refund(charge, Msat::ZERO);
+            let outcome = shard.splice(key, base, order).inspect_err(|_| refund());
+            Ok((outcome.map_err(not_spliced)?, refund))
         };
-        let (outcome, began) = (self.on_owner(key, begin)??, Instant::now());
+        let drop_plan = || _ = self.active().chain.drop_plan(key, planned.clone());
+        let (outcome, refund) = self.on_owner(key, begin).flatten().inspect_err(|_| drop_plan())?;
+        let began = Instant::now();
         while outcome.get().is_none() && began.elapsed() < SIGNED_WITHIN {
             sleep(LOOK_EVERY);
         }
         let outcome = outcome.get().cloned();
         // The turn that set it has then been logged.
         self.committed(self.active().workers.ask_each(|_| ()))?;
+        if let Some(Err(_)) = outcome {
+            refund();
+            drop_plan();
+        }
         outcome.transpose().map_err(not_spliced)
     }
 }
@@ -73,31 +85,6 @@ fn what_to_plan(
     Err(Unfit(refusal.into()))
 }
 
-/// BOLT 2 allows a smaller step than bitcoind asks of a replacement, up to Bitcoin Core 29.
-fn check_raise(pending: Option<Feerate>, rate: Option<FeeRate>) -> Result<(), Unfit> {
-    let least = pending.map(|it| u64::from(it.0) + Feerates::LEAST.to_sat_per_kwu());
-    match least.zip(rate).filter(|(least, rate)| rate.to_sat_per_kwu() < *least) {
-        Some((least, _)) => Err(Unfit(format!(
-            "no mempool would take it in place of the pending splice; pay at least {} sat/vB",
-            (least as f64 / 25.0).ceil() / 10.0
-        ))),
-        None => Ok(()),
-    }
-}
-
 fn not_spliced(reason: impl std::fmt::Display) -> Failure {
     refused(format!("the channel was not spliced: {reason:#}"))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_raise_of_less_than_a_sat_per_vbyte_is_refused_with_the_least_rate() {
-        let raise = |to| check_raise(Some(Feerate(5_000)), Some(FeeRate::from_sat_per_kwu(to)));
-        let Unfit(refusal) = raise(5_225).unwrap_err();
-        assert!(refusal.ends_with("at least 21.1 sat/vB"), "{refusal}");
-        raise(5_275).unwrap();
-    }
 }

@@ -252,7 +252,10 @@ impl Enforcer {
                 }
                 None => {
                     progress.limbo += right.input.value;
-                    progress.matures = progress.matures.max(Some(right.from));
+                    // What our own HTLC transaction pays is locked again.
+                    let delay = self.channel.terms().local.delay.into();
+                    let again = right.paired.as_ref().map(|_| right.from.max(height).plus(delay));
+                    progress.matures = progress.matures.max(again.or(Some(right.from)));
                 }
             }
         }

@@ -293,6 +293,25 @@ fn a_peer_that_connects_and_offers_at_once_is_not_sent_our_shutdown_again() {
 }
 
 #[test]
+fn a_raise_is_offered_to_a_peer_that_has_missed_our_last_revocation() {
+    let mut node = closed();
+    order(&mut node, rate(7)).unwrap();
+    node.overlook_messages(PAYER);
+    node.hang_up(PAYER);
+    node.connect(PAYER);
+    let mut reestablish = node.peers[PAYER].channel.as_ref().unwrap().reestablish();
+    reestablish.next_remote_commitment_number -= 1;
+    let secrets = node.shards[PAYER].settings().keys.channel(node.key(PAYER));
+    let revoked = CommitmentNumber(reestablish.next_remote_commitment_number - 1);
+    reestablish.your_last_per_commitment_secret = secrets.commitment_secret(revoked).secret_bytes();
+    answers(&mut node, encode(&reestablish));
+    let (channel_id, scriptpubkey) = (reestablish.channel_id, script(9));
+    answers(&mut node, encode(&lightning::ln::msgs::Shutdown { channel_id, scriptpubkey }));
+    (0..9).for_each(|_| node.let_pass(1000));
+    assert!(node.coming_to(PAYER).contains(&COMPLETE), "{:?}", node.coming_to(PAYER));
+}
+
+#[test]
 fn our_next_offer_pays_the_peers_latest_script() {
     let mut node = closed();
     let offer = fair(&node, 1_000, 0);
