@@ -162,7 +162,6 @@ Each of these [cannot be told](../../docs/internals/giving-way.md#what-no-judge-
 | [A splice with Core Lightning fails on a busy channel](../../docs/internals/splicing.md#core-lightning), and it fails its own payments of those seconds | Repeat yours. If its command hangs, it must be restarted |
 | A peer cannot splice funds in while a `ChannelAcceptor` is attached | It can open another channel |
 | [A channel that is offered during a takeover is refused](opening-meets-a-takeover.md) | Offer it again |
-| [LND finds no route](closing-channel-has-no-stand-in.md) just after one of several channels with its payee has begun to close | The payer can try again |
 | A request for an offer's invoice times out if a takeover loses its onion message | The payer asks again |
 | A peer's HTLCs are delayed while it sends over 2 MiB a second of onion messages. No metric counts those | Tell its operator |
 | [A channel stays `opening`](teller-2.md) with Core Lightning or LDK, if an outside wallet's funding confirmed before `picket fund` | `picket close --force` returns its coins |

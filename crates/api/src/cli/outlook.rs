@@ -29,11 +29,22 @@ pub fn shutdown(cluster: &Cluster) -> String {
     }
 }
 
+/// Whether only the active reaches the peers and the chain. A standby may still be restarted then,
+/// since that can be its cure.
+pub fn has_no_fit_standby(hosts: &[Host]) -> bool {
+    let mut eligible = hosts.iter().filter(|it| it.eligible);
+    eligible.next().is_some_and(|it| it.role == "active") && eligible.next().is_none()
+}
+
 fn next_machine(cluster: &Cluster) -> String {
     match (lacking(cluster), names(cluster, |it| it.protects.is_none())) {
         (Some(names), _) => format!("Touch no other machine yet: wait for {names}."),
         (None, Some(names)) => {
             format!("An older release runs on {names}: ask its /health/standby.")
+        }
+        (None, None) if has_no_fit_standby(&cluster.hosts) => {
+            "Do not restart the active's machine: no standby reaches the peers and the chain."
+                .into()
         }
         (None, None) => "It is safe to restart or replace one machine.".into(),
     }
@@ -76,6 +87,8 @@ mod tests {
             Vec::from_iter(lines(&cluster)).join(" ")
         };
         assert!(said(|_| {}).starts_with("It is safe"));
+        let alone = said(|it| (it.hosts[0].eligible, it.hosts[0].role) = (true, "active".into()));
+        assert!(alone.starts_with("Do not restart the active"));
         assert!(said(|it| it.arbiters[0].protects = Some(false)).ends_with("wait for d."));
         assert!(said(|it| it.hosts[1].protects = None).starts_with("An older release runs on b"));
         let silent =

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::thread::sleep;
 
-use picket_config::HostId;
+use picket_config::{Cluster, HostId};
 use picket_entry::Lease;
 use picket_format::Level;
 use picket_log::{Cause, GateState, Offline, Report, Status, Time};
@@ -48,8 +48,8 @@ fn keep(instance: &Arc<Instance>) {
     let keeps_streams = has_address && instance.config.node.resume_sessions;
     loop {
         sleep(LOOK_EVERY);
-        let has_arbiters = !instance.config.cluster.arbiters.is_empty();
-        tunnel.inspect(|it| it.set_lease(lease(&instance.member.status(), has_arbiters)));
+        tunnel
+            .inspect(|it| it.set_lease(lease(&instance.member.status(), &instance.config.cluster)));
         let (relays, active) = (tunnel.map(|it| it.measures()), instance.active.get());
         let (mut judge, now) = (instance.health.judge.lock(), Time::now());
         judge.relays = relays;
@@ -82,7 +82,8 @@ fn keep(instance: &Arc<Instance>) {
 }
 
 /// With arbiters, a holder can renew where this host cannot see it.
-fn lease(status: &Status, has_arbiters: bool) -> Lease {
+fn lease(status: &Status, cluster: &Cluster) -> Lease {
+    let has_arbiters = !cluster.arbiter_ids().is_empty();
     let holds = |host: &HostId| status.head.as_ref().is_some_and(|it| it.host == host.to_string());
     match HostId::ALL.iter().position(holds) {
         _ if has_arbiters && status.offline == Some(Offline::NoQuorum) => Lease::Beyond,
@@ -93,12 +94,27 @@ fn lease(status: &Status, has_arbiters: bool) -> Lease {
 
 #[cfg(test)]
 mod tests {
+    use picket_config::{Machine, MemberId, init};
     use picket_log::{Epoch, Head, HolderId, Sequence};
 
     use super::*;
 
     #[test]
     fn with_arbiters_only_a_probe_shows_that_the_holder_has_stopped_renewing() {
+        let [three, five] = [(); 2].map(|()| {
+            let (folder, hosts) =
+                (tempfile::tempdir().unwrap(), [1, 2, 3].map(|n| [127, 0, 0, n].into()));
+            let args = init::Args::regtest(folder.path(), hosts, "http://127.0.0.1:1");
+            init::write(&args).unwrap()[0].cluster.clone()
+        });
+        // They were added later, so no file lists them.
+        let mut roster = five.machines().roster();
+        for (id, address) in MemberId::ARBITERS.into_iter().zip(["127.0.0.4", "127.0.0.5"]) {
+            let machine = Machine::new(id, address.parse().unwrap(), None);
+            roster.place(&picket_kv::Seat { machine, generation: Default::default() });
+        }
+        roster.voters.version += 1;
+        five.machines().learn(&roster);
         let head = Head {
             level: Level::NEWEST,
             epoch: Epoch(1),
@@ -122,7 +138,7 @@ mod tests {
             (probed, Lease::MayPass, Lease::MayPass),
             (cut_off, Lease::MayPass, Lease::Beyond),
         ] {
-            assert_eq!([false, true].map(|it| lease(&status, it)), [without, with], "{status:?}");
+            assert_eq!([&three, &five].map(|it| lease(&status, it)), [without, with], "{status:?}");
         }
     }
 }

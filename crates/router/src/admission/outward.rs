@@ -183,7 +183,8 @@ impl Admission {
         let check = |it: &Waiting| {
             let (link, here) = (checks::usable(context)?, now.online - it.since);
             checks::bounds(link.bounds, &it.forward)?;
-            if here >= patience || here + it.forward.waited >= longest_wait(settings.reconnect_wait)
+            let is_away_too_long = here >= patience && (is_peer_absent || !link.channel.is_live());
+            if is_away_too_long || here + it.forward.waited >= longest_wait(settings.reconnect_wait)
             {
                 let cause = match link.channel.is_live() {
                     true => it.limit.map_or(Reason::Overload.into(), Cause::from),

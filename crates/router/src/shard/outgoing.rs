@@ -19,13 +19,29 @@ const SIBLINGS_TRIED: usize = 32;
 
 impl Shard {
     pub(super) fn enqueue(&mut self, key: ChannelKey, forward: Forward) {
-        let key = if forward.names_node { self.channel_meant(key, &forward) } else { key };
+        let (key, forward) = match forward.names_node {
+            true => (self.channel_meant(key, &forward), forward),
+            false => self.stand_in(key, forward),
+        };
         match self.admit(key, |admission, context| admission.enqueue(context, forward)) {
             None => self.scheduler.touch([key]),
             Some(refused @ (_, Grounds(_, Cause { limit: Some(Limit::Line), .. }))) => {
                 self.move_or_refuse(key, vec![refused])
             }
             Some(refused) => self.refuse(key, refused),
+        }
+    }
+
+    /// Payers name a channel that closes by agreement until gossip reaches them, and LND holds its
+    /// failure against all channels with that peer.
+    fn stand_in(&mut self, named: ChannelKey, forward: Forward) -> (ChannelKey, Forward) {
+        let is_closing = self.channel(named).is_some_and(Channel::is_shutting_down);
+        if !is_closing || forward.htlc.source.is_own() {
+            return (named, forward);
+        }
+        match self.channel_meant(named, &forward) {
+            key if key == named || key == forward.htlc.source.channel => (named, forward),
+            sibling => (sibling, Forward { moves: forward.moves + 1, ..forward }),
         }
     }
 

@@ -176,3 +176,25 @@ fn a_sibling_that_closed_before_the_last_batch_holds_no_forward() {
         assert_eq!(node.peers[PAYER].outcomes, paid()[..usize::from(!is_in_last_batch)]);
     }
 }
+
+#[test]
+fn a_sibling_stands_in_for_a_channel_that_closes_by_agreement_whenever_a_takeover_comes() {
+    for (has_closed, steps) in
+        [false, true].into_iter().flat_map(|it| (0..30).map(move |n| (it, n)))
+    {
+        let mut node = Fixture::new();
+        node.open_twin();
+        let named = node.key(RECEIVER);
+        node.turn(RECEIVER, |shard| shard.close(named));
+        match has_closed {
+            true => node.wait(5),
+            false => node.hang_up(RECEIVER),
+        }
+        assert_eq!(node.channel(RECEIVER).is_closed(), has_closed);
+        node.pay(Payment::new(2));
+        (0..steps).all(|_| node.step());
+        take_over_and_reconnect(&mut node);
+        node.settle();
+        assert_eq!((&node.peers[PAYER].outcomes[..], received(&node)), (&paid()[..], [0, 1]));
+    }
+}

@@ -471,3 +471,20 @@ also_with_lifted_limits!(
     a_peer_that_hung_up_while_the_node_was_parked_is_awaited_as_after_a_takeover,
     dust_waits_for_room_behind_dust_whose_next_peer_a_takeover_cut_off,
 );
+
+#[test]
+fn with_no_wait_for_absent_peers_a_forward_still_waits_for_a_revocation() {
+    let mut node = Fixture::configured(|it| it.reconnect_wait = std::time::Duration::ZERO);
+    node.pay(payment(0, 5_000));
+    while !node.channel(RECEIVER).awaits_revocation() {
+        assert!(node.step());
+    }
+    let withheld = std::mem::take(&mut node.peers[RECEIVER].inbox);
+    node.pay(payment(1, 5_000));
+    node.settle();
+    assert_eq!(node.shards[RECEIVER].waiting_forwards(), 1);
+    node.let_pass(1000);
+    node.peers[RECEIVER].inbox = withheld;
+    node.settle();
+    assert_eq!(ends(&node), (2, vec![]));
+}
