@@ -10,7 +10,7 @@
 - `must_close` no longer looks at the closure. `Shard::force` is the one way to our commitment, and asks `Link::clearance`.
 - A close by agreement is forced by the deadline alone.
 - A close that a source has shown is forced only on the chain service's word that it is in no agreed block. That service withholds its word if the close proves our state old, which a shard cannot see.
-- `Channel::sign_closing` makes every signature on a close. While a failed HTLC is in a commitment of the peer's, the close must have an output of the wallet's, and pay only P2WPKH, P2WSH or P2TR.
+- `Channel::sign_closing` makes every signature on a close. While a failed HTLC is in a commitment of the peer's, the close must be by `closing_signed`, have an output of the wallet's, and pay only P2WPKH or P2TR.
   The deadline alone would not do: miners might hold a close that our sources refuse, and there it could be pinned where no child of ours gets in.
 
 | Not taken | Why |
@@ -19,5 +19,7 @@
 | Forcing only if no mempool has the close | A pinned version, or one false mempool, prevents that |
 | Signing nothing until the last revocation | LND never repeats that revocation once it is closing. An honest close would wait for the HTLC's expiry, and then be forced |
 | The same, but only on the connection that carried our signature | Honest peers send the revocation first there anyway, and a thief would reconnect |
+
+The first version let a simple close pass with plain scripts, and left an undone close alone. A tester stole through both within a quarter of an hour: [closer-1](bugs/closer-1.md), [closer-2](bugs/closer-2.md).
 
 **Cost.** No stored format changed: forcing a closed channel logs an event that 0.9.0 has.

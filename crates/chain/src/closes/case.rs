@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use bitcoin::{Amount, FeeRate, Transaction, Txid};
 use picket_channel::{Closure, Height, HtlcId, Outcome, PaymentHash, Preimage};
-use picket_onchain::deadlines::{COOPERATIVE, REORG, is_buried};
+use picket_onchain::deadlines::{COOPERATIVE, REORG, is_buried, must_close};
 use picket_onchain::{Claim, CloseKind, Enforcer, Evidence, Finding, Input, Plan, Trail};
 use tracing::{error, info};
 
@@ -254,13 +254,16 @@ impl Case {
     }
 
     /// Whether the chain has gone on without the spend that closed the channel, which would leave its
-    /// HTLCs unenforced.
-    fn is_left_unspent(&self, state: &State, glimpsed: &[Transaction], height: Height) -> bool {
-        let (enforcer, key) = (&self.enforcer, self.enforcer.channel().key());
+    /// HTLCs unenforced. One that a reorganisation has undone is sent again, but it may relay nowhere.
+    fn is_left_unspent(&mut self, state: &State, glimpsed: &[Transaction], height: Height) -> bool {
+        let (key, enforcer) = (self.enforcer.channel().key(), &mut self.enforcer);
+        let undone = state.displaced.get(&key).filter(|tx| enforcer.has_signed(tx));
         enforcer.channel().closure() == Some(&Closure::OnChain)
             && state.closes[&key].since != height
-            && state.displaced.get(&key).is_none_or(|tx| !enforcer.has_signed(tx))
             && glimpsed.iter().all(|tx| enforcer.later_commitment(tx).is_none())
+            && undone.is_none_or(|tx| {
+                must_close(enforcer.channel(), height) && enforcer.accounts_for(tx, height)
+            })
     }
 
     /// Sends the close, and returns the children that are due.

@@ -7,6 +7,7 @@ mod books;
 mod closes;
 mod conditions;
 mod cost;
+mod displaced;
 mod doubt;
 mod early;
 mod fees;

@@ -62,6 +62,8 @@ impl Channel {
                         connected and both sides offer `option_simple_close`");
         } else if has_begun && feerate.is_some_and(|rate| !self.is_raise(rate)) {
             return Err("a raise must add at least 1 sat/vB to the close that is agreed");
+        } else if self.delivery_script().is_some_and(|it| !(env.may_pay)(it)) {
+            return Err("the spending policy does not allow the address that its close pays");
         } else if self.stopped {
             return Err("its peer claims that our state is old");
         } else if script.is_some() && bound.is_some() {

@@ -134,13 +134,15 @@ impl Channel {
 
     /// Whether `closing` could be hurried past the commitment that holds a failed HTLC, if one does.
     /// That takes an output of ours for a child to spend, which a delivery script is not. And our
-    /// sources must take `closing` if miners do, so it may pay only the scripts that all relay.
+    /// sources must take `closing` if miners do, so the peer may choose next to nothing of it: not the
+    /// lock time or too low a fee, as in a simple close, nor a script that a filter could take for data.
     fn can_hurry(&self, closing: &Transaction) -> bool {
         let scripts = || closing.output.iter().map(|it| &it.script_pubkey);
         self.outgoing.iter().all(|htlc| htlc.resolved)
             || self.delivery_script().is_none()
+                && !is_simple_close(closing)
                 && scripts().any(|it| Some(it) == self.shutdown.as_ref())
-                && scripts().all(|it| it.is_p2wpkh() || it.is_p2wsh() || it.is_p2tr())
+                && scripts().all(|it| it.is_p2wpkh() || it.is_p2tr())
     }
 
     /// The address that its close by agreement would pay, once nothing else holds that close up.

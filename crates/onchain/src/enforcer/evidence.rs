@@ -42,6 +42,14 @@ impl Enforcer {
             && tx.output.iter().any(|output| output.script_pubkey.is_p2wsh())
     }
 
+    /// Whether `close` is one that the channel's state accounts for. Any other shows that state to be old.
+    pub fn accounts_for(&mut self, close: &Transaction, height: Height) -> bool {
+        let followed = self.channel.funding().outpoint;
+        let is_known = self.evidence(&Trail::new(close.clone(), height), height).is_known;
+        self.follow(followed);
+        is_known && !self.may_be_lost_splice(close)
+    }
+
     /// The evidence of `trail` at `height`.
     pub fn evidence(&mut self, trail: &Trail, height: Height) -> Evidence {
         self.recognise(trail);

@@ -59,13 +59,20 @@ pub fn to_outside() -> CloseOrder {
 
 #[test]
 fn an_agreed_close_that_has_not_confirmed_is_forced_at_an_htlcs_deadline() {
-    for is_simple in [false, true] {
-        let (mut node, deadline) = holding(is_simple);
-        close_without_revoking(&mut node, RECEIVER);
-        node.take_over();
-        assert!(matches!(reach(&mut node, Height(deadline.0 - 1)), Some(Closure::Cooperative(_))));
-        assert_eq!(reach(&mut node, deadline), Some(Closure::Forced));
-    }
+    let (mut node, deadline) = holding(false);
+    close_without_revoking(&mut node, RECEIVER);
+    node.take_over();
+    assert!(matches!(reach(&mut node, Height(deadline.0 - 1)), Some(Closure::Cooperative(_))));
+    assert_eq!(reach(&mut node, deadline), Some(Closure::Forced));
+}
+
+/// Its fee and its lock time are the peer's to choose, so miners may take what our sources refuse.
+#[test]
+fn no_simple_close_is_signed_ahead_of_a_revocation() {
+    let (mut node, deadline) = holding(true);
+    close_without_revoking(&mut node, RECEIVER);
+    assert!(!has_signed_a_close(&node, RECEIVER));
+    assert_eq!(reach(&mut node, deadline), Some(Closure::Forced));
 }
 
 #[test]

@@ -1,6 +1,8 @@
 //! The node's own payments and pushes under a spending policy.
 
-use picket_channel::{Channel, Closure, Height, Msat, Outcome, PaymentHash, Proposal};
+use picket_channel::{
+    Channel, CloseOrder, Closure, Feerate, Height, Msat, Outcome, PaymentHash, Proposal,
+};
 use picket_router::Shard;
 use picket_router::own::Refused;
 use picket_spending::{Policy, Refusal};
@@ -110,4 +112,18 @@ fn a_close_that_waits_is_forced_if_the_policy_has_since_disallowed_its_address()
             assert_eq!(is_forced(node.channel(RECEIVER)), Some(!is_the_wallets));
         }
     }
+}
+
+#[test]
+fn a_raise_of_a_close_is_refused_once_its_address_is_disallowed() {
+    let mut node = crate::simple_close::node();
+    let key = node.key(PAYER);
+    node.turn(PAYER, |shard| shard.close_as_ordered(key, &to_outside()).unwrap().unwrap());
+    node.wait(5);
+    node.shards[0].settings().guard.note_wallet([]);
+    limit(&node, AMOUNT);
+    let raise = CloseOrder { script: None, feerate: Some(Feerate(7_500)) };
+    node.turn(PAYER, |shard| {
+        assert!(shard.close_as_ordered(key, &raise).unwrap().unwrap_err().contains("policy"));
+    });
 }
