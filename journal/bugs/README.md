@@ -77,7 +77,7 @@ All but the splices and the last five need a channel that we funded.
 | [Core Lightning stalls a channel that it funded](hops-5.md) | It has more than its default 30 slots, and changes the fee rate with over 50,000 sat of dust pending | Ask its operator to keep the default |
 | [LND 0.21.2 stops a channel for good](lnd-breaks-its-link-over-hold-invoices.md), and logs "No HTLC with ID" | It settles hold invoices out of order across a reconnection, which a takeover can cause | Close by force, and reopen. Restarting LND does not help |
 | [LND 0.21.2 hangs, and takes no connection](lnd-hangs-when-a-close-resumes.md) | It reconnects, as at a takeover, in the middle of a close by agreement that began seconds after the channel confirmed | Ask its operator to restart it. The close then goes on |
-| [LND never signs back, and a close by agreement stalls](teller-6.md) | It reconnected while a channel confirmed, and our first update follows `channel_ready` at once. That is so for an HTLC, and for a fee update after a takeover or when both are sent again | Send a payment over the channel before you close it. Once the close has begun, force it |
+| [LND never signs back, and a close by agreement stalls](teller-6.md) | It reconnected while a channel confirmed, and our first update follows `channel_ready` at once. That is so for an HTLC, and for a fee update when both are sent again | Send a payment over the channel before you close it. Once the close has begun, force it |
 | A channel stays `inactive`, and its HTLCs end on chain | The peer [keeps breaking the protocol](peers-3.md), or [has dropped the channel](resume-1.md) | Tell its operator. The peer's other channels go on |
 
 ## The node is offline, and waits for you

@@ -27,6 +27,7 @@ use std::io::{self, Write};
 use anyhow::{Result, anyhow};
 use picket_config::{ConfigArg, HostId};
 
+pub use self::outlook::has_no_fit_standby;
 use self::output::{Format, Printer};
 use self::session::Session;
 pub use self::towers::TowerCommand;

@@ -214,6 +214,17 @@ fn check_others(config: &MemberConfig) -> Result<()> {
             sleep(LOOK_EVERY);
         }
     }
+    if !config.is_arbiter() && ask(config.id).is_ok_and(|own| own.role == "active") {
+        let began = Instant::now();
+        let hosts = || Vec::from_iter(HostId::ALL.into_iter().flat_map(|it| ask(it.into())));
+        while cli::has_no_fit_standby(&hosts()) {
+            ensure!(
+                began.elapsed() < READY_WITHIN,
+                "no standby reaches the peers and the chain; `picket status` says why"
+            );
+            sleep(LOOK_EVERY);
+        }
+    }
     Ok(())
 }
 
