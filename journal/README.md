@@ -112,6 +112,7 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [finds-on-0.9.0](finds-on-0.9.0.md) | Earlier testers' scripts on 0.9.0, why some no longer apply, and its new features as an operator |
 | [packet-path](packet-path.md) | Packets share datagrams, and each direction of the tunnel gets a thread under load |
 | [ipv6](ipv6.md) | Peers over IPv6 get IPv4 stand-ins, so that one kind of socket is restored |
+| [trial-of-the-address](trial-of-the-address.md) | An address works only while it serves peers |
 | [floating-streams](floating-streams.md) | Holding ACKs at a floating address, with no relay |
 | [stream-output](stream-output.md) | Logging output as plain text, updates by their tags, and gossip once |
 | [stream-model](stream-model.md) | The rules for carrying on a session from any point, and what counts as evidence |

@@ -121,6 +121,8 @@ items:
                 - --ambient-caps=+net_admin,+net_raw
                 - picket
                 - node
+              # A pod's address never returns, so the peers that enter there are reset as it stops.
+              env: [{name: PICKET_ADDRESS_ENDS, value: "1"}]
               securityContext:
                 runAsUser: 0
                 allowPrivilegeEscalation: false

@@ -108,7 +108,6 @@ Each case that passes 10 s breaks [the promise](../../docs/promises.md#5-forward
 | [Hosts lose power on very slow disks](core-2.md) | 11 to 20 s, and once 35 s with a starved lab | Use faster disks |
 | [The active is lost while syncs take over 300 ms](core-7.md) | In simulation, with no backlog: 8 to 10.5 s at 600 ms, and 13 to 18 s at 1 s | The same |
 | [More faults come before the node has caught up](core-3.md) | Up to 19 s, and [more on a busy machine](../../docs/internals/check.md#results) | Wait, and restart nothing |
-| [A successor keeps probing connections that peers have reset](probes-ignore-resets.md), for up to 20 s | Up to 25,000 packets a second. With all peers behind one overloaded link, repeated faults took 107 s | Use a floating, routed or anycast address |
 | [All hosts start with a wallet that has used very many addresses](addresses-slow-a-takeover.md) | 4.4 s more for each 50,000 | Keep a standby running |
 | [A takeover comes in overload](core-5.md) | On two cores, 5 s at 4,000 payments a second, and over 30 s at 10,000 | Add cores, and fund the wallet as `picket wallet peak` says |
 | [A host is lost while another catches up over a slow link](forge-1.md) | 8.4 s at 50 Mbit/s and 4,000 channels | Add arbiters, or use faster links |

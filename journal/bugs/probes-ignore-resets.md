@@ -1,6 +1,4 @@
-# A successor keeps probing connections that the peer has reset
-
-Open. It costs packets, and no money is known to rest on it.
+# A successor kept probing connections that the peer had reset
 
 **Found** by a model, in [the check's run on separate machines](../independent-check.md#on-separate-machines-with-relays).
 
@@ -12,4 +10,4 @@ For 3,000 dead connections that is at least 11,000 a second. The packets that we
 
 **Why no other run shows it.** On one machine the peers are behind a stateful firewall, and few connections are dead at a takeover. Many are after a long outage, or behind a proxy or the hosts' own addresses.
 
-**Mend.** End a trial at a reset with the expected sequence number. That changes the streams, so it goes into their model first. It has no test yet.
+**Fix and test** are those of [brook-2](brook-2.md). The kernel checks the reset and ends the connection, and its trial ends with it. The rate of packets has not been measured again.

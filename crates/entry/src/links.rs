@@ -123,6 +123,8 @@ struct Tenure {
     placement: Option<Placement>,
     routed: Option<Routed>,
     anycast: Anycast,
+    /// There while the one address fails its trials, with the hosts at which a routed one has.
+    failed: Option<[bool; HOSTS]>,
 }
 
 impl Links {
@@ -144,9 +146,10 @@ impl Links {
 
     /// The instance has won `epoch`.
     pub fn open(&mut self, epoch: Epoch, gate: Gate) {
-        let (loans, (is_leaving, placement, routed, anycast)) =
+        let (loans, (is_leaving, placement, routed, anycast, failed)) =
             (from_fn(|_| gate.loan()), Default::default());
-        self.tenure = Some(Tenure { epoch, gate, loans, is_leaving, placement, routed, anycast });
+        self.tenure =
+            Some(Tenure { epoch, gate, loans, is_leaving, placement, routed, anycast, failed });
         self.has_news = true;
     }
 
@@ -179,15 +182,16 @@ impl Links {
         let Layout::Routed { is_translated } = self.options.layout else {
             return Some(host % self.paths());
         };
-        // With translation, a packet may have been for the host's own address.
+        // A stranger may be on that very host. With translation, a packet may have been for the host's
+        // own address.
         let is_sure = match sender {
-            Sender::Stranger => false,
+            Sender::Stranger => !is_translated && !self.expects_knock(),
             Sender::EarlyCaller => !self.expects_knock(),
             Sender::Caller | Sender::Dialled => true,
         };
         let routed = self.tenure.as_mut()?.routed.as_mut()?;
         let is_knock = proof == Some(Proof::Knock);
-        if !is_translated || is_knock || is_sure {
+        if is_knock || is_sure {
             routed.handle_arrival(now, host, proof);
         }
         (!is_knock && (!is_translated || routed.carrier == Some(host))).then_some(0)
@@ -238,6 +242,35 @@ impl Links {
         self.links[host].flow.handle_loss(now, peer);
     }
 
+    /// Says whether channel peers are served at the node's one address, as its latest trials show.
+    pub fn handle_trial(&mut self, now: Time, has_passed: bool) {
+        let host = self.routed().and_then(|_| self.carrier(now, 0));
+        let Some(Tenure { failed, .. }) = &mut self.tenure else { return };
+        if has_passed {
+            *failed = None;
+        } else if let (hosts, Some(host)) = (failed.get_or_insert_default(), host) {
+            hosts[host] = true;
+        }
+    }
+
+    fn has_failed(&self) -> bool {
+        self.tenure.as_ref().is_some_and(|it| it.failed.is_some())
+    }
+
+    /// Whether peers need no other way than `path`. That packets may leave by it does not show that.
+    pub fn serves_peers(&self, now: Time, path: usize) -> bool {
+        // Only dials can prove an address that no knock reaches. They work wherever a translated one
+        // is, and one that was never seen has no connections that wait for it.
+        let is_tried_by_dials = |it: &Routed| {
+            let is_translated = self.options.layout == Layout::Routed { is_translated: true };
+            !self.expects_knock() && (is_translated || it.carrier.is_none())
+        };
+        let carrier = self.carrier(now, path);
+        carrier.is_some()
+            && !self.has_failed()
+            && self.routed().is_none_or(|it| it.present() == carrier || is_tried_by_dials(it))
+    }
+
     /// What the judge must know.
     pub fn measures(&self, now: Time) -> Relays {
         let mut lost =
@@ -246,6 +279,7 @@ impl Links {
         Relays {
             are_fixed: self.options.layout == Layout::Fixed,
             is_moving: self.routed().is_some_and(|it| it.is_unsettled(now)),
+            is_stuck: self.routed().is_some_and(|it| it.is_stuck(now)),
             lacking: from_fn(|host| self.relays_defect(host).is_some()),
             flows: self.links.each_ref().map(|link| link.flow.clone()),
             lost,
@@ -420,7 +454,7 @@ impl Links {
         }
         // An instance that is parked may be the one that is cut off.
         let is_parked = tenure.gate.state() != GateState::Open;
-        if is_parked || answering < 2 {
+        if is_parked || answering < 2 && tenure.failed.is_none() {
             tenure.routed.iter_mut().for_each(|routed| routed.excuse(now));
         }
         let Some(known) = known.filter(|_| !is_parked) else { return };
@@ -430,7 +464,11 @@ impl Links {
             let routed =
                 tenure.routed.get_or_insert_with(|| Routed::inherit(now, known, is_translated));
             heir.into_iter().for_each(|host| routed.want(now, host));
-            routed.decide(now, &fit, self.judged.stalled);
+            // Each host gets one try, in case the fault is the last one's own.
+            let untried = |host: &usize| tenure.failed.is_none_or(|hosts| !hosts[*host]);
+            let untried = Vec::from_iter(fit.iter().copied().filter(untried));
+            let stalled = self.judged.stalled.map(|it| it || tenure.failed.is_some());
+            routed.decide(now, if untried.is_empty() { &fit } else { &untried }, stalled);
             placement.asking = from_fn(|host| routed.wanted == Some(host));
             (placement.carrier, placement.is_moving) =
                 (routed.carrier, routed.moving_since.is_some());
@@ -467,6 +505,7 @@ impl Links {
     /// A proxy cuts the connections of a host that withdraws, so a pause or a restart loses no path.
     fn is_lost(&self, host: usize) -> bool {
         self.links[host].unanswered(self.number) > greetings_in(self.options.lost_after)
+            || self.links[host].says(|it| it.is_vanishing)
             || self.judged.barred[host] == Some(Defect::NoUplink)
             || matches!(self.defect(host), Some(Defect::Narrow | Defect::Stalled))
     }
@@ -511,8 +550,11 @@ impl Links {
     /// What to show an operator.
     pub fn view(&self, now: Time) -> View {
         let is_proven = |host| self.routed().is_none_or(|it| it.present() == Some(host));
-        let carries =
-            |host| is_proven(host) && (0..HOSTS).any(|path| self.carrier(now, path) == Some(host));
+        let carries = |host| {
+            !self.has_failed()
+                && is_proven(host)
+                && (0..HOSTS).any(|path| self.carrier(now, path) == Some(host))
+        };
         View {
             defects: from_fn(|host| self.defect(host)),
             asking: self.placement().unwrap_or_default().asking,

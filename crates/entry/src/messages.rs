@@ -73,6 +73,9 @@ pub struct Answer {
     /// Whether a datagram for the relay may have several packets.
     #[serde(deserialize_with = "default_if_missing")]
     pub(crate) takes_bundles: bool,
+    /// Whether its host's address is about to end for good, and its connections with it.
+    #[serde(deserialize_with = "default_if_missing")]
+    pub(crate) is_vanishing: bool,
 }
 
 /// An earlier release's message ends before the field.

@@ -43,6 +43,7 @@ pub struct Relay {
     placement: Option<Placement>,
     claim: Claim,
     is_stopping: bool,
+    is_vanishing: bool,
     /// The last word of this host's instance.
     expects_no_takeover: bool,
     lost: [u8; HOSTS],
@@ -54,7 +55,7 @@ impl Relay {
     /// The relay of host `own`. Alone for `cut_off_after`, it withdraws.
     pub fn new(id: RelayId, own: usize, cut_off_after: Duration) -> Self {
         let (fence, (active, heard, served, placement)) = (Fence::new(id), Default::default());
-        let [is_stopping, expects_no_takeover] = [false; 2];
+        let [is_stopping, is_vanishing, expects_no_takeover] = [false; 3];
         Self {
             own,
             cut_off_after,
@@ -65,6 +66,7 @@ impl Relay {
             placement,
             claim: Claim::default(),
             is_stopping,
+            is_vanishing,
             expects_no_takeover,
             lost: [0; HOSTS],
             copies: 1,
@@ -115,6 +117,7 @@ impl Relay {
             lost: self.lost,
             claims: self.claim.stands(now, self.cut_off_after),
             takes_bundles: true,
+            is_vanishing: self.is_vanishing,
         }
     }
 
@@ -175,6 +178,11 @@ impl Relay {
     pub fn has_stand_in(&self, now: Time) -> bool {
         let asks = |host| host != self.own && self.placement.is_some_and(|it| it.asking[host]);
         self.has_heard_active(now, self.cut_off_after) && (0..HOSTS).any(asks)
+    }
+
+    /// Has the active reset the connections at this fixed entry, whose address will not return.
+    pub fn prepare_to_vanish(&mut self) {
+        self.is_vanishing = true;
     }
 
     /// Has the active move the routed address away, and says whether it is still worth waiting for that.

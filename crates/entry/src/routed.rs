@@ -112,6 +112,11 @@ impl Routed {
             || self.has_just_moved(now)
     }
 
+    /// Whether the address has been nowhere for so long that peers are dialled from the active's own.
+    pub fn is_stuck(&self, now: Time) -> bool {
+        self.moving_since.is_some_and(|since| now >= since + GONE)
+    }
+
     pub fn has_just_moved(&self, now: Time) -> bool {
         self.moved.is_some_and(|at| now < at + SETTLED_AFTER)
     }

@@ -54,8 +54,8 @@ pub use format::keys;
 pub use format::stop::{Receipt, Stop, StopId, Ticket};
 pub use format::takeover::{Cause, Takeover, Takeovers};
 pub use gate::{
-    Callback, Filter, Gate, GateState, Gatekeeper, Held, Kernel, KernelTimer, Loan, Pass,
-    Registration, Released, Subscription, abort_connection,
+    Callback, DETOUR_DEVICE, DETOUR_MARK, Filter, Gate, GateState, Gatekeeper, Held, Kernel,
+    KernelTimer, Loan, Pass, Registration, Released, Subscription, abort_connection,
 };
 pub use ids::{Epoch, HolderId, Position, Sequence};
 pub use log::{Checkpoint, Log};

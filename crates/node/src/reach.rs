@@ -1,6 +1,7 @@
 //! Which peers a host tests its reach on, and when they answer again after an outage.
 
 use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::net::{Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -17,6 +18,9 @@ pub const LANES: u32 = 2;
 const OUTAGE_TESTS: u32 = 2 * LANES;
 /// Every host tries the same peers, so that their verdicts differ only if their networks do.
 pub const TARGET_PEERS: usize = 16;
+/// A peer is not tried if the node's second largest has so many times its capacity. Where the large
+/// ones have no address, it could otherwise move the lease by choosing whom to answer.
+const SMALLEST_DIVISOR: u64 = 100;
 
 /// A peer that has an IP address. The largest sorts first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -27,6 +31,14 @@ pub struct Candidate {
     address: SocketAddr,
     has_worked: bool,
     is_present: bool,
+}
+
+/// What [`Targets`] need of one shard's peers.
+#[derive(Clone)]
+pub struct Sample {
+    candidates: Vec<Candidate>,
+    /// The two largest capacities, with an address or not.
+    largest_sat: Vec<u64>,
 }
 
 /// The chosen peers, and when they were chosen.
@@ -48,8 +60,14 @@ impl Targets {
 
     /// Takes in a [`sample`] of each shard. Half are the largest peers at which a dial has worked,
     /// even if they count as away: a cut-off active comes to think that of all that it has lost.
-    pub fn replace(&self, samples: &[Vec<Candidate>]) {
-        let mut rest = samples.concat();
+    pub fn replace(&self, samples: &[Sample]) {
+        let largest_sat = two_largest(samples.iter().flat_map(|it| it.largest_sat.clone()));
+        let least_sat = match largest_sat[..] {
+            [_, second] => second.div_ceil(SMALLEST_DIVISOR),
+            ref fewer => fewer.len() as u64,
+        };
+        let all = samples.iter().flat_map(|it| &it.candidates);
+        let mut rest = Vec::from_iter(all.filter(|it| it.capacity_sat.0 >= least_sat).copied());
         rest.sort();
         // A host without IPv6 has lost nothing. Connecting a UDP socket only looks for a route.
         let is_untried = |it: &Candidate| it.address.is_ipv6() && !it.has_worked;
@@ -99,18 +117,26 @@ impl Uplink {
 pub fn sample<'a>(
     peers: impl IntoIterator<Item = (&'a NodeId, &'a Peer)>,
     directory: &Directory,
-) -> Vec<Candidate> {
-    let peers = peers.into_iter().filter_map(|(id, peer)| {
-        let (address, has_worked) = peer.first_ip_address()?;
-        Some(Candidate {
-            capacity_sat: Reverse(directory.capacity_with(id).to_sat()),
+) -> Sample {
+    let mut candidates = Vec::new();
+    let largest_sat = two_largest(peers.into_iter().map(|(id, peer)| {
+        let capacity_sat = directory.capacity_with(id).to_sat();
+        candidates.extend(peer.first_ip_address().map(|(address, has_worked)| Candidate {
+            capacity_sat: Reverse(capacity_sat),
             id: *id,
             address,
             has_worked,
             is_present: !peer.absent,
-        })
-    });
-    peers.collect()
+        }));
+        capacity_sat
+    }));
+    Sample { candidates, largest_sat }
+}
+
+/// Of those that are not zero.
+fn two_largest(capacities_sat: impl Iterator<Item = u64>) -> Vec<u64> {
+    let mut all = BinaryHeap::from_iter(capacities_sat.filter(|sat| *sat > 0));
+    std::iter::from_fn(|| all.pop()).take(2).collect()
 }
 
 /// For each [`Uplink`].
@@ -161,7 +187,7 @@ mod tests {
         state.apply(Item::Peer(Point([number; 33]), Some(peer)));
     }
 
-    fn weight_of(number: u8, sample: Vec<Candidate>) -> Option<f32> {
+    fn weight_of(number: u8, sample: Sample) -> Option<f32> {
         let targets = Targets::default();
         targets.replace(&[sample]);
         targets.weighted()?.iter().find(|(at, _)| *at == address(number)).map(|(_, weight)| *weight)
@@ -196,13 +222,9 @@ mod tests {
         for has_worked in [false, true] {
             let (address, targets) = ("[fe80::1]:9735".parse().unwrap(), Targets::default());
             let (capacity_sat, id) = (Reverse(1), Point([2; 33]));
-            targets.replace(&[vec![Candidate {
-                capacity_sat,
-                id,
-                address,
-                has_worked,
-                is_present: true,
-            }]]);
+            let candidates =
+                vec![Candidate { capacity_sat, id, address, has_worked, is_present: true }];
+            targets.replace(&[Sample { candidates, largest_sat: vec![1] }]);
             assert_eq!(targets.weighted().unwrap().len(), usize::from(has_worked));
         }
     }
@@ -216,12 +238,31 @@ mod tests {
     }
 
     #[test]
+    fn strangers_and_tiny_peers_are_not_tried_beside_large_ones_with_no_address() {
+        let mut state = State::default();
+        add_peer(&mut state, 1, false, true);
+        for (sat, largest_sat, is_tried) in [
+            (0, vec![5_000_000], false),
+            (10_000, vec![5_000_000; 2], false),
+            (50_000, vec![900_000_000, 5_000_000], true),
+        ] {
+            let mut peers = Sample { largest_sat, ..sample(state.peers(), &Directory::new(1)) };
+            peers.candidates[0].capacity_sat = Reverse(sat);
+            assert_eq!(weight_of(1, peers).is_some(), is_tried, "{sat}");
+        }
+    }
+
+    #[test]
     fn neither_many_small_peers_nor_one_huge_one_outweigh_the_rest() {
         let mut state = State::default();
         (0..40).for_each(|number| add_peer(&mut state, number, false, true));
         let mut peers = sample(state.peers(), &Directory::new(1));
         let capacities = [10_000; 37].into_iter().chain([5_000_000, 5_000_000, 9_000_000_000]);
-        peers.iter_mut().zip(capacities).for_each(|(peer, sat)| peer.capacity_sat = Reverse(sat));
+        peers
+            .candidates
+            .iter_mut()
+            .zip(capacities)
+            .for_each(|(peer, sat)| peer.capacity_sat = Reverse(sat));
         let percents =
             [37, 38, 39].map(|it| weight_of(it, peers.clone()).map(|it| (100.0 * it) as u8));
         assert_eq!(percents, [Some(33); 3]);

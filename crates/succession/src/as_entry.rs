@@ -51,6 +51,8 @@ pub struct Relays {
     pub are_fixed: bool,
     /// Whether the routed address is on the move, or has only just arrived.
     pub is_moving: bool,
+    /// Whether that takes so long that payments depend on the active's own uplink.
+    pub is_stuck: bool,
     /// The relays that are silent, narrow or stopping.
     pub lacking: [bool; HOSTS],
     /// Of each host.
@@ -108,6 +110,8 @@ pub(crate) struct Entries {
     hosts: [Entry; HOSTS],
     /// How many have been avoided since most connections last moved.
     tried: usize,
+    /// When a host was last left for its stalls. They take a while to end at the next.
+    left_stalled: Option<Time>,
 }
 
 impl Entries {
@@ -143,6 +147,7 @@ impl Entries {
             let repeats = last.map_or(0, |(.., repeats)| repeats + 1);
             entry.sentence = Some((defect, now + backed_off(first, repeats), repeats));
             self.tried += 1;
+            self.left_stalled = (defect == Defect::Stalled).then_some(now).or(self.left_stalled);
         }
     }
 }
@@ -182,6 +187,7 @@ impl Judge {
         let without_source = seen[self.own].run(|test| !test.has_source);
         verdicts[self.own].is_mending = (relays.is_moving
             || verdicts.iter().any(|it| it.is_mending))
+            && !relays.is_stuck
             && without_source.is_none_or(|run| run.first < LONGEST_WITHOUT_SOURCE);
     }
 
@@ -241,7 +247,11 @@ impl Judge {
             let callers = Vec::from_iter(there.iter().copied().filter(|it| it.is_caller));
             let serves_callers =
                 callers.iter().any(|it| !it.is_dark) && Stalls::of(&callers).any <= MOST_PEERS;
-            let counts_dark = !(relays.are_fixed && serves_callers)
+            // An anycast address that is dark at all its hosts has lost its routes.
+            let mut elsewhere =
+                connections.iter().filter(|it| it.entry.is_some_and(|at| at != host));
+            let is_shared = elsewhere.clone().next().is_some() && elsewhere.all(|it| it.is_dark);
+            let counts_dark = !(if relays.are_fixed { serves_callers } else { is_shared })
                 && self.parked_since.is_none()
                 && (0..HOSTS).any(|other| other != host && is_witness(&seen[other]));
             let is_stalled = |it: &Connection| it.is_narrow || it.is_dark && counts_dark;
@@ -251,12 +261,13 @@ impl Judge {
         for (entry, is_at_fault) in entries.hosts.iter_mut().zip(is_at_fault) {
             entry.stalled_since = is_at_fault.then(|| entry.stalled_since.unwrap_or(now));
         }
-        let patience = match stalls.narrow > SOME_PEERS {
-            true if is_any_avoided => RECOVERY,
+        let may_be_old = |since| entries.left_stalled.is_some_and(|at| since < at + RECOVERY);
+        let patience = |since| match stalls.narrow > SOME_PEERS {
+            true if may_be_old(since) => RECOVERY,
             false if relays.are_fixed => CONVINCING + CUT_OUTLASTED,
             _ => CONVINCING,
         };
-        let is_lasting = |it: &Entry| it.stalled_since.is_some_and(|since| now >= since + patience);
+        let is_lasting = |it: &Entry| it.stalled_since.is_some_and(|at| now >= at + patience(at));
         if let Some(host) =
             entries.hosts.iter().position(|it| is_lasting(it) && it.avoided(now).is_none())
         {

@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 use mio::{Events, Poll, Token};
 use picket_log::{Gate, Gatekeeper};
 
+use crate::floating::Floating;
 use crate::socket::GatedSocket;
+use crate::tunnel::Voucher;
 
 /// While the first target answers this quickly, the others are left in peace.
 pub const HEAD_START: Duration = Duration::from_millis(250);
@@ -23,6 +25,7 @@ pub struct Knocks {
     sockets: BTreeMap<usize, GatedSocket>,
     sent: usize,
     source: Option<IpAddr>,
+    vouchers: Vec<Voucher>,
 }
 
 impl Knocks {
@@ -31,7 +34,16 @@ impl Knocks {
         let (always_open, _keeper) = Gate::detached();
         let (gate, events) = (gate.cloned().unwrap_or(always_open), Events::with_capacity(64));
         let (poll, sockets) = (Poll::new()?, BTreeMap::new());
-        Ok(Self { gate, _keeper, poll, events, sockets, sent: 0, source: None })
+        Ok(Self {
+            gate,
+            _keeper,
+            poll,
+            events,
+            sockets,
+            sent: 0,
+            source: None,
+            vouchers: Vec::new(),
+        })
     }
 
     /// Has them come from `source`, so that they are answered only if the network leads back to it.
@@ -41,7 +53,21 @@ impl Knocks {
 
     /// Begins a handshake. One that cannot be begun is never answered.
     pub fn send(&mut self, target: SocketAddr) {
-        if let Ok(mut socket) = GatedSocket::knock(self.source, target, &self.gate)
+        self.add(GatedSocket::knock(self.source, target, &self.gate).ok());
+    }
+
+    /// The same to a channel peer from the node's address, by the way that a dial takes.
+    pub fn send_through_tunnel(&mut self, floating: &Floating, target: SocketAddr) {
+        let socket = floating.remote_for(target).and_then(|remote| {
+            let from = floating.source_for(remote)?;
+            self.vouchers.extend(floating.vouch(from, remote));
+            GatedSocket::knock_in_tunnel(from, remote.into(), &self.gate).ok()
+        });
+        self.add(socket);
+    }
+
+    fn add(&mut self, socket: Option<GatedSocket>) {
+        if let Some(mut socket) = socket
             && socket.watch(self.poll.registry(), Token(self.sent)).is_ok()
         {
             self.sockets.insert(self.sent, socket);

@@ -138,6 +138,13 @@ fn outgoing(from: Option<IpAddr>, to: SocketAddr) -> io::Result<Socket> {
     Ok(socket)
 }
 
+fn in_tunnel(from: SocketAddrV4, to: SocketAddr) -> io::Result<Socket> {
+    let socket = configured(to)?;
+    socket.set_reuse_address(true)?;
+    socket.bind(&from.into())?;
+    Ok(socket)
+}
+
 fn narrowed(socket: Socket, is_narrow: bool) -> io::Result<Socket> {
     if is_narrow {
         socket.set_tcp_mss(SMALL_SEGMENT_BYTES)?;
@@ -171,10 +178,7 @@ impl GatedSocket {
         (to, is_narrow): (SocketAddr, bool),
         gate: &Gate,
     ) -> io::Result<Self> {
-        let socket = narrowed(configured(to)?, is_narrow)?;
-        socket.set_reuse_address(true)?;
-        socket.bind(&from.into())?;
-        Self::connect(socket, Some(*from.ip()), to, gate)
+        Self::connect(narrowed(in_tunnel(from, to)?, is_narrow)?, Some(*from.ip()), to, gate)
     }
 
     /// Holds back the handshake's last ACK. Dropped at once, it resets a connection that the
@@ -183,6 +187,13 @@ impl GatedSocket {
         let socket = outgoing(from, to)?;
         socket.set_tcp_quickack(false)?;
         Self::connect(socket, None, to, gate)
+    }
+
+    /// The same from an inner address.
+    pub fn knock_in_tunnel(from: SocketAddrV4, to: SocketAddr, gate: &Gate) -> io::Result<Self> {
+        let socket = in_tunnel(from, to)?;
+        socket.set_tcp_quickack(false)?;
+        Self::connect(socket, Some(*from.ip()), to, gate)
     }
 
     fn connect(
@@ -284,6 +295,12 @@ impl GatedSocket {
     pub fn timeouts(&self) -> io::Result<(u8, bool, u8)> {
         let info: libc::tcp_info = crate::tcp_options::get(self.descriptor(), libc::TCP_INFO)?;
         Ok((info.tcpi_retransmits, info.tcpi_sacked > 0, info.tcpi_probes))
+    }
+
+    /// How many the kernel has sent, with those that this host has dropped.
+    pub fn segments_sent(&self) -> io::Result<u32> {
+        let info: libc::tcp_info = crate::tcp_options::get(self.descriptor(), libc::TCP_INFO)?;
+        Ok(info.tcpi_segs_out)
     }
 
     /// Has the kernel ask the peer's for an ACK after each second of silence, or no longer.

@@ -104,3 +104,20 @@ fn nothing_leaves_by_any_host_once_the_gate_is_shut() {
     zones.hosts[1].keeper.as_mut().unwrap().park();
     assert_eq!(exits(&mut zones), [None; 3]);
 }
+
+#[test]
+fn a_host_withdraws_for_its_dark_connections_unless_all_others_are_dark_too() {
+    for (is_shared, request) in [(false, Withdraw), (true, Keep)] {
+        let mut zones = Zones::settled(Anycast, 2);
+        zones.set_uplinks([false; 3]);
+        let connection = |host| picket_succession::Connection {
+            entry: Some(host),
+            is_dark: host == 0 || is_shared,
+            has_address: true,
+            ..Default::default()
+        };
+        zones.hosts[2].judge.connections = [0, 0, 0, 1, 2].map(connection).into();
+        zones.run(3_000);
+        assert_eq!(zones.requests(), [request, Keep, Keep]);
+    }
+}

@@ -419,8 +419,8 @@ fn a_brief_cut_from_the_peers_loses_no_fixed_path() {
 }
 
 #[test]
-fn a_move_counts_as_mending_until_what_waited_has_left_or_it_is_slow() {
-    for (move_ms, until_ms) in [(1_000, 2_500), (NEVER, 30_000)] {
+fn a_move_counts_as_mending_until_what_waited_has_left_or_peers_are_dialled_without_it() {
+    for (move_ms, until_ms) in [(1_000, 2_500), (NEVER, 3_000)] {
         let mut zones = Zones::settled(ROUTED, 0);
         zones.hosts.iter_mut().for_each(|host| host.move_ms = move_ms);
         zones.set_uplinks([true, false, false]);
@@ -730,5 +730,86 @@ fn without_knocks_a_stall_does_not_silence_a_translated_address() {
         assert_eq!((zones.address_at, zones.exit()), (Some(host), Some(host)));
         let now = zones.now;
         assert!(zones.state(0) == Dark && zones.links().may_draw_false_resets(now));
+    }
+}
+
+fn serves(zones: &mut Zones) -> bool {
+    let now = zones.now;
+    zones.links().serves_peers(now, 0)
+}
+
+fn note_trial(zones: &mut Zones, has_passed: bool) {
+    let now = zones.now;
+    zones.links().handle_trial(now, has_passed);
+}
+
+#[test]
+fn a_stuck_address_serves_no_peer_however_long_it_is_presumed() {
+    for layout in [ROUTED, TRANSLATED] {
+        let mut zones = Zones::settled(layout, 0);
+        zones.hosts.iter_mut().for_each(|host| host.move_ms = NEVER);
+        let mut zones = after_zone_loss(zones);
+        for second in 0..600 {
+            zones.run(1_000);
+            assert!(!serves(&mut zones), "{layout:?} after {second} s");
+        }
+        zones.address_at = zones.view().asking.iter().position(|&asks| asks);
+        assert!(zones.ms_until(serves) <= 100);
+    }
+}
+
+#[test]
+fn an_address_that_fails_its_trial_is_dark_whatever_knocks_and_relays_say() {
+    for layout in [ROUTED, Layout::Anycast] {
+        let mut zones = Zones::settled(layout, 0);
+        for _ in 0..300 {
+            note_trial(&mut zones, false);
+            zones.run(2_000);
+            assert_eq!((serves(&mut zones), zones.view().carrying), (false, [false; 3]));
+        }
+        assert_eq!(zones.moves, if layout == ROUTED { 2 } else { 0 }, "each host gets one try");
+        note_trial(&mut zones, true);
+        assert!(serves(&mut zones));
+    }
+}
+
+#[test]
+fn the_last_host_asks_again_for_an_address_that_fails_its_trial() {
+    let mut zones = Zones::settled(ROUTED, 0);
+    (1..3).for_each(|host| zones.lose(host));
+    zones.address_at = None;
+    zones.run(5_000);
+    note_trial(&mut zones, false);
+    assert!(zones.ms_until(|it| it.address_at == Some(0)) <= 4_000);
+}
+
+#[test]
+fn a_stranger_on_another_host_proves_no_move_that_a_knock_can_prove() {
+    let mut zones = Zones::settled(ROUTED, 0);
+    let now = zones.now;
+    assert_eq!(zones.links().handle_arrival(now, 1, Sender::Stranger, Some(Proof::Peer)), Some(0));
+    assert_eq!(zones.view().carrying, [true, false, false]);
+}
+
+#[test]
+fn a_fixed_entry_whose_address_ends_is_given_up_while_its_relay_can_still_pass_the_resets() {
+    let mut zones = Zones::settled(Layout::Fixed, 1);
+    zones.hosts[0].relay.as_mut().unwrap().prepare_to_vanish();
+    assert!(zones.ms_until(|it| it.state(0) == Lost) <= 100);
+    assert_eq!(zones.exit(), Some(0));
+    zones.start(0);
+    assert!(zones.ms_until(carries) <= 100);
+}
+
+#[test]
+fn a_narrow_entry_is_left_as_soon_while_another_host_is_still_avoided() {
+    let mut zones = Zones::settled(ROUTED, 2);
+    for _ in 0..2 {
+        let entry = zones.address_at;
+        let narrow = Connection { entry, is_narrow: true, ..Connection::default() };
+        zones.hosts[2].judge.connections = vec![narrow; 3];
+        assert!(zones.ms_until(|it| it.address_at != entry) <= 4_000);
+        zones.hosts[2].judge.connections.clear();
+        zones.run(20_000);
     }
 }

@@ -17,7 +17,7 @@ use std::sync::{Arc, Weak};
 use picket_sabotage::sabotaged;
 use slab::Slab;
 
-pub use self::filter::Filter;
+pub use self::filter::{DETOUR_DEVICE, DETOUR_MARK, Filter};
 pub use self::held::{Held, Released};
 pub use self::keeper::Gatekeeper;
 pub use self::kernel::{Kernel, KernelTimer};

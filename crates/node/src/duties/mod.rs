@@ -1,6 +1,7 @@
 //! An instance's background threads. Each reads the [`Instance`](crate::instance::Instance), whose
 //! parts know nothing of them.
 
+mod address_trial;
 pub mod answers;
 pub mod archiving;
 pub mod backup;

@@ -3,13 +3,14 @@
 use std::cmp::Reverse;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use bitcoin::secp256k1::PublicKey;
 use picket_channel::NodeId;
 use picket_succession::timers::RECOVERY;
-use picket_succession::{Connection, Stalls};
+use picket_succession::{Connection, Stalls, weights};
 use picket_transport::{Progress, Stall};
 
 use crate::entry::inner_addresses;
@@ -43,6 +44,9 @@ pub(super) fn watch(instance: &Arc<Instance>) {
     let inner = inner_addresses(&instance.config);
     let (mut chosen, mut last_carrier) = (Chosen::default(), None);
     let mut mostly_narrow_at = None::<Instant>;
+    let is_sound = Arc::new(AtomicBool::new(true));
+    let shown = is_sound.clone();
+    instance.spawn("address-trial", move |instance| super::address_trial::keep(instance, &shown));
     loop {
         sleep(LOOK_EVERY);
         let routed = tunnel.filter(|_| instance.config.routed_address().is_some());
@@ -56,8 +60,10 @@ pub(super) fn watch(instance: &Arc<Instance>) {
                 capacity_sat,
                 entry: if routed.is_some() {
                     path.and(carrier)
+                } else if inner.len() > 1 {
+                    path
                 } else {
-                    path.filter(|_| inner.len() > 1)
+                    path.and(progress.ends).and_then(|(port, remote)| tunnel?.lane_of(port, remote))
                 },
                 is_narrow: progress.stall == Some(Stall::Narrow),
                 is_dark: matches!(progress.stall, Some(Stall::Dark | Stall::DarkAndIdle)),
@@ -69,6 +75,12 @@ pub(super) fn watch(instance: &Arc<Instance>) {
             chosen = choose(workers).unwrap_or(chosen);
         }
         let looked = look(workers, &chosen.peers);
+        if tunnel.is_some()
+            && inner.len() == 1
+            && let Some(progress) = progress_of(workers, &chosen.peers)
+        {
+            is_sound.store(is_mostly_sound(&progress), Relaxed);
+        }
         let connections = Vec::from_iter(looked.into_iter().flatten().map(connection));
         let stalls = Stalls::of(&connections);
         mostly_narrow_at = stalls.are_most_narrow().then(Instant::now).or(mostly_narrow_at);
@@ -81,6 +93,29 @@ pub(super) fn watch(instance: &Arc<Instance>) {
     }
 }
 
+/// Whether most of the connections in the tunnel move, by weight. A few small ones do not speak for
+/// large peers that are dialled from this host's own address.
+fn is_mostly_sound(progress: &[(u64, Progress)]) -> bool {
+    let weights = weights(&Vec::from_iter(progress.iter().map(|(sat, _)| *sat)));
+    let is_sound =
+        |it: &Progress| it.inner.is_some() && matches!(it.stall, None | Some(Stall::Narrow));
+    progress
+        .iter()
+        .zip(weights)
+        .filter(|((_, it), _)| is_sound(it))
+        .map(|(_, weight)| weight)
+        .sum::<f32>()
+        > 0.5
+}
+
+fn progress_of(workers: &Workers, peers: &[(u64, PublicKey)]) -> Option<Vec<(u64, Progress)>> {
+    let asked = peers.to_vec();
+    let progress = workers.visit_each(ANSWER_WITHIN, move |_, endpoint| {
+        Vec::from_iter(asked.iter().filter_map(|(sat, id)| Some((*sat, endpoint.progress(id)?))))
+    });
+    Some(progress?.concat())
+}
+
 /// The capacity and the progress of these `peers`. `None` while no connection is stalled.
 fn look(workers: &Workers, peers: &[(u64, PublicKey)]) -> Option<Vec<(u64, Progress)>> {
     let found = workers.visit_each(ANSWER_WITHIN, |_, endpoint| {
@@ -90,11 +125,7 @@ fn look(workers: &Workers, peers: &[(u64, PublicKey)]) -> Option<Vec<(u64, Progr
     if found.iter().all(Option::is_none) {
         return None;
     }
-    let (asked, probed) = (peers.to_vec(), peers.to_vec());
-    let progress = workers.visit_each(ANSWER_WITHIN, move |_, endpoint| {
-        Vec::from_iter(asked.iter().filter_map(|(sat, id)| Some((*sat, endpoint.progress(id)?))))
-    });
-    let progress = progress?.concat();
+    let (progress, probed) = (progress_of(workers, peers)?, peers.to_vec());
     // Among thousands of peers some small one is always dark, which is no reason to trouble the rest.
     // Nor is a lost keepalive: a successor resets a connection whose ping was lost.
     let may_be_narrow = |it: &Progress| matches!(it.stall, Some(Stall::Narrow | Stall::Dark));

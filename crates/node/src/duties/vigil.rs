@@ -74,6 +74,10 @@ pub fn keep(instance: &Arc<Instance>, screen: &Screen) {
         let stalled = is_stalled.then(|| "its connections with most peers are stalled".into());
         let blocked = "this host's firewall drops peers' packets on the device picket-tun0";
         let stalled = is_blocked.then(|| blocked.into()).or(stalled);
+        let astray = "this host's firewall or routing rules keep peers' packets from the device \
+                      picket-out0, so a takeover would reset all connections";
+        let is_astray = active.floating.as_ref().is_some_and(|it| it.is_astray());
+        let stalled = is_astray.then(|| astray.into()).or(stalled);
         let stuck = stuck.map(|wait| format!("a worker has been stuck for {} s", wait.as_secs()));
         let flapping = flaps.then(|| "it keeps losing its peers or its chain source".into());
         let starved = starved.map(|share| {

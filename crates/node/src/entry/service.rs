@@ -22,6 +22,11 @@ use super::{keys, mover};
 
 /// How long a parent that stops waits for the routed address to leave.
 const LEAVE_WITHIN: Duration = Duration::from_secs(30);
+/// Set where the host's address ends with the service, as a pod's does. Elsewhere a restart keeps
+/// the connections that enter here.
+const ADDRESS_ENDS: &str = "PICKET_ADDRESS_ENDS";
+/// The time for a successor to take those up, and then for its resets to leave.
+const RESETS_TAKE: Duration = Duration::from_secs(1);
 /// How long after a relay's end its host resets no connection.
 const LONGEST_HUSH: Duration = Duration::from_secs(60);
 /// A relay that is alone for so many leases withdraws an anycast address.
@@ -73,6 +78,11 @@ impl RelayService {
         let is_needed = || self.relay.prepare_to_stop() || is_anycast && self.relay.is_draining();
         while is_needed() && began.elapsed() < LEAVE_WITHIN {
             sleep(Duration::from_millis(20));
+        }
+        if std::env::var_os(ADDRESS_ENDS).is_some() && self.config.shared_address().is_none() {
+            sleep(RESETS_TAKE);
+            self.relay.prepare_to_vanish();
+            sleep(RESETS_TAKE);
         }
     }
 }

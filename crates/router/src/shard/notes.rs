@@ -19,6 +19,10 @@ use super::Shard;
 use super::connections::Session;
 use super::opening::INTERRUPTED;
 
+/// An offer is 1,452 bytes with a few short fields. Memory keeps no note of one that is padded beyond
+/// this, so its session is withdrawn until the peer has signed.
+const LONGEST_OFFER_BYTES: usize = 2 << 10;
+
 /// A [`Note`] as it is stored.
 pub type Written = Arc<[u8]>;
 
@@ -141,13 +145,15 @@ impl Shard {
             message,
             AddHtlc(_) | RemoveHtlc { .. } | UpdateFee(_) | CommitmentSigned(_) | RevokeAndAck(_)
         ) || matches!(&message, Splice(_, it) if matches!(**it, SpliceMessage::StartBatch(_)));
+        let is_padded = matches!(message, AddHtlc(_)) && bytes.len() > LONGEST_OFFER_BYTES;
         let note = || Note::Heard(self.now.unix_ms, bytes.to_vec()).write();
-        Heard { message, note: (may_wait && self.logs_streams).then(note) }
+        Heard { message, note: (may_wait && !is_padded && self.logs_streams).then(note) }
     }
 
     /// A query by short ids is noted whole, since a note that changed would be logged at each step.
     pub(super) fn note_query(&mut self, peer: NodeId, query: &QueryShortChannelIds) {
-        let note = self.logs_streams.then(|| Note::Gossip(encode(query)).write());
+        let is_stream = self.logs_streams && self.has_real_channel(peer);
+        let note = is_stream.then(|| Note::Gossip(encode(query)).write());
         self.session_mut(peer).expect("the peer is connected").query = note;
     }
 

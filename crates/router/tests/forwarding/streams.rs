@@ -41,6 +41,22 @@ fn a_takeover_at_any_message_boundary_keeps_every_connection() {
 }
 
 #[test]
+fn a_padded_offer_gets_no_note_and_its_session_is_withdrawn_until_the_signature() {
+    for is_signed in [false, true] {
+        let mut node = with_streams();
+        node.pay(Payment::new(2));
+        node.append_to_offer(&[&[101, 0xfd, 0x20, 0][..], &[0; 0x2000]].concat());
+        while node.channel(PAYER).unsigned_by_peer() == 0 {
+            assert!(node.step());
+        }
+        if is_signed {
+            node.settle();
+        }
+        assert_eq!(node.take_over_resuming(), [is_signed, true]);
+    }
+}
+
+#[test]
 fn so_it_does_while_a_peer_reestablishes_and_repeats_its_updates() {
     let ends = at_each_boundary(|node| {
         pay_twice(node);

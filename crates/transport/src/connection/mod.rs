@@ -1,6 +1,7 @@
 //! One TCP connection, from its first packet through the handshake to a stream of messages.
 
 mod allowance;
+mod astray;
 mod resting;
 mod resuming;
 mod streaming;
@@ -108,6 +109,7 @@ pub struct Vitals {
     pub gap: Option<(u32, Instant)>,
     /// When the last large ping was queued.
     pub probed: Option<Instant>,
+    pub look: Option<astray::Look>,
 }
 
 enum Cipher {

@@ -33,6 +33,8 @@ pub struct Streaming {
     offered: Option<Offered>,
     /// Where its last record ends.
     position: Position,
+    /// Where the record ends that withdrew it, unless it has been offered since.
+    withdrawn_at: Option<Position>,
     /// Whether a channel of its peer has changed in this turn.
     pub has_effects: bool,
 }
@@ -72,6 +74,7 @@ impl Streaming {
             proof: Proof::Logged(Position::default()),
             offered: None,
             position: Position::default(),
+            withdrawn_at: None,
             has_effects: false,
         }
     }
@@ -95,6 +98,10 @@ impl Streaming {
 
     pub(super) fn push(&mut self, message: Vec<u8>) {
         self.unplaced.push(message);
+    }
+
+    pub(super) fn held_packets(&self) -> u64 {
+        self.hold.packets()
     }
 
     pub fn is_on_trial(&self) -> bool {
@@ -183,6 +190,12 @@ impl Connection {
         Ok(is_read)
     }
 
+    fn stop_holding(&mut self) -> io::Result<()> {
+        self.socket.set_held(false)?;
+        self.socket.acknowledge_at_once();
+        Ok(())
+    }
+
     /// Has its turns logged from now on, if its ACKs can be held. The present turn must then [advance](Self::advance) it.
     pub fn begin_streaming(&mut self) -> io::Result<bool> {
         let (offsets, Some(route)) = (self.socket.offsets(), &self.route) else { return Ok(false) };
@@ -210,6 +223,7 @@ impl Connection {
         &mut self,
         bequest: Option<Bequest>,
         (room, allowance): (usize, &mut Allowance),
+        committed: Position,
     ) -> Result<Step, Ended> {
         let Cipher::Stream(streaming, _) = &mut self.cipher else { return Ok(Step::Nothing) };
         let had_output = streaming.transcript.wire_bytes() > 0;
@@ -220,10 +234,13 @@ impl Connection {
         };
         streaming.transcript.trim(unacknowledged as usize, room);
         let was_offered = streaming.is_offered();
+        let is_withdrawn = streaming.withdrawn_at.is_some_and(|at| at <= committed);
         let is_held = match (self.can_be_held(), self.socket.is_held()) {
             (true, true) => true,
             (true, false) => self.hold_acks()?,
-            (false, _) => self.socket.set_held(false).map(|()| false)?,
+            // Until then a successor would count on its ACKs having been held.
+            (false, true) if is_withdrawn => self.stop_holding().map(|()| false)?,
+            (false, _) => false,
         };
         let bequest = bequest.filter(|_| self.phase == Phase::Live && self.kept && is_held);
         let has_bequest = bequest.is_some();
@@ -310,6 +327,8 @@ impl Connection {
         let Cipher::Stream(streaming, _) = &mut self.cipher else { return };
         let position = streaming.position.max(position);
         streaming.position = position;
+        streaming.withdrawn_at =
+            streaming.withdrawn_at.or(Some(position)).filter(|_| streaming.offered.is_none());
         let is_answered = !streaming.unlogged.is_empty() && !streaming.is_on_trial();
         streaming.hold.allow(position, self.socket.offsets().received, is_answered);
         if let Proof::Heard = streaming.proof {

@@ -80,6 +80,7 @@ impl Endpoint {
         let cleared = restored.output.as_ref().map(|(it, _)| it.for_trial());
         let mut connection = Connection::resumed(restored, address, &heirloom);
         connection.set_kept(true);
+        let life = connection.route.as_ref().map(|it| it.life()).unwrap_or_default();
         let conn = self.insert(connection).ok_or("its socket cannot be watched")?;
         let Heirloom { saved, legacy, .. } = heirloom;
         let (notes, unread) = match &legacy {
@@ -101,7 +102,7 @@ impl Endpoint {
         }
         let trial = SessionTrial::new(
             (subject, cleared.as_deref()),
-            conn,
+            (conn, life),
             (verdicts.clone(), self.waker()),
         );
         self.resuming.iter_mut().for_each(|it| _ = it.demands.insert(conn, trial.demand.clone()));

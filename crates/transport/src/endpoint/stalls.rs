@@ -1,7 +1,7 @@
 //! Connections on which TCP gets nowhere. Only the two kernels and the path have a part in that, so
 //! neither a slow peer nor a busy worker looks like it.
 
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::{Duration, Instant};
 
 use bitcoin::secp256k1::PublicKey;
@@ -37,6 +37,8 @@ pub enum Stall {
 pub struct Progress {
     /// Its address behind the tunnel.
     pub inner: Option<Ipv4Addr>,
+    /// Our port there, and the other end.
+    pub ends: Option<(u16, SocketAddrV4)>,
     /// `None` if it moves, or is idle.
     pub stall: Option<Stall>,
     /// Whether its peer can be dialled.
@@ -78,6 +80,7 @@ impl Endpoint {
             (connection.socket.inner(), connection.vitals.stall.filter(|_| !is_inherited));
         (self.passages.of(inner).is_open() && !connection.is_proxied()).then_some(Progress {
             inner,
+            ends: connection.route.as_ref().map(|it| it.ends()),
             stall,
             has_address: self.plan.can_dial(peer),
             is_caller: connection.inbound,

@@ -24,6 +24,9 @@ pub(super) struct Streams {
     advanced: Vec<ConnId>,
     /// What the log keeps for them. Those that have ended count until the next sweep.
     logged_bytes: usize,
+    /// Those whose packets may be missing the detour, or that are leaving it.
+    astray: HashSet<ConnId>,
+    was_astray: bool,
     pub allowances: HashMap<PublicKey, Allowance>,
     phrases: Phrasebook,
 }
@@ -63,8 +66,27 @@ impl Endpoint {
     }
 
     pub(super) fn review_stream(&mut self, conn: ConnId) {
-        if self.connections[conn].streaming().is_some_and(|it| it.is_worth_review()) {
+        let connection = &mut self.connections[conn];
+        self.streams.astray.extend(connection.look_for_detour().then_some(conn));
+        if connection.streaming().is_some_and(|it| it.is_worth_review()) {
             self.must_advance(conn);
+        }
+    }
+
+    /// Call it at each tick, since peers wait meanwhile.
+    pub(super) fn review_astray(&mut self) {
+        let is_astray = self.floating.as_ref().is_some_and(Floating::is_astray);
+        if !std::mem::replace(&mut self.streams.was_astray, is_astray) && is_astray {
+            self.streams.astray.extend(self.connections.keys());
+        }
+        for conn in std::mem::take(&mut self.streams.astray) {
+            let Some(connection) = self.connections.get_mut(conn) else { continue };
+            if connection.look_for_detour() {
+                self.streams.astray.insert(conn);
+                self.must_advance(conn);
+            } else if is_astray {
+                connection.hurry_own(&self.gate);
+            }
         }
     }
 
@@ -116,7 +138,11 @@ impl Endpoint {
             let (allowances, unused) = (&mut self.streams.allowances, &mut Allowance::default());
             let allowance =
                 if connection.kept { allowances.entry(peer).or_default() } else { unused };
-            let advance = match connection.advance(bequest(&peer), (room, allowance)) {
+            let advance = match connection.advance(
+                bequest(&peer),
+                (room, allowance),
+                self.gate.committed(),
+            ) {
                 Ok(Step::Nothing) => None,
                 Ok(Step::Withdraw) => Some(None),
                 Ok(Step::Advance(mut advance)) => {

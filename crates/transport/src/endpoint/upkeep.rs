@@ -108,6 +108,7 @@ impl Endpoint {
             return;
         }
 
+        self.review_astray();
         if self.sweep.ticks_left == 0 {
             self.begin_sweep();
         }

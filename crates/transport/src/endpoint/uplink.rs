@@ -17,8 +17,9 @@ const BRIEF: Duration = Duration::from_secs(8);
 
 impl Endpoint {
     /// A floating address leaves its host for that time, where the tunnel would keep the packets.
-    pub(super) fn hurry_after_parking(&self, parked_for: Duration) {
-        for connection in self.connections.values().filter(|it| it.socket.inner().is_none()) {
+    pub(super) fn hurry_after_parking(&mut self, parked_for: Duration) {
+        for connection in self.connections.values_mut().filter(|it| it.socket.inner().is_none()) {
+            connection.vitals.look = None;
             connection.hurry_peer(parked_for, &self.gate);
             connection.hurry_own(&self.gate);
         }

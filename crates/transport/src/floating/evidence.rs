@@ -34,11 +34,13 @@ pub(super) struct Evidence {
     acknowledged: usize,
     resent: usize,
     is_full: bool,
+    /// Whether the peer has shown that it has all before the logged output.
+    has_reached_output: bool,
 }
 
 impl Evidence {
     pub fn new(output: Vec<u8>, end: u32) -> Self {
-        Self { output, end, acknowledged: 0, resent: 0, is_full: false }
+        Self { output, end, acknowledged: 0, resent: 0, is_full: false, has_reached_output: false }
     }
 
     /// Whether the predecessor had lately sent nothing but a ping or a pong.
@@ -63,8 +65,10 @@ impl Evidence {
         let Some(had) = self.output.len().checked_sub(lacking) else {
             // Output that was not logged may still be on its way. If it was lost, all that we send
             // lies beyond a hole, so the peer never echoes it.
-            return (is_fresh || is_final).then_some(SessionVerdict::Broken);
+            let is_news = (is_fresh || is_final) && !self.has_reached_output;
+            return is_news.then_some(SessionVerdict::Broken);
         };
+        self.has_reached_output = true;
         self.acknowledged = self.acknowledged.max(had);
         if std::mem::replace(&mut self.is_full, is_full) && !is_full {
             self.begin_round();
@@ -102,6 +106,22 @@ impl Evidence {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_ack_from_before_one_that_was_heard_is_only_late() {
+        let report = |acknowledged| Report {
+            acknowledged,
+            selected: None,
+            is_fresh: true,
+            is_final: true,
+            is_full: false,
+        };
+        let mut evidence = Evidence::new(vec![0; 10], 100);
+        assert_eq!(
+            [95, 80, 100].map(|it| evidence.handle_report(report(it))),
+            [None, None, Some(SessionVerdict::Whole)]
+        );
+    }
 
     fn verdict(acknowledged: u32, selected: Option<u32>, is_fresh: bool) -> Option<SessionVerdict> {
         Evidence::new(vec![0; 10], 4).handle_report(Report {

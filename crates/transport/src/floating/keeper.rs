@@ -228,7 +228,10 @@ impl AddressKeeper {
     fn send(&mut self, packet: Packet, sent: usize) {
         let route = match packet {
             Packet::Announcement => None,
-            Packet::Ack(id) => self.shared.target(id),
+            Packet::Ack(id) => match self.shared.target(id) {
+                None => return self.forgotten.push(id),
+                target => target,
+            },
         };
         if let (Packet::Ack(id), Some((route, _))) = (packet, route)
             && !self.shared.passage(route.inner).is_open()
@@ -243,7 +246,9 @@ impl AddressKeeper {
             self.shared.inherited.lock().remove(route);
         }
         let outcome = match route {
-            Some((route, offsets)) => self.shared.packets.provoke(pass, route, offsets, None),
+            Some((route, offsets)) => {
+                self.shared.packets.provoke(pass, route, (offsets, None), sent)
+            }
             None => self.shared.arp.as_ref().map_or(Ok(()), |arp| arp.announce(pass)),
         };
         if let Err(error) = outcome {

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::{Ipv6Addr, SocketAddrV4};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use picket_log::{Gate, Pass, Position};
@@ -13,7 +14,7 @@ use super::repair::{Clock, Negotiated, Timestamps};
 use super::routes::{Record, Route, RouteId, Saved};
 use crate::backoff::doublings;
 use crate::socket::Offsets;
-use crate::tunnel::{Hold, Start, Voucher};
+use crate::tunnel::{Detour, Hold, Start, Voucher};
 
 /// A stateful firewall passes only segments within about a window of the last that it saw, so the
 /// logged sequence numbers are kept this near to the true ones.
@@ -32,6 +33,8 @@ pub(crate) struct LoggedRoute {
     pub(super) saved: Option<Saved>,
     closed_by_peer: bool,
     voucher: Option<Voucher>,
+    /// Its trial ends with this.
+    life: Arc<()>,
 }
 
 impl LoggedRoute {
@@ -62,6 +65,7 @@ impl LoggedRoute {
             saved,
             closed_by_peer,
             voucher,
+            life: Arc::default(),
         }
     }
 
@@ -82,11 +86,21 @@ impl LoggedRoute {
             saved: Some(saved.clone()),
             closed_by_peer: false,
             voucher: None,
+            life: Arc::default(),
         }
+    }
+
+    pub fn life(&self) -> Weak<()> {
+        Arc::downgrade(&self.life)
     }
 
     pub fn id(&self) -> RouteId {
         self.id
+    }
+
+    /// Our port, and the peer's end.
+    pub fn ends(&self) -> (u16, SocketAddrV4) {
+        (self.route.local_port, self.route.remote)
     }
 
     pub fn clock(&self) -> Clock {
@@ -109,8 +123,19 @@ impl LoggedRoute {
     /// Whether its ACKs can be held, and a successor would find it there.
     pub fn can_stream(&self) -> bool {
         let detour = self.floating.0.shared.detour.as_ref();
-        detour.is_none_or(|it| it.leads_to(*self.route.remote.ip()))
+        detour.is_none_or(|it| it.leads_to(*self.route.remote.ip()) && !it.is_astray())
             && !self.floating.may_end_with_us()
+    }
+
+    /// As [`Detour::emptied`].
+    pub fn detour_emptied(&self) -> u64 {
+        self.floating.0.shared.detour.as_ref().map_or(0, Detour::emptied)
+    }
+
+    /// Its packets do not reach the detour.
+    pub fn find_astray(&self) {
+        self.floating.0.shared.detour.iter().for_each(Detour::find_astray);
+        self.floating.0.shared.wake_workers();
     }
 
     /// Logs that its stream is not to be carried on.

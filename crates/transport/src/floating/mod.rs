@@ -320,6 +320,12 @@ impl Floating {
         !self.is_tunnelled() && self.0.shared.standbys_elsewhere.load(Ordering::SeqCst) != 0
     }
 
+    /// Whether a takeover would reset all connections, since this host has lately dropped their
+    /// packets or routed them past the detour.
+    pub fn is_astray(&self) -> bool {
+        self.0.shared.detour.as_ref().is_some_and(Detour::is_astray)
+    }
+
     /// What has become of the predecessor's connections so far.
     pub fn inherited(&self) -> Inherited {
         let Shared { resumed, reset, .. } = &*self.0.shared;
@@ -399,7 +405,7 @@ impl Floating {
         for (route, offsets) in due.into_iter().filter_map(|id| self.0.shared.target(id)) {
             // The keeper repeats what is not sent here.
             if let Some(pass) = gate.enter() {
-                _ = self.0.shared.packets.provoke(pass, route, offsets, None);
+                _ = self.0.shared.packets.provoke(pass, route, (offsets, None), 0);
             }
         }
     }
@@ -431,9 +437,12 @@ impl Floating {
 }
 
 impl Shared {
-    /// What it takes to reset a connection.
+    /// What it takes to reset a connection. `None` once a later one has its ports: the peer cannot
+    /// hold both, and a packet of the first would pass for one of the second.
     fn target(&self, id: RouteId) -> Option<(Route, Option<Offsets>)> {
-        self.routes.lock().get(id).map(|entry| (entry.route, entry.offsets))
+        let routes = self.routes.lock();
+        let entry = routes.get(id).filter(|it| routes.latest(it.route) == Some(id))?;
+        Some((entry.route, entry.offsets))
     }
 
     fn passage(&self, inner: Option<Ipv4Addr>) -> Passage {

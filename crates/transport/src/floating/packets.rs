@@ -17,6 +17,10 @@ const SEND_BUFFER_BYTES: usize = 8 << 20;
 /// within the window that a stateful firewall on the way allows.
 const BEHIND_BYTES: u32 = 4 << 10;
 
+/// A peer that lacks more than that takes such an ACK for one in its window, and stays silent. So
+/// repeats also try these in turn.
+const FURTHER_BEHIND_BYTES: [u32; 4] = [48 << 10, 96 << 10, 256 << 10, 1 << 20];
+
 pub struct Packets {
     addresses: Vec<Ipv4Addr>,
     ip: Socket,
@@ -51,16 +55,21 @@ impl Packets {
     /// numbers (RFC 9293, 3.10.7.4). It does no harm to a connection that our kernel has.
     ///
     /// Without `offsets` its numbers are arbitrary, and a stateful firewall will probably drop it.
+    /// So many have been sent `before`.
     pub fn provoke(
         &self,
-        pass: Pass<'_>,
+        _pass: Pass<'_>,
         route: Route,
-        offsets: Option<Offsets>,
-        timestamp: Option<u32>,
+        (offsets, timestamp): (Option<Offsets>, Option<u32>),
+        before: usize,
     ) -> io::Result<()> {
         let Offsets { sent, received } =
             offsets.unwrap_or_else(|| Offsets { sent: rand::random(), received: rand::random() });
-        self.acknowledge(pass, route, (sent.wrapping_sub(BEHIND_BYTES), received), timestamp)
+        let further =
+            before.checked_sub(1).map(|it| FURTHER_BEHIND_BYTES[it % FURTHER_BEHIND_BYTES.len()]);
+        [BEHIND_BYTES].into_iter().chain(further).try_for_each(|behind| {
+            self.send_acknowledging(route, (sent.wrapping_sub(behind), received), timestamp, &[])
+        })
     }
 
     /// Resets the peer's end, if `sequence` is the next byte that it expects.
@@ -117,6 +126,16 @@ impl Packets {
     pub fn resend(
         &self,
         _pass: Pass<'_>,
+        route: Route,
+        numbers: (u32, u32),
+        timestamp: Option<u32>,
+        data: &[u8],
+    ) -> io::Result<()> {
+        self.send_acknowledging(route, numbers, timestamp, data)
+    }
+
+    fn send_acknowledging(
+        &self,
         route: Route,
         (sequence, received): (u32, u32),
         timestamp: Option<u32>,

@@ -40,12 +40,19 @@ struct Followed {
     /// When the tunnel last found it dark.
     found_dark: Time,
     takes_dials: bool,
+    /// Since when peers have needed another way.
+    stuck_since: Option<Time>,
 }
 
 impl Passages {
     pub(super) fn dark(inner: &[Ipv4Addr], now: Time) -> Self {
-        let dark =
-            |&inner| Followed { inner, passage: Passage::Dark, found_dark: now, takes_dials: true };
+        let dark = |&inner| Followed {
+            inner,
+            passage: Passage::Dark,
+            found_dark: now,
+            takes_dials: true,
+            stuck_since: Some(now),
+        };
         Self(inner.iter().map(dark).collect())
     }
 
@@ -59,10 +66,10 @@ impl Passages {
         self.0.iter().filter(|it| it.passage.is_open()).map(|it| it.inner)
     }
 
-    /// For how long the only path has passed nothing. Several have each other to fall back on.
+    /// For how long the only path has served no peer. Several have each other to fall back on.
     pub fn all_dark_for(&self, now: Time) -> Option<Duration> {
         let [only] = self.0[..] else { return None };
-        (!only.passage.is_open()).then(|| now.since(only.found_dark))
+        only.stuck_since.map(|since| now.since(since))
     }
 
     /// The open ones from which peers can be dialled.
@@ -81,6 +88,8 @@ impl Passages {
         for (followed, path) in self.0.iter_mut().zip(paths) {
             followed.takes_dials = path.takes_dials;
             let is_carrying = path.state == PathState::Carrying;
+            let since = followed.stuck_since.unwrap_or(if is_carrying { now } else { path.since });
+            followed.stuck_since = (!path.serves_peers).then_some(since);
             match followed.passage {
                 Passage::Open { since, .. } if is_carrying && since == path.since => continue,
                 Passage::Open { .. } => followed.found_dark = path.since,
@@ -109,13 +118,31 @@ mod tests {
     use super::*;
 
     #[test]
+    fn an_address_stays_stuck_while_packets_only_leave_by_it() {
+        let (inner, at) =
+            (Ipv4Addr::new(169, 254, 97, 1), |s| Time::default() + Duration::from_secs(s));
+        let mut passages = Passages::dark(&[inner], at(0));
+        let steps = [
+            (PathState::Dark, false, 1),
+            (PathState::Carrying, false, 60),
+            (PathState::Carrying, true, 70),
+        ];
+        let stuck_s = steps.map(|(state, serves_peers, s)| {
+            let path = Path { inner, state, since: at(s), takes_dials: true, serves_peers };
+            passages.follow(&[path], Duration::ZERO, at(s));
+            passages.all_dark_for(at(s)).map(|it| it.as_secs())
+        });
+        assert_eq!(stuck_s, [Some(1), Some(60), None]);
+    }
+
+    #[test]
     fn a_dark_time_counts_from_a_lease_before_it_was_found_and_through_a_loss() {
         let (inner, ms) = (Ipv4Addr::new(169, 254, 97, 1), Duration::from_millis);
         let at = |count| Time::default() + ms(count);
         let mut passages = Passages::dark(&[inner], at(0));
         let mut follow = |state, since, now| {
             passages.follow(
-                &[Path { inner, state, since: at(since), takes_dials: true }],
+                &[Path { inner, state, since: at(since), takes_dials: true, serves_peers: true }],
                 ms(200),
                 at(now),
             );

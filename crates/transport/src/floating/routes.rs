@@ -117,8 +117,7 @@ type WithStream = (RouteId, Option<Ipv4Addr>, Entry, Option<Box<Stream>>);
 #[derive(Clone, Debug, Default)]
 pub struct Routes {
     entries: BTreeMap<RouteId, Entry>,
-    /// Those of them that are behind the tunnel.
-    tunnelled: BTreeSet<(Route, RouteId)>,
+    by_route: BTreeSet<(Route, RouteId)>,
     /// The peers' real addresses, of those that have a stand-in.
     over_ipv6: BTreeMap<RouteId, Ipv6Addr>,
     library: Library,
@@ -242,9 +241,14 @@ impl Routes {
         self.last_inputs.iter().copied()
     }
 
-    /// Whether a connection behind the tunnel is listed.
+    /// The last connection that is listed with this `route`.
+    pub(super) fn latest(&self, route: Route) -> Option<RouteId> {
+        let all = self.by_route.range((route, RouteId(0))..=(route, RouteId(u64::MAX)));
+        all.map(|(_, id)| *id).next_back()
+    }
+
     pub(super) fn lists(&self, route: Route) -> bool {
-        self.tunnelled.range((route, RouteId(0))..=(route, RouteId(u64::MAX))).next().is_some()
+        self.latest(route).is_some()
     }
 
     /// A change to a connection that is not listed is ignored, because a trimmed log starts at some
@@ -258,7 +262,7 @@ impl Routes {
             }
             Record::Forgotten(ids) => {
                 for (id, entry) in ids.iter().filter_map(|id| self.entries.remove_entry(id)) {
-                    self.tunnelled.remove(&(entry.route, id));
+                    self.by_route.remove(&(entry.route, id));
                     self.over_ipv6.remove(&id);
                 }
             }
@@ -317,7 +321,7 @@ impl Routes {
     }
 
     fn insert(&mut self, id: RouteId, entry: Entry) {
-        self.tunnelled.extend(entry.route.inner.map(|_| (entry.route, id)));
+        self.by_route.insert((entry.route, id));
         self.entries.insert(id, entry);
         self.unused = self.unused.max(RouteId(id.0.saturating_add(1)));
     }

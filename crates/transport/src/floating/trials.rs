@@ -13,8 +13,8 @@ use std::collections::HashMap;
 use std::io::{self, Read};
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::fd::AsFd;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::Sender;
@@ -99,9 +99,12 @@ pub(crate) struct SessionTrial {
     pub demand: Demand,
     subject: Subject,
     conn: ConnId,
+    /// The connection's. Another may soon have its ports, so nothing is sent or judged after its end.
+    life: Weak<()>,
     worker: (Sender<Ruling>, Arc<Waker>),
     /// The first probe and the latest.
     probed: Option<(Instant, Instant)>,
+    probes: usize,
     /// When the peer first showed that it has sent more than the log has.
     gap_since: Option<Instant>,
     /// When a stream's peer was last seen to be reading its way through the logged output.
@@ -141,7 +144,7 @@ impl SessionTrial {
     /// A stream comes with the logged output that its peer may lack.
     pub fn new(
         (subject, unacknowledged): (Subject, Option<&[u8]>),
-        conn: ConnId,
+        (conn, life): (ConnId, Weak<()>),
         worker: (Sender<Ruling>, Arc<Waker>),
     ) -> Self {
         let [may_send, is_input_whole, has_spoken, is_hurried, is_slow] = [false; 5];
@@ -149,8 +152,10 @@ impl SessionTrial {
             demand: Demand::default(),
             subject,
             conn,
+            life,
             worker,
             probed: None,
+            probes: 0,
             gap_since: None,
             reading_at: None,
             may_send,
@@ -218,8 +223,15 @@ impl SessionTrial {
         verdict
     }
 
+    fn has_ended(&self) -> bool {
+        self.life.strong_count() == 0
+    }
+
     /// Returns the last verdict, if time has run out.
     fn review(&mut self, now: Instant, follows_stall: bool) -> Option<SessionVerdict> {
+        if self.has_ended() {
+            return Some(SessionVerdict::Lost);
+        }
         let waited = now - self.reading_at.max(Some(self.probed?.0))?;
         let least = if self.evidence.is_some() { STREAM_SLOW_AFTER } else { SLOW_AFTER };
         let patience = least + SLOW_AFTER_ROUND_TRIPS * self.subject.tcp.round_trip();
@@ -264,7 +276,7 @@ impl SessionTrial {
 
     fn needs_probe(&self, now: Instant) -> bool {
         let again = PROBE_AGAIN_AFTER.max(self.subject.tcp.round_trip() + STRAGGLERS);
-        self.probed.is_none_or(|(_, last)| now >= last + again)
+        !self.has_ended() && self.probed.is_none_or(|(_, last)| now >= last + again)
     }
 
     fn tell(&self, verdict: SessionVerdict) {
@@ -384,7 +396,12 @@ impl Court {
                 _ = self.shared.packets.acknowledge(pass, *route, (sent, received), timestamp);
             }
             if let Some(pass) = self.gate.enter() {
-                _ = self.shared.packets.provoke(pass, *route, Some(offsets), timestamp);
+                _ = self.shared.packets.provoke(
+                    pass,
+                    *route,
+                    (Some(offsets), timestamp),
+                    trial.probes,
+                );
             }
         }
         if trial.probed.is_none() {
@@ -396,6 +413,7 @@ impl Court {
                 _ = self.shared.packets.hurry(pass, *route, received, count);
             }
         }
+        trial.probes += 1;
         trial.probed = Some((trial.probed.map_or(now, |(first, _)| first), now));
     }
 
@@ -415,7 +433,9 @@ impl Court {
         let mut packet = [0; HEADER_BYTES];
         while let Ok(length) = self.sniffer.read(&mut packet) {
             let Some((route, segment)) = parse(&packet[..length], self.inner) else { continue };
-            let Some(trial) = self.trials.get_mut(&route) else { continue };
+            let Some(trial) = self.trials.get_mut(&route).filter(|it| !it.has_ended()) else {
+                continue;
+            };
             let Some(last) = trial.hear(segment, Instant::now()) else {
                 if trial.probed.is_some() {
                     resend(trial, Evidence::poll_output, &self.shared, &self.gate);

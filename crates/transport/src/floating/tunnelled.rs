@@ -67,7 +67,7 @@ impl Floating {
     }
 
     /// Whether peers over IPv6 are too.
-    pub(crate) fn carries_ipv6(&self) -> bool {
+    pub fn carries_ipv6(&self) -> bool {
         self.0.shared.tunnelled.as_ref().is_some_and(|it| it.stand_ins().are_used())
     }
 
@@ -88,6 +88,11 @@ impl Floating {
             return remote;
         };
         tunnelled.stand_ins().real(*seen.ip()).map_or(remote, |real| (real, seen.port()).into())
+    }
+
+    /// As [`Tunnel::vouch`].
+    pub(crate) fn vouch(&self, ours: SocketAddrV4, theirs: SocketAddrV4) -> Option<Voucher> {
+        Some(self.0.shared.tunnelled.as_ref()?.carrier.tunnel.vouch(ours, theirs))
     }
 
     /// As [`Tunnel::is_translated`].

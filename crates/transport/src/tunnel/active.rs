@@ -58,6 +58,8 @@ pub struct Path {
     pub since: Time,
     /// As [`Links::takes_dials`].
     pub takes_dials: bool,
+    /// As [`Links::serves_peers`].
+    pub serves_peers: bool,
 }
 
 /// Greets the relays until it is dropped. It needs `CAP_NET_ADMIN`.
@@ -113,8 +115,13 @@ struct State {
 impl Tunnel {
     /// The tunnel of a standby, on the host whose address is `own`. Peers call at `port`.
     pub fn start(own: IpAddr, port: u16, options: Options) -> io::Result<Self> {
-        let dark =
-            |inner| Path { inner, state: PathState::Dark, since: Time::now(), takes_dials: true };
+        let dark = |inner| Path {
+            inner,
+            state: PathState::Dark,
+            since: Time::now(),
+            takes_dials: true,
+            serves_peers: false,
+        };
         let paths = Vec::from_iter(inner_addresses(options.layout).into_iter().map(dark));
         let state = Mutex::new(State {
             links: Links::new(options),
@@ -228,6 +235,16 @@ impl Tunnel {
     /// As [`Links::handle_placement`].
     pub fn set_placement(&self, placement: Placement) {
         self.shared.state.lock().links.handle_placement(placement);
+    }
+
+    /// As [`Links::handle_trial`].
+    pub fn note_trial(&self, has_passed: bool) {
+        self.shared.state.lock().links.handle_trial(Time::now(), has_passed);
+    }
+
+    /// The host at which the connection from our `port` to `remote` enters, if the address is anycast.
+    pub fn lane_of(&self, port: u16, remote: SocketAddrV4) -> Option<usize> {
+        self.shared.state.lock().flows.as_ref()?.entered_at((port, remote))
     }
 
     /// As [`Links::move_to`].
@@ -606,6 +623,8 @@ impl State {
             }
             let takes_dials = self.links.takes_dials(index);
             has_changed |= std::mem::replace(&mut path.takes_dials, takes_dials) != takes_dials;
+            let serves_peers = self.links.serves_peers(now, index);
+            has_changed |= std::mem::replace(&mut path.serves_peers, serves_peers) != serves_peers;
         }
         has_changed
     }

@@ -7,7 +7,7 @@ use std::io::{self, Read};
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::fd::AsFd;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 use std::time::Duration;
 
 use parking_lot::RwLock;
@@ -22,14 +22,18 @@ use super::pump::{End, PACKETS_PER_TURN, Pump, Ready, Turn, wait_for_any};
 use super::{MTU, aliases, open_raw, routing};
 use crate::tun::Tun;
 
-/// In the lowest byte, which Kubernetes, Calico and Tailscale leave alone.
-pub(crate) const MARK: u32 = 97;
+pub(crate) const MARK: u32 = picket_log::DETOUR_MARK;
+
+/// A detour that packets have missed is tried again after so long. That holds peers up for about 3 s.
+const ASTRAY_FOR: Duration = Duration::from_secs(600);
 
 /// Carries packets until it is dropped.
 pub(crate) struct Detour {
     shared: Arc<Shared>,
     /// This host's addresses. The kernel routes packets for them ahead of any rule.
     local: RwLock<Vec<Ipv4Addr>>,
+    /// Until when it is not used, in nanoseconds.
+    astray_until: AtomicU64,
     _pump: Pump,
 }
 
@@ -38,6 +42,7 @@ struct Shared {
     device: Mutex<Arc<Tun>>,
     /// A device that was deleted is always ready.
     is_deleted: AtomicBool,
+    emptied: AtomicU64,
     exit: Socket,
     holding: Arc<Holding>,
     gate: Gate,
@@ -58,9 +63,17 @@ impl Detour {
         gate.enlist(&exit)?;
         let (device, holding) = (device.into(), Holding::new(gate.clone())?);
         let (is_deleted, gate) = (false.into(), gate.clone());
-        let shared = Arc::new(Shared { address, device, is_deleted, exit, holding, gate });
+        let shared = Arc::new(Shared {
+            address,
+            device,
+            is_deleted,
+            emptied: 0.into(),
+            exit,
+            holding,
+            gate,
+        });
         let _pump = Pump::start("detour", shared.clone())?;
-        let detour = Self { shared, local: RwLock::default(), _pump };
+        let detour = Self { shared, local: RwLock::default(), astray_until: 0.into(), _pump };
         detour.restore_routes().map(|()| detour)
     }
 
@@ -86,6 +99,20 @@ impl Detour {
         peer != self.shared.address && !self.local.read().contains(&peer)
     }
 
+    /// How often its device has been read to the end.
+    pub fn emptied(&self) -> u64 {
+        self.shared.emptied.load(SeqCst)
+    }
+
+    /// A stream's packets have not come this way.
+    pub fn find_astray(&self) {
+        self.astray_until.store((Time::now() + ASTRAY_FOR).ns, Relaxed);
+    }
+
+    pub fn is_astray(&self) -> bool {
+        Time::now().ns < self.astray_until.load(Relaxed)
+    }
+
     /// As [`Tunnel::hold`](super::Tunnel::hold).
     pub fn hold(&self, ours: SocketAddrV4, theirs: SocketAddrV4, start: Start) -> Hold {
         self.shared.holding.hold(ours, theirs, start)
@@ -93,7 +120,7 @@ impl Detour {
 }
 
 fn open_device() -> io::Result<Arc<Tun>> {
-    routing::open_device("picket-out").map(Arc::new)
+    routing::open_device(picket_log::DETOUR_DEVICE).map(Arc::new)
 }
 
 impl End for Shared {
@@ -124,6 +151,7 @@ impl End for Shared {
         self.holding.poll_acks(Time::now()).iter_mut().for_each(|ack| send(ack));
         let is_deleted = read.as_ref().is_err_and(|it| it.kind() != io::ErrorKind::WouldBlock);
         self.is_deleted.store(is_deleted, Relaxed);
+        self.emptied.fetch_add((read.is_err() && !is_deleted).into(), SeqCst);
         Turn { packets, has_more: read.is_ok(), keeps_acks: false }
     }
 }

@@ -17,6 +17,8 @@ use crate::backoff::{doublings, unreachable};
 
 /// A connection that leaves a host where others entered more lately has only been hashed anew.
 const LEFT_AFTER: Duration = Duration::from_millis(100);
+/// The largest peers answer keepalives more often, so a host where none enters may have no route.
+const UNUSED_AFTER: Duration = Duration::from_secs(2);
 /// A lane at whose host nothing enters keeps its output for no longer.
 const KEPT_FOR: Duration = Duration::from_secs(3);
 
@@ -27,7 +29,6 @@ struct Flow {
 }
 
 pub(super) struct Flows {
-    /// The lane of handshakes, of strangers, and of peers that have not been heard.
     own: usize,
     inner: Ipv4Addr,
     flows: HashMap<Ends, Flow>,
@@ -42,7 +43,18 @@ impl Flows {
     }
 
     pub fn lane(&self, ends: Ends) -> usize {
-        self.flows.get(&ends).map_or(self.own, |flow| flow.host)
+        self.entered_at(ends).unwrap_or_else(|| self.usual_lane())
+    }
+
+    pub fn entered_at(&self, ends: Ends) -> Option<usize> {
+        self.flows.get(&ends).map(|flow| flow.host)
+    }
+
+    /// That of handshakes, of strangers, and of peers that have not been heard. A router may take
+    /// the address as a source only from the hosts to which it leads.
+    fn usual_lane(&self) -> usize {
+        let latest = (0..HOSTS).max_by_key(|&host| self.entered[host]).unwrap_or(self.own);
+        if self.entered[latest] < self.entered[self.own] + UNUSED_AFTER { self.own } else { latest }
     }
 
     /// A channel peer's packet has entered at `host`. Returns the host that the network has left, if
@@ -114,11 +126,23 @@ mod tests {
     #[test]
     fn output_follows_its_connections_input_until_that_connection_ends() {
         let mut flows = Flows::new(0, INNER);
+        flows.handle_input(ends(3), 0, at(0));
         for host in [2, 1] {
             assert_eq!(flows.handle_input(ends(1), host, at(0)), None);
             assert_eq!([1, 2].map(|peer| lane_of(&mut flows, to(peer).ack(7))), [host, 0]);
         }
         assert_eq!([to(1).rst(), to(1).ack(7)].map(|it| lane_of(&mut flows, it)), [1, 0]);
+    }
+
+    #[test]
+    fn a_handshake_avoids_the_own_host_once_packets_enter_only_elsewhere() {
+        let mut flows = Flows::new(0, INNER);
+        for (peer, host, ms, lane) in
+            [(1, 0, 0, 0), (2, 1, 1_000, 0), (2, 1, 2_000, 1), (1, 0, 2_500, 0)]
+        {
+            flows.handle_input(ends(peer), host, at(ms));
+            assert_eq!(lane_of(&mut flows, to(9).syn()), lane);
+        }
     }
 
     #[test]

@@ -81,6 +81,11 @@ impl Holding {
 }
 
 impl Hold {
+    /// How many of the connection's packets have come to be held.
+    pub fn packets(&self) -> u64 {
+        self.holding.holds.lock().packets(self.name)
+    }
+
     /// Once `position` has committed, the input before `received` may be acknowledged. If it
     /// `is_answered` then, that needs no packet of its own.
     pub fn allow(&mut self, position: Position, received: u32, is_answered: bool) {

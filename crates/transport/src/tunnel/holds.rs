@@ -52,6 +52,8 @@ struct Held {
     acknowledged: u32,
     sent: u32,
     timestamp: Option<u32>,
+    /// How many packets have come this way.
+    packets: u64,
     /// The kernel's last ACK, as a packet, while some of it has not left.
     owed: Option<(u32, Vec<u8>)>,
 }
@@ -128,6 +130,7 @@ impl Holds {
             acknowledged: start.received,
             sent: start.sent,
             timestamp: None,
+            packets: 0,
             owed: None,
         };
         self.held.insert(key, held);
@@ -149,6 +152,10 @@ impl Holds {
         }
         held.rises.push_back((position, input));
         held.waits_for()
+    }
+
+    pub fn packets(&self, (key, id): (Key, u64)) -> u64 {
+        self.held.get(&key).filter(|held| held.id == id).map_or(0, |held| held.packets)
     }
 
     /// From `position` on, the log offers the connection to no successor.
@@ -174,6 +181,7 @@ impl Holds {
         let Some(held) = self.held.get_mut(&key).filter(|_| segment.is_ordinary()) else {
             return (true, None);
         };
+        held.packets += 1;
         held.follow(committed);
         held.keep_order(&mut segment);
         let leaves = held.lower(&mut segment);

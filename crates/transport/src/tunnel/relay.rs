@@ -170,6 +170,11 @@ impl Relay {
         self.shared.state.lock().rules.prepare_to_stop(Time::now())
     }
 
+    /// As [`picket_entry::Relay::prepare_to_vanish`].
+    pub fn prepare_to_vanish(&self) {
+        self.shared.state.lock().rules.prepare_to_vanish();
+    }
+
     /// Whether packets still enter here, though another host could take them.
     pub fn is_draining(&self) -> bool {
         let (state, now) = (self.shared.state.lock(), Time::now());

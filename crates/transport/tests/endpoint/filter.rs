@@ -127,6 +127,19 @@ fn a_host_takes_in_nothing_for_a_floating_address_past_the_deadline() {
     });
 }
 
+#[test]
+fn a_packet_for_the_detour_leaves_by_no_other_device_whatever_becomes_of_its_mark() {
+    isolated(|| {
+        let filter = Filter::install(Some(FLOATING)).unwrap();
+        let (mut ours, mut peer) = connect(Some(&filter));
+        filter.pass_until(Time::NEVER);
+        nft("table ip f { chain c { type route hook output priority mangle; meta mark set 5; }; }");
+        assert!(passes(&mut ours, &mut peer));
+        socket2::SockRef::from(&*ours).set_mark(picket_log::DETOUR_MARK).unwrap();
+        assert!(!passes(&mut ours, &mut peer));
+    });
+}
+
 /// This file's other tests, with the `nft` that `make test-tools` unpacks.
 #[test]
 fn the_filter_works_with_the_nft_of_debian_13() {

@@ -544,6 +544,63 @@ fn a_peer_that_lacks_an_update_which_cannot_be_made_again_is_reset() {
 }
 
 #[test]
+fn a_quiet_peer_that_lacks_much_of_a_withdrawn_session_is_reset() {
+    isolated(|| {
+        let (mut cluster, peer, conn) = Cluster::start(true);
+        cluster.node.keeper.commit(ALL);
+        *cluster.node.notes.lock() = None;
+        cut("input", FROM_NODE);
+        cluster.node.send(&peer, conn, 0, &update(30_000, 1));
+        wait_until("it is withdrawn", || cluster.log.replay().offered().count() == 0);
+        sleep(QUIET);
+        cluster.lose_host();
+        mend();
+        cluster.node = start_instance(cluster.relay.as_ref(), 2, &cluster.log.so_far(), true);
+        cluster.node.keeper.commit(ALL);
+        expect_reset(&peer);
+    });
+}
+
+/// Its trial would probe for 20 s, and its keeper for 80, with numbers that the new one would learn.
+#[test]
+fn nothing_of_an_ended_connection_is_sent_once_another_has_its_ports() {
+    isolated(|| {
+        let (mut cluster, peer, _) = Cluster::start(true);
+        let (committed, port) = (cluster.commit(&peer), peer.stream.local_addr().unwrap());
+        cluster.lose_host();
+        cut("input", FROM_NODE);
+        let (conn, _) = cluster.succeed(committed, &peer);
+        socket2::SockRef::from(&peer.stream).set_linger(Some(Duration::ZERO)).unwrap();
+        let id = peer.id;
+        drop(peer);
+        mend();
+        assert_eq!(cluster.node.next(), Event::Disconnected { conn, peer: id, by_us: false });
+        let call = || {
+            let socket =
+                socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+            socket
+                .set_linger(Some(Duration::ZERO))
+                .and_then(|()| socket.bind(&port.into()))
+                .unwrap();
+            socket.connect(&cluster.node.address.into()).unwrap();
+            let peer = Peer::initiate(socket.into(), cluster.node.id, &KeyPair::random()).greet();
+            (peer, cluster.node.expect_connected())
+        };
+        // The node abandons this one, at a message that is no frame.
+        let (mut abandoned, conn) = call();
+        abandoned.stream.write_all(&[0; 18]).unwrap();
+        cluster.node.expect_disconnected(&abandoned, conn, true);
+        drop(abandoned);
+        let _last = call();
+        sleep(2 * QUIET);
+        cut("input", &format!("{FROM_NODE} counter"));
+        sleep(Duration::from_secs(2));
+        assert!(nft("list table inet cut").contains("packets 0"));
+        cluster.expect_counted(0, 1);
+    });
+}
+
+#[test]
 fn a_session_is_withdrawn_while_its_worker_says_so_and_its_input_is_still_acknowledged() {
     isolated(|| {
         let (mut cluster, mut peer, conn) = Cluster::start(true);
@@ -767,6 +824,28 @@ mod at_a_floating_address {
             expect_silence(&peer.stream);
             assert!(unacknowledged(&peer) > 0);
             cluster.node.keeper.commit(ALL);
+            cluster.talk(&mut peer, conn);
+        });
+    }
+
+    #[test]
+    fn a_stream_whose_packets_miss_the_detour_goes_on_once_its_withdrawal_has_committed() {
+        IS_FLOATING.store(true, Relaxed);
+        isolated(|| {
+            let (mut cluster, mut peer, conn) = Cluster::start(true);
+            cluster.commit(&peer);
+            wait_for_acks(&peer);
+            on_host(&cluster.node, || cut("output", "oifname picket-out0"));
+            cluster.node.send(&peer, conn, 0, &NOTE);
+            cluster.commit(&peer);
+            wait_until("it is withdrawn", || cluster.log.replay().offered().count() == 0);
+            assert!(cluster.node.floating.as_ref().unwrap().is_astray());
+            peer.send(&NOTE).unwrap();
+            cluster.node.expect_note(&peer, conn);
+            (0..8).for_each(|_| expect_silence(&peer.stream));
+            assert!(unacknowledged(&peer) > 0);
+            cluster.node.keeper.commit(ALL);
+            assert_eq!(peer.receive().unwrap(), NOTE);
             cluster.talk(&mut peer, conn);
         });
     }

@@ -28,6 +28,7 @@ use socket2::{SockRef, Socket, Type};
 
 use self::egress::Device;
 use self::rules::{ADDRESS_BYTES, FIRST_TAG, TAG_BITS, TIMEOUTS, Tables, timeouts};
+pub use self::rules::{DETOUR_DEVICE, DETOUR_MARK};
 use crate::priority::Mutex;
 use crate::{HolderId, Time};
 

@@ -10,6 +10,13 @@ use super::egress::{self, Device};
 pub(super) const FIRST_TAG: u32 = 0x7000_0000;
 /// The bits in which tags differ. The lowest four choose a queue, and stay those of ordinary traffic.
 pub(super) const TAG_BITS: u32 = 0x00ff_fff0;
+/// A socket at a floating address has this mark while its ACKs are held, in a device of this name.
+/// It is in the lowest byte, which Kubernetes, Calico and Tailscale leave alone.
+pub const DETOUR_MARK: u32 = 97;
+/// See [`DETOUR_MARK`].
+pub const DETOUR_DEVICE: &str = "picket-out";
+/// In place of the tag of such a packet, once that has been checked. A firewall may change its mark.
+const FOR_DETOUR: u32 = FIRST_TAG | 1 << 24;
 const SHORTEST: Duration = Duration::from_millis(10);
 /// Each timeout is a tenth longer than the one before, and the last is over a minute.
 pub(super) const TIMEOUTS: usize = 96;
@@ -140,6 +147,8 @@ add rule inet picket untag {is_tagged} tcp flags & rst == rst meta priority set 
 /// A renewal's first four bytes are `@th,64,32`, and a packet's destination is `@nh,128,32`. Some releases
 /// of `nft` will not mix such integers with addresses, and in a table for IPv4 alone all list the second as
 /// one. Both sets empty themselves, so the rules do nothing once the cluster is gone.
+///
+/// A packet that any rule leads past the detour would acknowledge what has not committed, and is dropped.
 fn address_rules() -> String {
     let renewals = for_each_timeout(|length, ms| {
         let held = renew("held", "@th,64,32", ms);
@@ -154,15 +163,21 @@ add chain inet picket hold
 add chain inet picket deaf
 add chain inet picket name {{ type filter hook output priority raw - 1; }}
 add chain inet picket hear {{ type filter hook input priority raw; }}
+add chain inet picket sort {{ type filter hook output priority raw + 1; }}
+add chain inet picket stray {{ type filter hook postrouting priority raw; }}
+flush chain inet picket sort
+flush chain inet picket stray
 flush chain inet picket name
 flush chain inet picket hear
 flush chain inet picket deaf
 flush chain inet picket hold
-add rule inet picket name {} {IS_RENEWAL} @th,64,32 != 0 jump hold
+add rule inet picket sort {is_tagged} meta mark {DETOUR_MARK} tcp flags & rst == 0 meta priority set {FOR_DETOUR}
+add rule inet picket stray meta priority {FOR_DETOUR} oifname != \"{DETOUR_DEVICE}*\" drop
+add rule inet picket name {is_tagged} {IS_RENEWAL} @th,64,32 != 0 jump hold
 add rule inet picket hear meta nfproto ipv4 jump deaf
 add rule inet picket deaf @nh,128,32 @floating @nh,128,32 != @held drop
 {renewals}",
-        is_tagged()
+        is_tagged = is_tagged()
     )
 }
 
