@@ -9,6 +9,7 @@ Rank 1. Fixed after 0.9.0.
 **Cause.** Equal outputs were refused when an order was planned, from a list with gaps. Nothing looked at the peer's inputs.
 
 **Fix.** The chain service refuses a funding of ours among the peer's inputs, before the channel signs anything. Of two joined splices, each has the other's funding, so there is no race.
+The shard already refuses the same peer's other channel when it is added, which an honest peer gets over.
 
 **Test.** `a_peers_coin_must_be_confirmed_and_neither_a_funding_nor_a_coin_of_ours`.
 

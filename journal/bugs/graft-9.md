@@ -12,4 +12,4 @@ Rank 3. Fixed after 0.9.0.
 
 **Test.** `a_peer_adds_no_funds_past_an_acceptor_in_its_answer`.
 
-**Cost.** Such a request is refused a few messages later than before.
+**Cost.** None.

@@ -210,7 +210,7 @@ class Splicing:
 
 
 class HeldAcross(Flows):
-    """Core Lightning splices with an HTLC held each way. Both nodes then restart before the lock."""
+    """Core Lightning splices with an HTLC held each way. Both nodes restart before the lock."""
 
     def all(self) -> dict[str, Callable[[], str]]:
         return {

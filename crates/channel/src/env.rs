@@ -1,10 +1,10 @@
 //! What a channel needs to know about the node and the chain in order to decide.
 
-use bitcoin::Script;
 use bitcoin::constants::ChainHash;
+use bitcoin::{Amount, OutPoint, Script, SignedAmount};
 use picket_format::Level;
 
-use crate::{Channel, Feerate, Height, Keys, Limits, NodeId, ShortChannelId, Splice, Unfit};
+use crate::{Channel, Feerate, Height, Keys, Limits, Msat, NodeId, Point, ShortChannelId, Unfit};
 
 /// The surroundings of one decision. None of it is needed to apply an event.
 #[derive(Clone, Copy)]
@@ -25,8 +25,8 @@ pub struct Env<'a> {
     pub peak_feerate: Feerate,
     /// The pending HTLCs of a peer's beyond which the node has no room to keep another's onion.
     pub max_onions: usize,
-    /// Whether the rest of the node lets this channel sign for a splice that it has just built.
-    pub consent: &'a dyn Fn(&Channel, &Splice) -> Result<(), Unfit>,
+    /// Whether the rest of the node lets this channel go on with a splice.
+    pub consent: &'a dyn Fn(&Channel, Matter) -> Result<(), Unfit>,
     /// Where a cooperative close pays us: a segwit script of the node's wallet.
     pub close_script: &'a Script,
     /// Whether the spending policy lets our money go to a script, at this moment.
@@ -37,4 +37,28 @@ pub struct Env<'a> {
     pub unix_ms: u64,
     /// One of the node's channels with a peer, for a blinded path that names only that.
     pub channel_with: &'a dyn Fn(NodeId) -> Option<ShortChannelId>,
+}
+
+/// A part of a splice that needs the node's [consent](Env::consent).
+#[derive(Clone, Copy, Debug)]
+pub enum Matter {
+    /// What both sides have asked for.
+    Outline(Outline),
+    /// An input that the peer adds.
+    Coin(OutPoint),
+}
+
+/// What a splice would make of its channel.
+#[derive(Clone, Copy, Debug)]
+pub struct Outline {
+    /// The new funding's value.
+    pub capacity: Amount,
+    /// The peer's key in it.
+    pub remote_key: Point,
+    /// What our balance gains.
+    pub local_change: SignedAmount,
+    /// What the peer's does.
+    pub remote_change: SignedAmount,
+    /// [What the peer would lose](Channel::remote_stake) to a penalty there.
+    pub remote_stake: Msat,
 }

@@ -55,7 +55,7 @@ pub use channel::{
     LocalCommitment, Owed, Parts, Question, Signing, Unsound, Work, is_simple_close, stored,
 };
 pub use effects::{Effects, Notice, Refusal, Violation};
-pub use env::Env;
+pub use env::{Env, Matter, Outline};
 pub use event::{AddedHtlc, AnnouncementProof, Event, ReceivedHtlc};
 pub use extras::{Carrier, Extras};
 pub use failure::{Failure, FailureCode};

@@ -4,8 +4,8 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use bitcoin::Amount;
 use bitcoin::secp256k1::PublicKey;
+use bitcoin::{Amount, OutPoint};
 use parking_lot::{Mutex, RwLock};
 use picket_channel::{
     Channel, ChannelKey, Hop, NodeId, PaymentHash, Point, Preimage, ShortChannelId, Source,
@@ -80,6 +80,8 @@ struct Entries {
     alias_only: HashMap<ChannelKey, ShortChannelId>,
     /// Our key in each channel's fundings.
     funding_keys: HashSet<Point>,
+    /// The output of each one's funding in force.
+    fundings: ByKey<OutPoint>,
     /// Each channel's [usable id](Channel::usable_id).
     scids: ByKey<ShortChannelId>,
     open: foldhash::HashSet<ChannelKey>,
@@ -102,6 +104,7 @@ impl Default for Entries {
         Self {
             moved: HashMap::new(),
             funding_keys: HashSet::new(),
+            fundings: ByKey::default(),
             owners,
             peers,
             by_peer,
@@ -307,6 +310,11 @@ impl Directory {
         is_proposed || self.entries.read().funding_keys.contains(&key)
     }
 
+    pub(crate) fn funds_channel_with(&self, peer: NodeId, output: OutPoint) -> bool {
+        let entries = self.entries.read();
+        entries.all_with(peer).any(|key| entries.fundings.get(&key) == Some(&output))
+    }
+
     /// The other end of a channel.
     pub(crate) fn peer_of(&self, key: ChannelKey) -> Option<NodeId> {
         self.entries.read().peers.get(&key).copied()
@@ -490,6 +498,7 @@ impl Directory {
         entries.peers.insert(channel.key(), channel.peer());
         entries.by_peer.insert((channel.peer(), channel.key()));
         entries.funding_keys.insert(channel.funding().local_key);
+        entries.fundings.insert(channel.key(), channel.funding().outpoint);
         // The peer may hint at the new id in an invoice while its `splice_locked` is on its way.
         entries.moved.extend(channel.next_scid().map(|it| (it, channel.key())));
         if let Some(before) =
@@ -573,6 +582,7 @@ impl Directory {
         entries.peers.remove(&channel.key());
         entries.by_peer.remove(&(channel.peer(), channel.key()));
         entries.funding_keys.remove(&channel.funding().local_key);
+        entries.fundings.remove(&channel.key());
         entries.scids.remove(&channel.key());
         entries.unfunded.remove(&channel.key());
         entries.moved.retain(|_, key| *key != channel.key());

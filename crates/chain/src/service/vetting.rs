@@ -64,20 +64,16 @@ impl Running {
         let waiting = self.fundings.splicing().filter(|(_, it)| it.awaits_wallet);
         for splice in waiting.filter_map(|(_, it)| it.candidates.last()) {
             let (txid, coins) = (splice.txid(), Vec::from_iter(coins_of_peer(splice)));
-            let verdict = match before.get(&txid).copied() {
-                _ if coins.is_empty() => continue,
-                Some(Verdict::AwaitedSince(at)) if at.elapsed() >= SHOWN_WITHIN => {
-                    self.reviewed = None;
-                    Verdict::NotShown
-                }
-                Some(known) => known,
-                None => {
-                    is_due = true;
-                    Verdict::AwaitedSince(Instant::now())
-                }
-            };
+            if coins.is_empty() {
+                continue;
+            }
+            is_due |= !before.contains_key(&txid);
+            let verdict =
+                before.get(&txid).copied().unwrap_or(Verdict::AwaitedSince(Instant::now()));
             self.vetting.verdicts.insert(txid, verdict);
-            questions.extend(matches!(verdict, Verdict::AwaitedSince(_)).then_some((txid, coins)));
+            if let Verdict::AwaitedSince(at) = verdict {
+                questions.push((txid, coins, at.elapsed() >= SHOWN_WITHIN));
+            }
         }
         let is_free = |(at, thread): &(Instant, JoinHandle<()>)| {
             thread.is_finished() && (is_due || at.elapsed() >= ASK_EVERY)
@@ -87,14 +83,18 @@ impl Running {
         }
         let (sources, commands) = (self.follower.answering(), self.commands.clone());
         let look = move || {
-            for (txid, coins) in questions {
-                if sources.unspent(&coins).is_ok_and(|all| all.iter().all(Option::is_some)) {
-                    let note = move |service: &mut Running| {
-                        service.vetting.verdicts.insert(txid, Verdict::Confirmed);
-                        service.reviewed = None;
-                    };
-                    commands.send(Command::Job(Box::new(note))).ok();
-                }
+            for (txid, coins, is_last) in questions {
+                // Silence refuses nothing, as that could cost an honest peer's channel. The pause has its limit.
+                let verdict = match sources.unspent(&coins) {
+                    Ok(all) if all.iter().all(Option::is_some) => Verdict::Confirmed,
+                    Ok(_) if is_last => Verdict::NotShown,
+                    _ => continue,
+                };
+                let note = move |service: &mut Running| {
+                    service.vetting.verdicts.insert(txid, verdict);
+                    service.reviewed = None;
+                };
+                commands.send(Command::Job(Box::new(note))).ok();
             }
         };
         self.vetting.look = Some((Instant::now(), std::thread::spawn(look)));

@@ -8,7 +8,7 @@ use super::view::View;
 use crate::commitment::{Contents, funder_cost};
 use crate::limits::MAX_HTLCS;
 use crate::opening::DUST_LIMIT_SAT;
-use crate::{Env, Feerate, Msat, Outcome, Side, Splice};
+use crate::{Env, Feerate, Msat, Outcome, Side};
 
 /// The most room that is left for HTLCs of the peer's that cross ours. It covers all its slots at
 /// the usual dust limits and fee rates; at higher ones, covering them would stop every offer.
@@ -77,12 +77,7 @@ impl Channel {
         self.backings().map(|it| self.remote_stake_with(it)).min().expect("one is in force")
     }
 
-    /// The same on the funding that `splice` would make.
-    pub fn remote_stake_after(&self, splice: &Splice) -> Msat {
-        self.remote_stake_with(self.backing_of(splice))
-    }
-
-    fn remote_stake_with(&self, backing: Backing) -> Msat {
+    pub(super) fn remote_stake_with(&self, backing: Backing) -> Msat {
         let owed = self.incoming.iter().filter(|h| !h.is_settled() || h.preimage().is_some());
         let paid =
             self.outgoing.iter().filter(|h| matches!(h.removal, Some(Outcome::Fulfilled(_))));

@@ -76,6 +76,12 @@ enum Part<'a> {
     Output(TxOut),
 }
 
+impl Move {
+    pub fn spends(&self) -> Option<OutPoint> {
+        if let Move::AddInput(_, input) = self { Some(input.outpoint) } else { None }
+    }
+}
+
 impl Plan {
     fn funding_at(&self, outpoint: OutPoint) -> Funding {
         Funding { outpoint, capacity: self.capacity, remote_key: self.remote_key, ..self.spends }

@@ -399,7 +399,7 @@ impl Shard {
         let (htlcs, was_closed) = (link.htlcs(), link.channel.is_closed());
         let (unix_ms, channel_with) = (self.now.unix_ms, &|peer| self.directory.channel_with(peer));
         let env = Env {
-            consent: &|channel, splice| consent.to(channel, splice),
+            consent: &|channel, matter| consent.to(channel, matter),
             unix_ms,
             channel_with,
             max_onions,

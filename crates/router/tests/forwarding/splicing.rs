@@ -138,6 +138,9 @@ impl Fixture {
         });
         let moves = input.iter().map(encode).chain(repeat(encode(&TxComplete { channel_id })));
         for message in [encode(&ack)].into_iter().chain(moves.take(3)) {
+            if outcome.get().is_some() {
+                break;
+            }
             self.overlook_messages(RECEIVER);
             self.send_raw(RECEIVER, message);
             while self.coming_to(RECEIVER).is_empty() {
@@ -475,6 +478,7 @@ fn a_peer_adds_no_funds_past_the_ceiling_or_an_acceptor_and_may_still_take_its_o
         let mut node = Fixture::new().with_splicing();
         node.turn(RECEIVER, obstacle);
         assert!(node.refusal_of(splice_in()).unwrap().contains("no more funds"));
+        assert!(node.heard(RECEIVER, 70).is_empty(), "so late an abort makes Core Lightning close");
         assert_eq!(node.refusal_of(splice_out()), None);
         assert_eq!(node.order(PAYER, splice_in()).is_err(), binds_us);
     }

@@ -10,8 +10,8 @@ use crate::commitment::funder_cost;
 use crate::limits::MIN_CAPACITY_SAT;
 use crate::splice::{Order, Plan, SpliceMessage, Step, demand};
 use crate::{
-    Contribution, Effects, Env, Feerate, Limits, Msat, Point, Side, SpliceOrder, Unfit, Violation,
-    curve, encode,
+    Contribution, Effects, Env, Feerate, Limits, Matter, Msat, Point, Side, SpliceOrder, Unfit,
+    Violation, curve, encode,
 };
 
 /// Each candidate costs a signature for every HTLC, in every commitment. The peer cannot use up the
@@ -302,7 +302,7 @@ impl Channel {
         let capacity = self.capacity_after(env, ours.change, remote_change)?;
         let hash = curve::hash_pair(&self.remote.point.0, &feerate.0.to_be_bytes());
         let salt = u64::from_be_bytes(std::array::from_fn(|at| hash[at]));
-        Ok(Plan {
+        let plan = Plan {
             initiator,
             spends,
             remote_key,
@@ -312,7 +312,9 @@ impl Channel {
             feerate,
             lock_time,
             salt,
-        })
+        };
+        self.judge_plan(env, &plan)?;
+        Ok(plan)
     }
 
     fn on_move(
@@ -323,6 +325,9 @@ impl Channel {
     ) -> Result<(), Unfit> {
         let Talk::Building(construction) = &self.splices().talk else { return Ok(()) };
         let heard = construction.judge(message)?;
+        if let Some(coin) = heard.spends().filter(|it| *it != self.funding().outpoint) {
+            (env.consent)(self, Matter::Coin(coin))?;
+        }
         let answer = construction.answer(self.id(), &heard);
         if !construction.ends_with(&heard) {
             effects.messages.extend(answer);

@@ -92,7 +92,8 @@ impl Channel {
 
     /// Sends `tx_signatures` for the first time, if we have all that they need and it is our turn.
     pub(super) fn give_signatures(&mut self, env: &Env, effects: &mut Effects) {
-        if let Some(splice) = self.due_to_sign(env).filter(|it| check_payees(env, it).is_ok()) {
+        if let Some(splice) = self.due_to_sign(env).filter(|it| check_payees(env, &it.ours).is_ok())
+        {
             let signature = curve::sign(splice.digest(), &env.keys.channel(self.key).funding);
             self.step(Step::Given(signature.into()), effects);
             let given = self.splices().unfinished();
@@ -114,7 +115,7 @@ impl Channel {
 
     /// Gives a signature that the policy has held back, or in the end gives the splice up.
     pub(super) fn retry_signatures(&mut self, env: &Env, effects: &mut Effects) {
-        match self.due_to_sign(env).map(|it| check_payees(env, it)) {
+        match self.due_to_sign(env).map(|it| check_payees(env, &it.ours)) {
             Some(Ok(())) => self.give_signatures(env, effects),
             Some(Err(Unfit(reason))) if self.session.paused_ticks >= TICKS_FOR_THE_POLICY => {
                 self.abort(&reason, effects);

@@ -378,13 +378,6 @@ fn a_splice_that_leaves_a_commitment_no_output_is_aborted() {
     let change = left.to_sat() as i64 - 2 * SHARE;
     let init = edit(|it: &mut SpliceInit| it.funding_contribution_satoshis = change)(init);
     pair.give(1, &init).unwrap();
-    for _ in 0..2 {
-        let keep = |it: &mut TxAddOutput| {
-            it.sats = if it.script.is_p2wsh() { left.to_sat() } else { it.sats }
-        };
-        let message = edit(keep)(pair.intercept(0, ADD_OUTPUT));
-        pair.give(1, &message).unwrap();
-    }
     pair.run();
     assert!(pair.failures(0)[0].contains("could not relay"), "{:?}", pair.failures(0));
 }
