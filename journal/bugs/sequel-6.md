@@ -8,7 +8,8 @@ Rank 2. Fixed.
 
 **Cause.** The successor bid before it had read the lead, and so replaced a child that had confirmed there. The balance then counted the claims on both.
 
-**Fix.** Its first review waits until a source that is ahead has been read or has failed, for 30 s at most. The balance is mended with [sequel-5](sequel-5.md).
+**Fix.** Its first review waits until a source that is ahead has been read or has failed, for 30 s at most. A first version did not also wait for the lead to be proven, which off mainnet takes 2 s of
+the other's silence. The tester's script passed, and its output still listed the false coins. The balance is mended with [sequel-5](sequel-5.md).
 
 **Test.** `a_successor_replaces_no_child_that_a_lead_has_confirmed` in `crates/chain/tests/chain/outages.rs`.
 

@@ -68,10 +68,12 @@ impl Follower {
     }
 
     /// Whether the sources do not agree that the chain ends with `tip`, and one that has not failed to
-    /// give its later blocks has more of them than were read.
-    pub fn has_unread_lead(&self, Agreed(Height(tip), hash): Agreed) -> bool {
+    /// give its later blocks has some that were not read, or that may be about to count.
+    pub fn has_unread_lead(&self, agreed @ Agreed(Height(tip), hash): Agreed) -> bool {
+        let is_open = self.proven_lead(agreed).is_none() && self.sources.iter().any(may_yet_answer);
         let is_unread = |(source, dissent): (&Source, &Dissent)| {
-            let read = dissent.lead.as_ref().map_or(tip, |lead| lead.tip().0.0.max(tip));
+            let read =
+                dissent.lead.as_ref().filter(|_| !is_open).map_or(tip, |it| it.tip().0.0.max(tip));
             source.reading().is_some_and(|it| it.info.blocks > read) && !source.fails_at(Job::Lead)
         };
         !self.ends_with(hash) && self.sources.iter().zip(&self.dissents).any(is_unread)
@@ -101,7 +103,13 @@ fn opposes(source: &Source, lead: &Lead) -> bool {
     let is_open_to_it = |it: &Reading| it.info.headers >= height && !it.is_synced;
     match source.reading() {
         Some(it) => lead.differs_from(&it) || it.info.blocks < height && !is_open_to_it(&it),
-        None if source.was_behind() => false,
-        None => source.fault().is_none() || source.last_good().elapsed() < SILENT_AFTER,
+        None => may_yet_answer(source),
     }
+}
+
+/// Whether its silence may be no more than a dropped connection, of a source that is in sync.
+fn may_yet_answer(source: &Source) -> bool {
+    source.reading().is_none()
+        && !source.was_behind()
+        && (source.fault().is_none() || source.last_good().elapsed() < SILENT_AFTER)
 }

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
-use bitcoin::{Amount, Transaction};
+use bitcoin::{Amount, Block, Transaction};
 use picket_chain::Resize;
 use picket_channel::Limits;
 use picket_onchain::deadlines::{CONFIRM, GRACE, LATE};
@@ -192,10 +192,16 @@ fn a_reorganisation_has_only_its_own_blocks_read_again() {
     assert!(fetched(&world) - before < 50);
 }
 
+/// A lead may be slow to come, or be read before the other source has been silent for long enough.
 #[test]
 fn a_successor_replaces_no_child_that_a_lead_has_confirmed() {
+    replaces_no_child(|_| ());
+    replaces_no_child(|_| std::thread::sleep(Duration::from_millis(250)));
+}
+
+fn replaces_no_child(on_its_way: fn(&mut Block)) {
     let mut world = World::open(false);
-    let payment = world.lock_in(US, 1_000_000, 20);
+    let payment = world.lock_in(US, 1_000_000, 10);
     world.hosts[PEER].crash();
     let [slow, silent] = with_forgers(&mut world, 0);
     silent.lies.lock().is_silent = true;
@@ -204,8 +210,8 @@ fn a_successor_replaces_no_child_that_a_lead_has_confirmed() {
     world.settle();
     let commitment = world.confirm(world.funding).compute_txid();
     world.hosts[US].crash();
-    world.set_fees(1, 50, 50);
-    slow.lies.lock().tamper = Some(|_| std::thread::sleep(Duration::from_millis(50)));
+    world.set_fees(1, 8, 8);
+    slow.lies.lock().tamper = Some(on_its_way);
     world.hosts[US].take_over();
     world.mine(0);
     world.settle();
