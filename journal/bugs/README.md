@@ -70,7 +70,7 @@ All but the splices and the last five need a channel that we funded.
 | [ldk-node closes as our fee rate doubles](lines-2.md) | `channels.max_dust_sat` is raised, and over 27,500 sat of dust is pending | Keep the default |
 | [A peer refuses our fee rate or HTLC](edge-15.md), and closes or stalls | A rise that was signed in a spike reaches Eclair after it, Core Lightning's mempool takes no commitment at our rate, or LND's limit on dust and fee is passed. Known only from reading | Reopen the channel if it closed |
 | LDK closes over a fee update while dust is pending | It [allows less dust than ldk-node](plugs-1.md) | Set `channels.max_dust_sat` under the peer's limit |
-| [A splice never confirms](../splices-on-chain.md#what-is-left), which limits the channel's HTLCs and blocks a close by agreement | One of its coins was spent elsewhere. Any channel | [Replace it](../../docs/operating/splicing.md), or close by force |
+| [A splice never confirms](noted-14.md), which limits the channel's HTLCs and blocks a close by agreement | One of its coins was spent elsewhere. Any channel | [Replace it](../../docs/operating/splicing.md), or close by force |
 | A close by agreement [stalls](edge-15.md), or [LDK answers it with a forced one](links-4.md) | The peer lacks `option_simple_close`, and wants a fee above both twice our estimate and the cost of a forced close | Wait for the estimates to meet, or run `picket close CHANNEL --force` |
 | [LDK rejects our closing signature](ports-2.md), and closes by force | Its balance is exactly 354 sat | Change its balance before you close |
 | [A splice with Core Lightning 26.12.1](core-lightning-restarts-in-a-splice.md) stays `awaiting-peer` or `confirming`, or that peer closes by force | It restarted, or lost the connection, while the splice was being signed. Any channel | Close by force, and reopen |

@@ -9,7 +9,8 @@ Rank 2. Fixed for the coins.
 **Fix.** At each block the sources are asked about the coins of signed splices. Once one has been gone for six blocks, the splice is listed as `spoilt`,
 and the wallet has its other coins back. A later version gets them only if the reserve allows.
 
-**Open.** The channel keeps the candidate, so its HTLCs stay limited and a close by agreement waits.
+**Open.** The channel keeps the candidate, so its HTLCs stay limited and a close by agreement waits. The limit must stay: a coin
+that the sources lack may belong to an unsent parent of a splice that 0.9.0 signed.
 
 **Test.** `a_splice_gives_its_coins_back_once_one_of_them_has_long_been_spent_elsewhere` in `crates/chain`.
 

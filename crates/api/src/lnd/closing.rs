@@ -141,8 +141,9 @@ fn on_other_funding<'a>(channel: &model::Channel, close: Option<&'a Close>) -> O
 }
 
 fn our_balance(channel: &model::Channel, close: Option<&Close>) -> i64 {
-    let other = on_other_funding(channel, close);
-    other.map_or(whole_sat(channel.spendable(Side::Local)), |close| sat(close.balance))
+    let spendable = whole_sat(channel.spendable(Side::Local));
+    let gained = |close: &Close| sat(close.balance) - whole_sat(channel.balances.local);
+    (spendable + on_other_funding(channel, close).map_or(0, gained)).max(0)
 }
 
 fn summarise(channel: &model::Channel, close: Option<&Close>, tip: Height) -> PendingChannel {

@@ -259,6 +259,7 @@ fn an_unconfirmed_close_is_listed_by_the_splice_that_a_block_holds_and_dated_by_
     let cluster = Cluster::start(&[Stage::Closed]);
     let mut close = confirmed_close(7, CloseKind::LocalForce, false);
     (close.confirmed, close.progress) = Default::default();
+    close.balance = bitcoin::Amount::from_sat(50_000);
     cluster.world.lock().closes.insert(ChannelKey(0), close);
     cluster.world.lock().edit = Some(|snapshot| {
         let channel = &mut snapshot.channels[0];
@@ -267,6 +268,6 @@ fn an_unconfirmed_close_is_listed_by_the_splice_that_a_block_holds_and_dated_by_
     });
     let row = &cluster.json("channels --pending")[0];
     assert_eq!(row["channel_point"], funding(7).to_string());
-    assert_eq!([&row["local_sat"], &row["limbo_sat"]], [100; 2]);
+    assert_eq!([&row["local_sat"], &row["limbo_sat"]], [49_000; 2], "we pay for the commitment");
     assert!(row["returns"].as_str().unwrap().contains("HTLCs after block 1044"), "{row}");
 }

@@ -110,8 +110,9 @@ fn a_splice_in_that_is_out_is_shown_as_an_opening_is_and_none_replaces_it_in_a_b
     assert!(refusal.to_string().contains("is in a block"), "{refusal}");
 }
 
-#[test]
-fn a_splice_gives_its_coins_back_once_one_of_them_has_long_been_spent_elsewhere() {
+/// Has a block spend one of a splice's two coins elsewhere. Also returns the wallet's free coins
+/// before that, and the splice's other coin.
+fn with_a_spoilt_splice() -> (World, Splice, Amount, Amount) {
     let mut world = World::open(false);
     world.scatter(2, 4_000_000);
     let splice = splice(&mut world, US, Resize::In(Amount::from_sat(7_000_000)), 2);
@@ -131,6 +132,23 @@ fn a_splice_gives_its_coins_back_once_one_of_them_has_long_been_spent_elsewhere(
     let rival = Claim::sweep(vec![coin.unwrap()], value).transaction(&[], vec![elsewhere]);
     world.chain.mine_with(vec![rival]).unwrap();
     world.mine(0);
+    let kept = kept.output().unwrap().value;
+    (world, splice, free, kept)
+}
+
+#[test]
+#[should_panic(expected = "known bug noted-14")]
+fn known_bug_a_channel_whose_splice_is_spoilt_can_close_by_agreement() {
+    let (mut world, ..) = with_a_spoilt_splice();
+    (0..2 * FINAL).for_each(|_| world.block());
+    world.hosts[US].act(|channel, env, effects| channel.shutdown(env, effects));
+    world.exchange();
+    assert!(world.channel(US).is_closed(), "known bug noted-14");
+}
+
+#[test]
+fn a_splice_gives_its_coins_back_once_one_of_them_has_long_been_spent_elsewhere() {
+    let (mut world, splice, free, kept) = with_a_spoilt_splice();
     let spoilt = |world: &World| world.hosts[US].service().needs().spoilt_splices;
     (1..FINAL - 1).for_each(|_| world.block());
     assert_eq!((spoilt(&world), world.hosts[US].service().funds().free), (Vec::new(), free));
@@ -140,10 +158,7 @@ fn a_splice_gives_its_coins_back_once_one_of_them_has_long_been_spent_elsewhere(
     });
     world.settle();
     let funds = world.hosts[US].service().funds();
-    assert_eq!(
-        (funds.free, funds.unconfirmed),
-        (free + kept.output().unwrap().value, Amount::ZERO)
-    );
+    assert_eq!((funds.free, funds.unconfirmed), (free + kept, Amount::ZERO));
 }
 
 #[test]
