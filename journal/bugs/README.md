@@ -117,6 +117,7 @@ Each case that passes 10 s breaks [the promise](../../docs/promises.md#5-forward
 | [A peer misses an ACK as a routed address goes dark](ack-lost-in-the-dark.md), and the network reorders our packets after the move. Known only from reading | Up to twice the time of the move, for that peer | The same |
 | [A peer had entered at a lost host](listed-8.md), through a proxy or that host's own address. A host whose whole `picket-node` is killed counts as lost | Up to 71 s, or until that peer calls | Use a [routed address](../../docs/operating/cloud.md) |
 | [Such a loss ends more than a third of the connections](zone-loss-limits.md), after an earlier loss or if peers called a busy node at the hosts' own addresses | About half. Both workloads with two losses miss their limit of 40% | The same |
+| [A routed or anycast address serves no peer, though its relays answer](../trial-of-the-address.md) | 8 to 15 s for the peers that can be dialled | Mend what `PicketEntryDark` reports |
 | [The move of the routed address fails at one host](silent-move.md) | 20 s more for a peer that cannot be dialled or refuses a second connection, and up to 10 s in all for the others | Mend the mover. `picket entry check` finds it |
 | [The cloud carries out a move that was called off](auditor-2.md), after the old host has proved its translated address again | Not measured | Run `picket entry move` |
 | [The last host gets a translated address](relay-8.md), no connection has survived, and no channel peer calls | 60 s, for the node's own payments | Keep a second host running |
@@ -136,6 +137,7 @@ Each of these [cannot be told](../../docs/internals/giving-way.md#what-no-judge-
 
 | What happens | What to do |
 |---|---|
+| [A loss of 7% that all hosts share moves the routed address](gateway-14.md) now and then | Mend the network |
 | [An active that is cut off from some peers stays active](fence-3.md). That is so for one peer, for under a tenth of them, and for under half within an hour of a handover for a fault | `picket handover` |
 | [At the hosts' own addresses, a host that cannot send stays an entry](one-way-cut-keeps-the-address.md) if no peer has an IP address | Stop that host |
 | [One neighbour that answers keeps such a host an entry](quiet-neighbour-keeps-an-entry.md) if none of its other connections shows as dark | Stop that host |
@@ -240,3 +242,4 @@ Each of these [cannot be told](../../docs/internals/giving-way.md#what-no-judge-
 ## Speed and size
 
 [Performance](../../docs/performance.md) marks each target that is missed. They include the highest rate, memory, and 250,000 channels.
+[Strangers can hold 500 MB](torrent-6.md), and a full channel's line can still [fill its payers' room for small HTLCs](torrent-3.md).
