@@ -136,7 +136,7 @@ mod tests {
 
     #[test]
     fn older_greetings_and_answers_lack_the_last_fields_and_open() {
-        for (variant, fields, added) in [(0, 7, 6), (0, 8, 5), (1, 16, 5)] {
+        for (variant, fields, added) in [(0, 7, 6), (0, 8, 5), (1, 16, 6), (1, 21, 1)] {
             let old = [vec![variant], vec![0; fields]].concat();
             let message: Message = postcard::from_bytes(&old).unwrap();
             assert_eq!(postcard::to_stdvec(&message).unwrap(), [old, vec![0; added]].concat());
