@@ -19,8 +19,8 @@ Doing this in the chain service's own scan was rejected. The list may come long 
 **Cost.** While the list has such a channel, funded or not, the active fetches each block twice. For one that opened in the last 2,016 blocks, each new active reads
 the blocks since then, in the background. The books show the sweep as a deposit.
 
-**Left.** HTLCs and penalties are not claimed. A close that was never swept is missed if the channel is over 2,016 blocks older than the store's tip when the instance
-starts; `picket recover` finds it. If every list is as old as the store, only the peer's word is left, which anybody could make up, and the channel's random key is gone:
+**Left.** HTLCs and penalties are not claimed. The close of an old channel was missed until [pilgrim-7](pilgrim-7.md).
+If every list is as old as the store, only the peer's word is left, which anybody could make up, and the channel's random key is gone:
 `known_bug_a_channel_that_only_a_lost_state_had_is_not_taken_up` is expected to fail.
 
 Ending that needs a feature: peer storage (BOLT 1), by which each peer hands back our own sealed record of its channel. Penalties would need a watchtower.

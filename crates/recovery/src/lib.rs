@@ -7,6 +7,7 @@
 //! recovery uses one only to spend the outputs of a commitment that is in a block.
 
 mod asker;
+mod bookmarks;
 mod case;
 mod claimer;
 mod command;
@@ -26,6 +27,7 @@ mod sweeper;
 #[cfg(test)]
 mod tests;
 
+pub use bookmarks::Bookmarks;
 pub use command::{Args, run};
 pub use keeper::ListKeeper;
 pub use list::{ChannelList, Damaged, FILE_NAME, Listed};

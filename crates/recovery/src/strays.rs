@@ -12,7 +12,7 @@ use picket_channel::{ChannelKey, Height, Keys, Msat, Side};
 use picket_onchain::deadlines::{FINAL, FORGET, FUNDING, REORG, is_buried};
 
 use crate::sweeper::Sweeper;
-use crate::{ChannelList, Listed};
+use crate::{Bookmarks, ChannelList, Listed};
 
 /// Follows the chain for such channels.
 pub struct Strays<'a> {
@@ -40,19 +40,57 @@ pub struct Held {
 }
 
 impl<'a> Strays<'a> {
-    /// For a node whose store was at `tip` when it began. It pays all `to` that script.
+    /// For a node whose store was at `tip` when it began. It pays all `to` that script. It reads only
+    /// recent blocks, so that no [older](Self::older) channel holds up a new one.
     pub fn new(list: &'a ChannelList, keys: &'a Keys, to: &'a Script, tip: Height) -> Self {
-        // The store itself has dropped an older one, or the loss was seen in an earlier life.
         let sinces = list.channels.values().map(|listed| listed.since);
         let oldest = sinces.filter(|since| tip < since.plus(FUNDING)).fold(tip, Ord::min);
-        let first = Height(oldest.0.saturating_sub(FINAL).max(1));
+        Self::from(list, keys, to, first_block(oldest))
+    }
+
+    fn from(list: &'a ChannelList, keys: &'a Keys, to: &'a Script, first: Height) -> Self {
         let sweeper = Sweeper::new(list, keys, to);
         let (last, found, matters) = Default::default();
         Strays { list, keys, to, sweeper, first, next: first, last, found, matters }
     }
 
+    /// One that also reads the earlier blocks in which a channel may have closed, if there are any. It
+    /// replaces this one once it has reached the tip.
+    pub fn older(&self, marks: &Bookmarks) -> Option<Self> {
+        let first = self.dated().map(|key| first_block(marks.of(self.list, key))).min()?;
+        (first < self.first).then(|| Self::from(self.list, self.keys, self.to, first))
+    }
+
+    /// The channels whose entries say where they begin. The others' never got that far.
+    fn dated(&self) -> impl Iterator<Item = ChannelKey> {
+        self.list.channels.iter().filter(|(_, it)| it.since.0 > 0).map(|(key, _)| *key)
+    }
+
+    /// The block from which it reads every one.
+    pub fn first(&self) -> Height {
+        self.first
+    }
+
+    /// Notes which channels need none of the blocks that it has read.
+    pub fn mark(&self, marks: &mut Bookmarks) {
+        let (read, departed) = (Height(self.next.0 - 1), self.sweeper.departed());
+        let is_swept = self.sweeper.sweepable() == Amount::ZERO;
+        for key in self.dated() {
+            let has_seen_all = self.first <= first_block(marks.of(self.list, key));
+            let is_over = || is_swept && self.final_close(key, read).is_some();
+            if has_seen_all && (!departed.contains(&key) || is_over()) {
+                marks.raise(self.list, key, Height(self.next.0.saturating_sub(FORGET)));
+            }
+        }
+    }
+
     /// Reads up to `tip`, which most sources must have. After an error it goes on where it stopped.
     pub fn advance(&mut self, source: &Quorum, tip: Height) -> Result<()> {
+        self.read(source, tip, u32::MAX).map(drop)
+    }
+
+    /// The same for at most so many `blocks`. Returns whether it has reached the tip.
+    pub fn read(&mut self, source: &Quorum, tip: Height, blocks: u32) -> Result<bool> {
         let hash_at = |height: u32| Ok::<_, Error>(source.hashes(height..height + 1)?[0]);
         if self.last.is_some() && self.last != Some(hash_at(tip.0.min(self.next.0 - 1))?) {
             self.rewind();
@@ -60,13 +98,28 @@ impl<'a> Strays<'a> {
         if self.last.is_none() {
             self.sweeper.look_up_unmined(source)?;
         }
-        for height in self.next.0..=tip.0 {
-            let hash = match source.block(height) {
-                // It is pruned.
-                Err(_) if source.txids(height)?.is_none() => hash_at(height)?,
-                block => self.connect(Height(height), block?)?,
+        for _ in 0..blocks {
+            let Height(height) = self.next;
+            if height > tip.0 {
+                break;
+            }
+            let (hash, read) = match source.block(height) {
+                Err(_) if source.txids(height)?.is_none() => {
+                    let pruned = last_pruned(source, height, tip.0)?;
+                    tracing::warn!(
+                        "blocks {height} to {pruned} are pruned, so a close there of a channel that \
+                         the store lacks is not swept"
+                    );
+                    let hash = hash_at(pruned)?;
+                    self.first = Height(pruned + 1);
+                    (hash, pruned)
+                }
+                block => (self.connect(Height(height), block?)?, height),
             };
-            (self.next, self.last) = (Height(height + 1), Some(hash));
+            (self.next, self.last) = (Height(read + 1), Some(hash));
+        }
+        if self.next <= tip {
+            return Ok(false);
         }
         for key in self.sweeper.open_channels() {
             let Listed { since, terms, funding, .. } = &*self.list.channels[&key];
@@ -81,7 +134,7 @@ impl<'a> Strays<'a> {
                 self.matters.insert(key, !is_late);
             }
         }
-        Ok(())
+        Ok(true)
     }
 
     fn open(&self) -> impl Iterator<Item = ChannelKey> {
@@ -137,4 +190,19 @@ impl<'a> Strays<'a> {
         let listed = self.open().map(|key| &self.list.channels[&key]);
         listed.map(|it| format!("{} with {}", it.funding.outpoint, it.peer)).collect()
     }
+}
+
+/// A reorganisation may have moved a funding a little below where it was seen.
+fn first_block(since: Height) -> Height {
+    Height(since.0.saturating_sub(FINAL).max(1))
+}
+
+/// The end of the run of pruned blocks that begins at `pruned`.
+fn last_pruned(source: &Quorum, mut pruned: u32, tip: u32) -> Result<u32> {
+    let mut kept = tip + 1;
+    while pruned + 1 < kept {
+        let middle = pruned.midpoint(kept);
+        *if source.txids(middle)?.is_none() { &mut pruned } else { &mut kept } = middle;
+    }
+    Ok(pruned)
 }

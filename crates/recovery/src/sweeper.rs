@@ -249,6 +249,15 @@ impl<'a> Sweeper<'a> {
         self.unsure[&key].iter().filter(|it| self.unspent.contains_key(&it.outpoint))
     }
 
+    /// The channels that have closed, or moved to an output that only the blocks read so far name.
+    pub fn departed(&self) -> HashSet<ChannelKey> {
+        let is_listed =
+            |key: &_, at| self.list.channels[key].fundings().any(|it| it.outpoint == at);
+        let outputs = self.unspent.iter().flat_map(|(at, keys)| keys.iter().map(|key| (key, *at)));
+        let moved = outputs.filter(|(key, at)| !is_listed(key, *at)).map(|(key, _)| key);
+        self.closes.values().flatten().map(|(key, _)| key).chain(moved).copied().collect()
+    }
+
     fn unclosed(&self) -> impl Iterator<Item = ChannelKey> {
         let mut seen = HashSet::new();
         self.unspent.values().flatten().copied().filter(move |key| seen.insert(*key))

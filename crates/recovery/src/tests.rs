@@ -3,6 +3,7 @@ mod closed;
 mod copies;
 mod false_blocks;
 mod histories;
+mod old_strays;
 mod own_commitments;
 mod reorganisations;
 mod splices;

@@ -18,15 +18,19 @@ const PRUNE_EVERY: Duration = Duration::from_secs(60 * 60);
 pub fn prune(instance: &Instance, keeper: &ListKeeper) {
     sleep(FIRST_PRUNING_AFTER);
     loop {
-        let (history, mut keys) = (instance.history.state.lock().clone(), Vec::new());
-        if let Some(history) = history.filter(|history| history.is_folding()) {
-            let note = |channel, _: &[u8]| keys.push(ChannelKey(channel));
-            // Those before a gap are as final, and other duties report the gap.
-            background::report(|| instance.history.archive.closes(&history, note)).ok();
-        }
-        keeper.drop_closed(keys);
+        keeper.drop_closed(background::report(|| finally_closed(instance)));
         sleep(PRUNE_EVERY);
     }
+}
+
+/// The channels whose closes the history has.
+pub fn finally_closed(instance: &Instance) -> Vec<ChannelKey> {
+    let (history, mut keys) = (instance.history.state.lock().clone(), Vec::new());
+    if let Some(history) = history.filter(|history| history.is_folding()) {
+        // Those before a gap are as final, and other duties report the gap.
+        instance.history.archive.closes(&history, |channel, _| keys.push(ChannelKey(channel))).ok();
+    }
+    keys
 }
 
 /// Adds the active's channels. A standby's replica does that for its own list.

@@ -8,10 +8,11 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
 use picket_channel::{ChannelKey, Height, Keys};
-use picket_recovery::{ChannelList, FILE_NAME, Held, Strays};
+use picket_recovery::{Bookmarks, ChannelList, FILE_NAME, Held, Strays};
 use picket_router::Shard;
-use tracing::{debug, error};
+use tracing::{debug, error, info};
 
+use super::backup::finally_closed;
 use crate::active::Active;
 use crate::background;
 use crate::instance::Instance;
@@ -20,6 +21,8 @@ use crate::instance::Instance;
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 /// Each opening rewrites the file, so a reading rests so many times as long as it took.
 const REST_PER_READING: u32 = 100;
+/// Old blocks are read so many at a look, so that new ones do not wait for them.
+const OLD_BLOCKS_PER_LOOK: u32 = 200;
 
 pub fn keep(instance: &Arc<Instance>) {
     let active = instance.active.wait();
@@ -43,7 +46,17 @@ fn follow(file: &mut File, list: &ChannelList, began: Option<Height>) -> Channel
     let (tip, to) = chain.with_state(|it| (it.tip().map(|it| it.0), it.payout().to_owned()));
     let from = file.spliced.values().copied().chain(began.or(tip)).min();
     let mut strays = Strays::new(list, file.keys, &to, from.unwrap_or_default());
-    let mut reached = None;
+    let (mut marks, mut reached) = (Bookmarks::load(&instance.config.node_dir()), None);
+    file.spliced.iter().for_each(|(key, block)| marks.raise(list, *key, *block));
+    if strays.older(&marks).is_some() {
+        // The list keeps these for up to an hour, and a backup of it for good.
+        let closed = finally_closed(instance).into_iter();
+        closed.for_each(|key| marks.raise(list, key, tip.unwrap_or_default()));
+    }
+    let mut older = strays.older(&marks);
+    if let Some(Height(block)) = older.as_ref().map(Strays::first) {
+        info!("reading from block {block} for closes of listed channels that are not in the store");
+    }
     *instance.health.strays.lock() = Held::default();
     loop {
         sleep(LOOK_EVERY);
@@ -55,8 +68,17 @@ fn follow(file: &mut File, list: &ChannelList, began: Option<Height>) -> Channel
             Ok(_) => {}
             Err(error) => debug!("{error:#}"),
         }
+        let read = |older: &mut Strays| {
+            let read = older.read(&chain.sources_at_tip(), height, OLD_BLOCKS_PER_LOOK);
+            older.mark(&mut marks);
+            read.inspect_err(|error| debug!("{error:#}")).unwrap_or(false)
+        };
+        if let Some(whole) = older.take_if(read) {
+            (strays, reached) = (whole, None);
+        }
         let mut look = || -> Result<()> {
             strays.advance(&chain.sources_at_tip(), height)?;
+            strays.mark(&mut marks);
             if std::mem::replace(&mut *instance.health.strays.lock(), strays.held())
                 != strays.held()
             {
@@ -81,6 +103,7 @@ fn follow(file: &mut File, list: &ChannelList, began: Option<Height>) -> Channel
         if !list.channels.is_empty() && reached != tip && look().is_ok() {
             reached = tip;
         }
+        marks.save(list).unwrap_or_else(|error| debug!("{error:#}"));
     }
 }
 
