@@ -15,7 +15,7 @@ use slotmap::{Key, KeyData};
 use crate::active::Active;
 use crate::feed::Feed;
 use crate::health::Space;
-use crate::workers::Task;
+use crate::workers::{Readers, Task};
 
 /// How often a worker that has stopped reading looks again.
 const HELD_BACK: Duration = Duration::from_millis(2);
@@ -64,7 +64,8 @@ impl Worker {
 
     pub fn run(mut self) -> ! {
         let (mut resumed, mut read) = (Vec::new(), false);
-        let (mut replies, mut looks) = (Vec::new(), Vec::new());
+        let (mut tasks, mut replies, mut looks) = (Vec::new(), Vec::new(), Vec::new());
+        let mut readers: Readers = Readers::new();
         self.follow_level();
         self.endpoint.resume(|peer| self.shard.updates_under_way((*peer).into()), &mut resumed);
         loop {
@@ -83,7 +84,9 @@ impl Worker {
                 spare_bytes: log.spare_state_bytes(),
             });
             self.handle_events(resumed.drain(..), read);
-            while let Ok(task) = self.inbox.try_recv() {
+            // What comes meanwhile is the next turn's, or a busy sender could keep this one from ending.
+            tasks.extend(self.inbox.try_iter());
+            for task in tasks.drain(..) {
                 match task {
                     Task::Mail(mail) => {
                         self.active.workers.note_delivered(mail.len());
@@ -91,6 +94,7 @@ impl Worker {
                     }
                     Task::Job(job) => replies.push(job(&mut self.shard)),
                     Task::Look(look) => looks.push(look),
+                    Task::Read(read) => readers.push(read),
                     Task::Visit(visit) => visit(&self.shard, &mut self.endpoint),
                     Task::UplinkReturned(outage) => {
                         self.endpoint.uplink_returned(outage);
@@ -105,6 +109,7 @@ impl Worker {
             });
             replies.drain(..).for_each(|reply| reply());
             looks.drain(..).for_each(|look| look(&self.shard));
+            readers.serve(|read| read(&self.shard));
 
             let busiest = || self.shard.busiest_peers().iter().map(|peer| peer.key()).collect();
             self.endpoint.follow_address(busiest);
@@ -113,7 +118,9 @@ impl Worker {
             read = !must_wait(&self.active.journal.log)
                 && !self.active.workers.are_backed_up()
                 && space != Space::Spent;
-            self.endpoint.wait(if read { self.shard.patience() } else { HELD_BACK }, read);
+            let patience =
+                if readers.are_waiting() { Duration::ZERO } else { self.shard.patience() };
+            self.endpoint.wait(if read { patience } else { HELD_BACK }, read);
         }
     }
 

@@ -1,5 +1,6 @@
 //! How other threads reach the shards.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
@@ -18,6 +19,8 @@ const MAX_UNDELIVERED_MAIL: usize = 16_384;
 const MAX_WAITING_MAIL: usize = MAX_UNDELIVERED_MAIL / 16;
 /// A caller that falls further behind than this looks at its payment again.
 const UNREAD_CHANGES: usize = 1024;
+/// What readers may add to a turn, beyond the one that passes this.
+const READING_PER_TURN: Duration = Duration::from_millis(1);
 
 /// Runs on a worker, within a turn. What it returns runs once that turn's record is in the log.
 pub type Job = Box<dyn FnOnce(&mut Shard) -> Box<dyn FnOnce()> + Send>;
@@ -25,14 +28,47 @@ pub type Job = Box<dyn FnOnce(&mut Shard) -> Box<dyn FnOnce()> + Send>;
 /// Runs on a worker, with its connections.
 pub type Visit = Box<dyn FnOnce(&Shard, &mut Endpoint) + Send>;
 
+/// Runs between two turns, when the shard is just what the log says.
+pub type Look = Box<dyn FnOnce(&Shard) + Send>;
+
 pub enum Task {
     Mail(Vec<Mail>),
     Job(Job),
-    /// Runs between two turns, when the shard is just what the log says.
-    Look(Box<dyn FnOnce(&Shard) + Send>),
+    Look(Look),
+    /// A look that waits in the worker's [`Readers`].
+    Read(Look),
     Visit(Visit),
     /// Peers can be reached again after an outage.
     UplinkReturned(Duration),
+}
+
+/// The reads that wait for a worker. Any number of streams can ask at once, so they get only a share
+/// of its time, and all other tasks pass them.
+pub struct Readers<T = Look>(VecDeque<T>);
+
+impl<T> Readers<T> {
+    pub fn new() -> Self {
+        Self(VecDeque::new())
+    }
+
+    pub fn push(&mut self, read: T) {
+        self.0.push_back(read);
+    }
+
+    pub fn are_waiting(&self) -> bool {
+        !self.0.is_empty()
+    }
+
+    /// Has `run` do the oldest, and then more until the turn's share is spent.
+    pub fn serve(&mut self, mut run: impl FnMut(T)) {
+        let mut began = None;
+        while began.is_none_or(|it: Instant| it.elapsed() < READING_PER_TURN)
+            && let Some(read) = self.0.pop_front()
+        {
+            began.get_or_insert_with(Instant::now);
+            run(read);
+        }
+    }
 }
 
 #[derive(Clone)]
@@ -103,6 +139,23 @@ impl Workers {
         };
         self.send(shard, Task::Job(Box::new(job)));
         async { answer.await.expect("workers run until the process ends") }
+    }
+
+    /// As [`ask`](Self::ask), for what changes nothing and may wait behind the node's work.
+    pub async fn read<T: Send + 'static>(
+        &self,
+        shard: ShardId,
+        read: impl FnOnce(&Shard) -> T + Send + 'static,
+    ) -> T {
+        let ((reply, answer), suspect) = (oneshot::channel(), picket_suspects::current());
+        let read = move |shard: &Shard| {
+            let _blamed = suspect.map(picket_suspects::blame);
+            if !reply.is_closed() {
+                reply.send(read(shard)).ok();
+            }
+        };
+        self.send(shard, Task::Read(Box::new(read)));
+        answer.await.expect("workers run until the process ends")
     }
 
     /// [`ask`](Self::ask)s every shard, side by side.
@@ -181,5 +234,25 @@ impl Workers {
     /// The worker finds `task` at its next turn, which is within a second.
     fn leave(&self, shard: ShardId, task: Task) {
         self.inboxes[shard].0.send(task).expect("workers run until the process ends");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_turn_serves_no_more_readers_once_their_share_is_spent_and_each_is_served_in_order() {
+        let (mut readers, mut turns) = (Readers::new(), Vec::new());
+        (0..3).for_each(|number| readers.push(number));
+        while readers.are_waiting() {
+            let mut served = Vec::new();
+            readers.serve(|number| {
+                served.push(number);
+                std::thread::sleep(READING_PER_TURN);
+            });
+            turns.push(served);
+        }
+        assert_eq!(turns, [[0], [1], [2]]);
     }
 }

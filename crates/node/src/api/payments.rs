@@ -310,14 +310,18 @@ impl Payments for Cashier {
 
     async fn invoices(&self, page: Page) -> Result<Vec<Invoice>, Failure> {
         let wanted = page.clone();
-        let open = self.home(move |shard| {
+        let open = self.active.workers.read(HOME, move |shard| {
             let book = shard.state().own();
-            let open = book.invoices.values().filter(|invoice| {
+            let open = book.invoices_in(wanted.indices.clone()).filter(|invoice| {
                 !invoice.state.is_final()
                     && wanted.admits(invoice.index, invoice.created_unix_s, None)
             });
-            let open = wanted.cut(open.collect(), |invoice| invoice.index);
-            (open.into_iter().cloned().collect::<Vec<_>>(), book.counters.invoices)
+            let open: Vec<_> = match (wanted.only, wanted.from_end) {
+                (Only::Paid, _) => Vec::new(),
+                (_, true) => open.rev().take(wanted.limit).cloned().collect(),
+                (_, false) => open.take(wanted.limit).cloned().collect(),
+            };
+            (open, book.counters.invoices)
         });
         let (open, total) = open.await;
         let all = [self.ended_page(OwnKind::Invoice, page.clone(), total).await?, open].concat();
@@ -325,7 +329,8 @@ impl Payments for Cashier {
     }
 
     async fn counters(&self) -> Result<Counters, Failure> {
-        self.confirmed(self.home(|shard| shard.state().own().counters).await).await
+        let counters = self.active.workers.read(HOME, |shard| shard.state().own().counters);
+        self.confirmed(counters.await).await
     }
 
     async fn begin(
@@ -423,7 +428,7 @@ impl Payments for Cashier {
 
     async fn payments(&self, page: Page) -> Result<(Vec<Payment>, u64), Failure> {
         let wanted = page.clone();
-        let open = self.home(move |shard| {
+        let open = self.active.workers.read(HOME, move |shard| {
             let book = shard.state().own();
             let open = (book.payments.values()).filter(|payment| {
                 wanted.admits(payment.index, payment.created_unix_ms / 1000, None)

@@ -9,6 +9,7 @@ mod payment;
 pub mod request;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 pub use picket_channel::{Fault, Hop, Path, Sealed};
 use picket_channel::{HtlcId, Msat, PaymentHash, Source};
@@ -119,6 +120,8 @@ pub struct Book {
     pub counters: Counters,
     /// By hash.
     pub invoices: BTreeMap<PaymentHash, Invoice>,
+    /// Their hashes, by index.
+    order: BTreeMap<u64, PaymentHash>,
     /// By hash.
     pub payments: BTreeMap<PaymentHash, Payment>,
     pub(crate) onions: BTreeMap<u64, (PaymentHash, Sealed)>,
@@ -131,8 +134,13 @@ impl Book {
     pub(crate) fn apply(&mut self, change: Change) {
         match change {
             Change::Counters(counters) => self.counters = counters,
-            Change::Invoice(hash, Some(invoice)) => drop(self.invoices.insert(hash, *invoice)),
-            Change::Invoice(hash, None) => drop(self.invoices.remove(&hash)),
+            Change::Invoice(hash, invoice) => {
+                self.invoices.remove(&hash).inspect(|former| _ = self.order.remove(&former.index));
+                if let Some(invoice) = invoice {
+                    self.order.insert(invoice.index, hash);
+                    self.invoices.insert(hash, *invoice);
+                }
+            }
             Change::Payment(hash, Some(payment)) => drop(self.payments.insert(hash, *payment)),
             Change::Payment(hash, None) => drop(self.payments.remove(&hash)),
             Change::Attempt(hash, attempt) => {
@@ -147,6 +155,15 @@ impl Book {
             Change::DoubtedUpTo(index) => self.doubted_up_to = index,
             Change::Spent(spent) => self.spent = spent,
         }
+    }
+
+    /// The invoices with these indices, in that order.
+    pub fn invoices_in(
+        &self,
+        indices: RangeInclusive<u64>,
+    ) -> impl DoubleEndedIterator<Item = &Invoice> {
+        let hashes = (!indices.is_empty()).then(|| self.order.range(indices));
+        hashes.into_iter().flatten().map(|(_, hash)| &self.invoices[hash])
     }
 
     pub(crate) fn put_in_doubt(&mut self) {

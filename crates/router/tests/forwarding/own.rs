@@ -631,3 +631,17 @@ fn a_payment_to_the_node_that_expires_too_far_ahead_is_refused() {
         assert_eq!(node.peers[PAYER].outcomes, [Outcome::Fulfilled(invoice.preimage)]);
     }
 }
+
+#[test]
+fn open_invoices_are_found_by_their_indices_after_a_cancellation_and_a_takeover() {
+    let mut node = Fixture::new();
+    let added = [(); 5].map(|()| node.invoice(None));
+    node.at_home(|shard| shard.cancel_invoice(added[2].hash));
+    node.take_over();
+    let book = node.shards[picket_router::own::HOME].state().own();
+    let found = |first: usize, last: usize| {
+        Vec::from_iter(book.invoices_in(added[first].index..=added[last].index).map(|it| it.hash))
+    };
+    assert_eq!(found(1, 4), [1, 3, 4].map(|it| added[it].hash));
+    assert_eq!(found(4, 1), []);
+}
