@@ -10,7 +10,7 @@ use picket_channel::{
     Balances, ChannelKey, CloseOrder, Counters, Funding, Height, Msat, NodeId, PeerAddress,
     ShortChannelId, Side, Terms,
 };
-pub use picket_router::{Bounds, Policy as Fees, PolicyChange, Uptime};
+pub use picket_router::{Bounds, Policy as Fees, PolicyChange, SigningOpening, Uptime};
 
 pub use crate::splicing::{Splices, Version};
 
@@ -24,6 +24,8 @@ pub struct Snapshot {
     pub tip: Tip,
     /// Every channel that the chain has not settled yet.
     pub channels: Vec<Channel>,
+    /// Openings by PSBT that need only their peers' signatures. One that had it meanwhile is in both lists.
+    pub unsigned: Vec<SigningOpening>,
     /// Every node that has a channel or is connected.
     pub peers: BTreeMap<NodeId, Peer>,
     /// Whether a takeover, or another outage of the node's own, may be why peers are away.

@@ -51,7 +51,7 @@ pub use resume::Share;
 pub use settings::{Backlog, Now, Settings, Store, Tool, Tools};
 pub use shard::{
     Applicant, HtlcEvent, HtlcStep, InDoubt, Legs, Logging, OpenChoices, OpenRequest, Paused,
-    PolicyChange, SCREENING_WITHIN, Shard, SpliceOutcome, Stats, Stock, Testimony,
+    PolicyChange, SCREENING_WITHIN, Shard, SigningOpening, SpliceOutcome, Stats, Stock, Testimony,
 };
 pub use stale::Stale;
 pub use state::{Link, State};

@@ -107,10 +107,31 @@ pub fn pending(
             }
         }
     }
+    let is_signed = |at| view.snapshot.channels.iter().any(|it| it.funding.outpoint == at);
+    let unsigned = view.snapshot.unsigned.iter().filter(|it| !is_signed(it.funding));
+    pending.pending_open_channels.extend(unsigned.map(awaiting_signature));
     let waiting = pending.waiting_close_channels.iter().map(|it| it.limbo_balance);
     let forced = pending.pending_force_closing_channels.iter().map(|it| it.limbo_balance);
     pending.total_limbo_balance = waiting.chain(forced).fold(0, i64::saturating_add);
     pending
+}
+
+/// It has no commitment yet, so no fee is known.
+fn awaiting_signature(
+    model::SigningOpening { peer, proposal, funding, .. }: &model::SigningOpening,
+) -> PendingOpenChannel {
+    let channel = PendingChannel {
+        remote_node_pub: peer.to_string(),
+        channel_point: funding.to_string(),
+        capacity: sat(proposal.capacity),
+        local_balance: sat(proposal.capacity) - whole_sat(proposal.push),
+        remote_balance: whole_sat(proposal.push),
+        initiator: initiator(Side::Local).into(),
+        commitment_type: CommitmentType::Anchors.into(),
+        private: !proposal.public,
+        ..Default::default()
+    };
+    PendingOpenChannel { channel: Some(channel), ..Default::default() }
 }
 
 fn closure_type(kind: CloseKind) -> ClosureType {

@@ -511,6 +511,7 @@ impl Node for Scripted {
             let tip = Tip { height: Height(500), hash: BlockHash::all_zeros(), unix_s: 1, healthy };
             let mut snapshot = Snapshot {
                 is_reconnecting: true,
+                unsigned: Vec::new(),
                 node_id: node_id(0),
                 tip,
                 peers: channels.iter().map(peer).collect(),

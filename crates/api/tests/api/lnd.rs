@@ -56,6 +56,26 @@ fn a_closed_channel_that_its_peer_has_not_funded_holds_nothing_in_limbo() {
     assert_eq!((pending.pending_open_channels.len(), pending.total_limbo_balance), (1, 600_000));
 }
 
+#[test]
+fn an_opening_by_psbt_is_pending_once_from_when_its_peer_is_asked_to_sign() {
+    let cluster = Cluster::start(&[Stage::Opening]);
+    cluster.world.lock().edit = Some(|snapshot| {
+        let (capacity, push) = (Amount::from_sat(50_000), picket_channel::Msat::ZERO);
+        let proposal = picket_channel::Proposal { capacity, push, public: true, zero_conf: false };
+        let unsigned = |funding| picket_api::model::SigningOpening {
+            peer: node_id(1),
+            proposal,
+            funding,
+            adds: push,
+        };
+        snapshot.unsigned = [0, 7].map(funding).map(unsigned).into();
+    });
+    let pending = cluster.json("channels --pending");
+    let points = pending.as_array().unwrap().iter().map(|it| it["channel_point"].as_str().unwrap());
+    assert_eq!(Vec::from_iter(points), [0, 7].map(|it| funding(it).to_string()));
+    assert_eq!(pending[1]["stage"], "opening");
+}
+
 pub fn confirmed_close(index: u64, kind: CloseKind, is_resolved: bool) -> Close {
     let [limbo, recovered, capacity] = [70, 30, 1_000_000].map(Amount::from_sat);
     Close {

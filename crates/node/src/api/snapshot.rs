@@ -22,6 +22,8 @@ pub async fn take(Active { workers, chain, .. }: &Active) -> Snapshot {
     unsafe { libmimalloc_sys::mi_collect(true) };
     let tip_time = chain.with_state(|chain| chain.tip_time());
     let mut snapshot = workers.ask(0, move |shard| begin(shard, tip_time)).await;
+    // Before the channels, so that one that is signed in between is not missed.
+    snapshot.unsigned = workers.ask_each(|shard| Vec::from_iter(shard.unsigned())).await.concat();
     let counts = workers.ask_each(|shard| shard.state().links().len()).await;
     snapshot.channels.reserve(counts.iter().sum());
     for shard in workers.shards() {
@@ -116,6 +118,7 @@ fn begin(shard: &Shard, unix_s: u32) -> Snapshot {
         node_id: shard.settings().keys.node_id(),
         tip: Tip { height: chain.height, hash: chain.hash, unix_s, healthy: chain.is_fresh },
         channels: Vec::new(),
+        unsigned: Vec::new(),
         peers: Default::default(),
         is_reconnecting: shard.is_reconnecting(),
     }

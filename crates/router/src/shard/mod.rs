@@ -71,7 +71,7 @@ pub use self::observing::{HtlcEvent, HtlcStep, Legs};
 use self::onion_messages::OnionMessages;
 use self::opening::Openings;
 pub use self::operator::{InDoubt, PolicyChange};
-pub use self::pausing::Paused;
+pub use self::pausing::{Paused, SigningOpening};
 use self::paying::Callers;
 use self::proposing::Proposals;
 pub use self::proposing::{OpenChoices, OpenRequest};

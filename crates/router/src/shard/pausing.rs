@@ -1,7 +1,7 @@
 //! Openings that pause once the peer has accepted, until the operator says what funds them.
 
 use bitcoin::{OutPoint, TxOut};
-use picket_channel::{ChannelKey, Msat};
+use picket_channel::{ChannelKey, Msat, NodeId, Proposal};
 use picket_onchain::{Batch, ToChain};
 
 use super::Shard;
@@ -20,6 +20,20 @@ pub enum Paused {
     Signed(OutPoint),
     /// There will be no channel, for this reason.
     Failed(String),
+}
+
+/// An opening whose peer has been asked to sign for a transaction from outside. It goes on without
+/// its caller.
+#[derive(Clone, Debug)]
+pub struct SigningOpening {
+    /// The other end.
+    pub peer: NodeId,
+    /// The channel.
+    pub proposal: Proposal,
+    /// Its funding output.
+    pub funding: OutPoint,
+    /// What it adds to the node's funds.
+    pub adds: Msat,
 }
 
 impl Shard {
@@ -71,11 +85,23 @@ impl Shard {
         Some(output)
     }
 
-    /// What each opening that awaits its peer's signature brings from outside.
+    /// What each of [those](Self::unsigned) brings from outside.
     pub(super) fn funds_from_outside(&self) -> impl Iterator<Item = Msat> {
+        self.unsigned().map(|it| it.adds)
+    }
+
+    /// The resumed openings that await their peers' signatures.
+    pub fn unsigned(&self) -> impl Iterator<Item = SigningOpening> {
         self.proposals.iter().filter_map(|(key, it)| match (&it.stage, &it.pause) {
-            (Stage::Negotiating(_), Pause::Resumed(_, adds)) if self.channel(*key).is_none() => {
-                Some(*adds)
+            (Stage::Negotiating(_), &Pause::Resumed(funding, adds))
+                if self.channel(*key).is_none() =>
+            {
+                Some(SigningOpening {
+                    peer: it.request.peer,
+                    proposal: it.request.proposal,
+                    funding,
+                    adds,
+                })
             }
             _ => None,
         })
