@@ -22,6 +22,7 @@ pub struct Instance {
     pub entry: crate::entry::Entry,
     pub api: picket_api::Api,
     pub history: Arc<Historian>,
+    pub channel_list: picket_recovery::ListKeeper,
     pub feed: Arc<Feed>,
     pub health: Arc<Health>,
     pub outages: Unlogged,

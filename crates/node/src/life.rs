@@ -99,6 +99,7 @@ fn live(args: Args) -> Result<()> {
         entry,
         api,
         history,
+        channel_list: channel_list.clone(),
         feed: Arc::default(),
         health,
         outages: Default::default(),
@@ -126,10 +127,8 @@ fn live(args: Args) -> Result<()> {
     instance.spawn("signals", |instance| stop_on_signal(instance, signals));
     instance.spawn("fencing", move |_| fencing.stop_when_lost());
 
-    let keeper = channel_list.clone();
-    instance.spawn("backup", move |instance| duties::backup::keep(instance, &keeper));
-    let keeper = channel_list.clone();
-    instance.spawn("backup-pruning", move |instance| duties::backup::prune(instance, &keeper));
+    instance.spawn("backup", |instance| duties::backup::keep(instance));
+    instance.spawn("backup-pruning", |instance| duties::backup::prune(instance));
     instance.spawn("strays", duties::strays::keep);
     let mut replica = Replica::new(
         (standing.shards(), standing.addresses()),

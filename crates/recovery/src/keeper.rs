@@ -16,6 +16,8 @@ use crate::{ChannelList, FILE_NAME, Listed};
 
 /// The least time between two writes, so that many openings share one.
 const PAUSE: Duration = Duration::from_secs(2);
+/// For a caller that waits, it is only so many times as long as the last write took.
+const REST_PER_WRITE: u32 = 4;
 
 /// About what the log of so much of the file takes to load.
 const WAIT_PER_MB: Duration = Duration::from_millis(25);
@@ -37,6 +39,8 @@ enum News {
     Channel(ChannelKey, Box<Listed>),
     Addresses(NodeId, Vec<PeerAddress>),
     Closed(Vec<ChannelKey>),
+    /// It is dropped once all earlier news has been written, or that has failed.
+    Awaited(Sender<()>),
 }
 
 impl ListKeeper {
@@ -71,6 +75,13 @@ impl ListKeeper {
         // Workers take this lock, so it is not held for long.
         keys.iter().for_each(|key| _ = lock(&self.sent).remove(key));
         self.send(News::Closed(keys));
+    }
+
+    /// Has all that it was shown written now, and waits for that, or for as long as it would take unasked.
+    pub fn await_written(&self) {
+        let (awaited, written) = channel();
+        self.send(News::Awaited(awaited));
+        written.recv_timeout(PAUSE).ok();
     }
 
     /// Why the file is out of date, if a write has failed.
@@ -111,16 +122,14 @@ fn keep(path: PathBuf, cluster: &str, inbox: Receiver<News>, fault: &Fault) {
     // A large file is read after the log, whose channels would otherwise wait in memory beside it.
     let read_at =
         Instant::now() + WAIT_PER_MB * seen.map_or(0, |(bytes, _)| (bytes >> 20).min(1_000)) as u32;
-    while let Some(left) = read_at.checked_duration_since(Instant::now())
-        && let Ok(news) = inbox.recv_timeout(left)
-    {
-        learn(&mut list, news);
-    }
+    let mut waiting = Vec::new();
+    learn_until(read_at, &mut list, &inbox, &mut waiting);
     let mut unsaved = !load(&mut list, &path, cluster);
     // It may lack those, and one that an earlier release wrote has no checksums.
     unsaved |= list.is_saved_in(&path, cluster).is_ok_and(|is_saved| !is_saved);
     loop {
-        let first = match inbox.recv_timeout(if unsaved { Duration::ZERO } else { PAUSE }) {
+        let is_due = unsaved || !waiting.is_empty();
+        let first = match inbox.recv_timeout(if is_due { Duration::ZERO } else { PAUSE }) {
             Err(RecvTimeoutError::Disconnected) if !unsaved => return,
             first => first.ok(),
         };
@@ -130,9 +139,10 @@ fn keep(path: PathBuf, cluster: &str, inbox: Receiver<News>, fault: &Fault) {
             unsaved = true;
         }
         for news in first.into_iter().chain(iter::from_fn(|| inbox.try_recv().ok())) {
-            unsaved |= learn(&mut list, news);
+            unsaved |= learn(&mut list, news, &mut waiting);
         }
         if unsaved {
+            let began = Instant::now();
             let failure = list
                 .save(&path, cluster)
                 .err()
@@ -141,17 +151,44 @@ fn keep(path: PathBuf, cluster: &str, inbox: Receiver<News>, fault: &Fault) {
             // A file that is gone already must not pass for the one that was written.
             seen = stamp().or((!unsaved).then_some((0, None)));
             *lock(fault) = failure;
-            thread::sleep(PAUSE);
+            waiting.clear();
+            let next = Instant::now() + PAUSE;
+            thread::sleep(PAUSE.min(began.elapsed() * REST_PER_WRITE));
+            unsaved |= learn_until(next, &mut list, &inbox, &mut waiting);
         }
+        waiting.retain(|_| unsaved);
     }
 }
 
+/// Takes in news until that time, or until somebody waits. Returns whether it has changed the list.
+fn learn_until(
+    end: Instant,
+    list: &mut ChannelList,
+    inbox: &Receiver<News>,
+    waiting: &mut Vec<Sender<()>>,
+) -> bool {
+    let mut has_changed = false;
+    while let Some(left) = end.checked_duration_since(Instant::now()).filter(|_| waiting.is_empty())
+    {
+        match inbox.recv_timeout(left) {
+            Ok(news) => has_changed |= learn(list, news, waiting),
+            Err(RecvTimeoutError::Disconnected) => thread::sleep(left),
+            Err(RecvTimeoutError::Timeout) => {}
+        }
+    }
+    has_changed
+}
+
 /// Returns whether that has changed the list.
-fn learn(list: &mut ChannelList, news: News) -> bool {
+fn learn(list: &mut ChannelList, news: News, waiting: &mut Vec<Sender<()>>) -> bool {
     match news {
         News::Channel(key, listed) => list.add(key, *listed),
         News::Addresses(id, now) => list.addresses.insert(id, now.clone()) != Some(now),
         News::Closed(keys) => list.remove(&keys),
+        News::Awaited(caller) => {
+            waiting.push(caller);
+            false
+        }
     }
 }
 
@@ -190,6 +227,20 @@ mod tests {
         await_fault(true);
         fs::create_dir(&folder).unwrap();
         await_fault(false);
+    }
+
+    #[test]
+    fn a_caller_that_waits_is_let_go_only_once_the_file_has_the_news() {
+        let folder = tempfile::tempdir().unwrap();
+        let keeper = ListKeeper::start(folder.path(), "cluster").unwrap();
+        for key in (1..4).map(ChannelKey) {
+            let funding = OutPoint { vout: key.0 as u32, ..OutPoint::null() };
+            keeper.send(News::Channel(key, crate::tests::listed(key, funding)));
+            let (awaited, written) = channel();
+            keeper.send(News::Awaited(awaited));
+            written.recv().unwrap_err();
+            assert!(ChannelList::copy_from(folder.path()).unwrap().1.contains(&funding));
+        }
     }
 
     #[test]

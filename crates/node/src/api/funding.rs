@@ -12,6 +12,7 @@ use picket_router::{OpenRequest, Paused};
 
 use super::control::{self, LOOK_EVERY};
 use super::{Ties, refused};
+use crate::duties::backup::await_listed;
 
 impl Ties {
     fn offer(&self, ticket: Ticket) -> Result<Offer, Failure> {
@@ -177,7 +178,7 @@ impl Funder for Ties {
     ) -> Result<Vec<Result<OutPoint, String>>, Failure> {
         self.prepare(&mut requests)?;
         let opening = control::open_present(&self.active().workers, requests, is_wanted);
-        self.committed(opening)?.map_err(refused)
+        self.committed(opening)?.map_err(refused).inspect(|_| await_listed(&self.0))
     }
 
     fn finalize(&self, psbt: Psbt) -> anyhow::Result<Transaction> {
@@ -220,6 +221,9 @@ impl Funder for Ties {
             chain.offer(ticket, Offer { verified: Some(txid), ..offer }).map_err(refused)?;
         }
         picket_api::Node::commit_turns(self)?;
+        if step != Step::Verify {
+            await_listed(&self.0);
+        }
         Ok(channels.into_iter().map(|(_, at)| at).collect())
     }
 

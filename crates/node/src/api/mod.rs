@@ -38,6 +38,7 @@ pub use self::member::Member;
 pub use self::payments::Cashier;
 use crate::active::Active;
 use crate::background;
+use crate::duties::backup::await_listed;
 use crate::importing::Importer;
 use crate::instance::Instance;
 
@@ -261,7 +262,8 @@ impl Node for Ties {
         is_wanted: &dyn Fn() -> bool,
     ) -> Result<Vec<OutPoint>, Failure> {
         self.prepare(&mut requests)?;
-        self.committed(control::open(&self.active().workers, requests, is_wanted))?.map_err(refused)
+        let opening = control::open(&self.active().workers, requests, is_wanted);
+        self.committed(opening)?.map_err(refused).inspect(|_| await_listed(&self.0))
     }
 
     fn connect(&self, peer: NodeId, at: PeerAddress, patience: Duration) -> Result<(), Failure> {

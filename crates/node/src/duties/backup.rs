@@ -4,7 +4,6 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use picket_channel::ChannelKey;
-use picket_recovery::ListKeeper;
 
 use crate::background;
 use crate::instance::Instance;
@@ -15,10 +14,10 @@ const FIRST_PRUNING_AFTER: Duration = Duration::from_secs(60);
 const PRUNE_EVERY: Duration = Duration::from_secs(60 * 60);
 
 /// Drops the channels whose closes are final. A host that was down has seen no record of them.
-pub fn prune(instance: &Instance, keeper: &ListKeeper) {
+pub fn prune(instance: &Instance) {
     sleep(FIRST_PRUNING_AFTER);
     loop {
-        keeper.drop_closed(background::report(|| finally_closed(instance)));
+        instance.channel_list.drop_closed(background::report(|| finally_closed(instance)));
         sleep(PRUNE_EVERY);
     }
 }
@@ -34,15 +33,26 @@ pub fn finally_closed(instance: &Instance) -> Vec<ChannelKey> {
 }
 
 /// Adds the active's channels. A standby's replica does that for its own list.
-pub fn keep(instance: &Instance, keeper: &ListKeeper) {
-    let active = instance.active.wait();
+pub fn keep(instance: &Instance) {
+    instance.active.wait();
     loop {
         sleep(LOOK_EVERY);
-        let Some(tip) = active.chain.pulse().tip else { continue };
-        for shard in active.workers.shards() {
-            let keeper = keeper.clone();
-            let looked = active.workers.ask(shard, move |shard| keeper.survey(shard.state(), tip));
-            instance.runtime.block_on(looked);
-        }
+        survey(instance);
+    }
+}
+
+/// Returns once the active's file has each channel that exists now, unless its disk is slow.
+pub fn await_listed(instance: &Instance) {
+    survey(instance);
+    instance.channel_list.await_written();
+}
+
+fn survey(instance: &Instance) {
+    let active = instance.active.wait();
+    let Some(tip) = active.chain.pulse().tip else { return };
+    for shard in active.workers.shards() {
+        let keeper = instance.channel_list.clone();
+        let looked = active.workers.ask(shard, move |shard| keeper.survey(shard.state(), tip));
+        instance.runtime.block_on(looked);
     }
 }
