@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use picket_channel::{NodeId, PeerAddress};
+use picket_format::Level;
 use picket_gossip::PeerProfile;
 
 use crate::Item;
@@ -20,6 +21,8 @@ pub struct Peer {
     /// Where a dial last succeeded. No announcement replaces it: a node behind a forwarded port
     /// often announces addresses that cannot be reached.
     pub(crate) worked: Option<PeerAddress>,
+    /// Where the operator last said that it is, if that is elsewhere. From level 5.
+    pub(crate) suggested: Option<PeerAddress>,
     /// The addresses that it announced and that are no IP addresses.
     pub(crate) names: Vec<PeerAddress>,
 }
@@ -27,13 +30,10 @@ pub struct Peer {
 impl Peer {
     /// Where to dial it, in order.
     pub fn addresses(&self) -> Vec<PeerAddress> {
-        let (worked, names) = (&self.worked, self.names.iter().cloned());
+        let first = Vec::from_iter(self.worked.iter().chain(&self.suggested).cloned());
+        let names = self.names.iter().cloned();
         let announced = self.ip_addresses.iter().map(|&address| address.into()).chain(names);
-        worked
-            .clone()
-            .into_iter()
-            .chain(announced.filter(|it| worked.as_ref() != Some(it)))
-            .collect()
+        first.iter().cloned().chain(announced.filter(|it| !first.contains(it))).collect()
     }
 
     /// The first of them that is an IP address, and whether it is where a dial last succeeded.
@@ -57,12 +57,14 @@ impl Peer {
 
     /// A dial to `address` has succeeded.
     pub fn set_worked(&mut self, address: PeerAddress) {
+        self.suggested.take_if(|it| *it == address);
         self.worked = Some(address);
     }
 
-    /// Keeps the operator's word for where it is, unless a dial has shown that.
-    pub(crate) fn suggest(&mut self, address: PeerAddress) {
-        self.worked.get_or_insert(address);
+    /// Keeps the operator's latest word for where it is, beside the first, or what a dial has shown.
+    pub(crate) fn suggest(&mut self, address: PeerAddress, level: Level) {
+        let is_another = *self.worked.get_or_insert_with(|| address.clone()) != address;
+        self.suggested = Some(address).filter(|_| is_another && level >= Level::FIVE);
     }
 
     /// The item that logs all of it.
@@ -96,7 +98,7 @@ mod tests {
         let (id, mut peer) = (Keys::from_seed(&[1; 32]).node_id(), Peer::default());
         peer.set_worked(forwarded.clone());
         peer.set_announced(&[name.clone(), private.clone(), forwarded.clone()]);
-        peer.suggest(private.clone());
+        peer.suggest(private.clone(), Level::FOUR);
 
         let (mut record, mut successor) = (Record::default(), State::default());
         record.push(&peer.clone().item(id));

@@ -127,7 +127,8 @@ impl Shard {
     /// Dials `peer`, at `address` first. If it is connected, only notes the address.
     pub fn dial(&mut self, peer: NodeId, address: PeerAddress) {
         if self.is_connected(peer) {
-            self.learn_about(peer, |known| known.suggest(address.clone()));
+            let level = self.settings.level.get();
+            self.learn_about(peer, |known| known.suggest(address.clone(), level));
             self.keep_connected(peer);
         } else {
             let known = self.state.peers.get(&peer).map(Peer::addresses);

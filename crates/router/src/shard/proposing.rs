@@ -203,7 +203,8 @@ impl Shard {
         }
         // A peer that dialled us and announces nothing could not be dialled after a takeover.
         if let Some(address) = address {
-            self.learn_about(peer, |known| known.suggest(address.clone()));
+            let level = self.settings.level.get();
+            self.learn_about(peer, |known| known.suggest(address.clone(), level));
         }
         let funding_key = curve::public_key(&self.settings.keys.channel(key).funding);
         self.directory.proposed.lock().insert(key, funding_key);

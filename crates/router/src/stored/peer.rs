@@ -14,7 +14,7 @@ frozen! {
         alias: String,
         announced_at: u32,
         absent: bool,
-    } without { worked, names }
+    } without { worked, suggested, names }
 }
 
 /// A new field is a new last variant, written only where it is not the default.
@@ -22,6 +22,8 @@ frozen! {
 pub(super) enum PeerField {
     Worked(PeerAddress),
     Name(PeerAddress),
+    /// From level 5.
+    Suggested(PeerAddress),
 }
 
 /// Level 1's form of those two.
@@ -40,7 +42,9 @@ impl Reach {
 
 pub(super) fn item(id: NodeId, peer: &crate::Peer) -> Item<'static> {
     let reach = Reach { worked: peer.worked.clone(), names: peer.names.clone() };
-    Item::PeerImage(id, Peer::of(peer), reach.fields())
+    let mut fields = reach.fields();
+    fields.extend(peer.suggested.clone().map(PeerField::Suggested));
+    Item::PeerImage(id, Peer::of(peer), fields)
 }
 
 pub(super) fn restore(base: Peer, fields: Vec<PeerField>) -> crate::Peer {
@@ -49,6 +53,7 @@ pub(super) fn restore(base: Peer, fields: Vec<PeerField>) -> crate::Peer {
         match field {
             PeerField::Worked(address) => peer.worked = Some(address),
             PeerField::Name(address) => peer.names.push(address),
+            PeerField::Suggested(address) => peer.suggested = Some(address),
         }
     }
     peer

@@ -268,6 +268,34 @@ fn the_address_given_for_a_connected_peer_is_kept_for_a_successor() {
     assert!(node.shards[PAYER].state().peers()[&peer].addresses().contains(&address));
 }
 
+#[test]
+fn an_address_that_corrects_a_typo_is_kept_too() {
+    let mut node = Fixture::new();
+    let peer = node.channel(PAYER).peer();
+    let given =
+        ["192.0.2.7:9753", "192.0.2.8:9735", "192.0.2.7:9735"].map(|it| it.parse().unwrap());
+    for address in &given {
+        node.turn(PAYER, |shard| shard.dial(peer, Clone::clone(address)));
+    }
+    node.take_over();
+    let kept = node.shards[PAYER].state().peers()[&peer].addresses();
+    assert!(kept.contains(&given[2]) && !kept.contains(&given[1]), "{kept:?}");
+}
+
+#[test]
+fn a_paused_opening_is_listed_while_its_peer_has_yet_to_sign() {
+    let mut node = Fixture::without_channels([usual_limits(), usual_limits()], |_| ());
+    let key = node.propose_with(PAYER, halved(), picket_router::Shard::open_and_pause);
+    let at = bitcoin::OutPoint { vout: 0, ..Default::default() };
+    let listed =
+        |node: &Fixture| Vec::from_iter(node.shards[PAYER].unsigned().map(|it| it.funding));
+    assert_eq!(listed(&node), []);
+    node.turn(PAYER, |shard| shard.resume_with(key, at, Default::default()));
+    assert_eq!(listed(&node), [at]);
+    node.settle();
+    assert!(listed(&node).is_empty() && node.shards[PAYER].state().link(key).is_some());
+}
+
 also_with_lifted_limits!(the_address_given_for_a_connected_peer_is_kept_for_a_successor,);
 
 #[test]
