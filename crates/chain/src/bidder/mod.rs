@@ -26,7 +26,7 @@ use self::build::Built;
 pub use self::hurry::Hurried;
 pub(crate) use self::payment::Payment;
 use self::purse::Purse;
-pub(crate) use self::vetting::{Allowance, Lineage, is_oversize};
+pub(crate) use self::vetting::{Allowance, Lineage, check_size};
 use crate::node::Journal;
 use crate::outlook::Front;
 use crate::source::Mempools;

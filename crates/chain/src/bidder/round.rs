@@ -9,7 +9,7 @@ use picket_onchain::deadlines::{CONFIRM, COOPERATIVE};
 use picket_onchain::{Claim, Parent, price_of_patience, reserve};
 
 use super::build::FEW_PIECES;
-use super::{Bidder, Outcome, Wanted, is_oversize};
+use super::{Bidder, Outcome, Wanted, check_size};
 use crate::books::total;
 use crate::closes::Review;
 use crate::fundings::Fundings;
@@ -139,7 +139,7 @@ impl Bidder<'_> {
         // What a child leaves of a coin may be too little to count in full.
         let share = share.checked_sub(reserve::discount(&self.market.rates)).unwrap_or_default();
         payments
-            .filter(|payment| !is_oversize(payment.tx()))
+            .filter(|payment| check_size(payment.tx()).is_ok())
             .filter_map(|payment| {
                 // It may also pay the wallet a little. One that has a child keeps to that one's output.
                 let has_child =

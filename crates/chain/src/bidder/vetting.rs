@@ -17,9 +17,19 @@ pub(crate) struct Allowance {
     pub evictions: BTreeSet<Txid>,
 }
 
-/// Whether no bitcoind would relay `tx`. Release 0.5.0 logged such payments.
-pub(crate) fn is_oversize(tx: &Transaction) -> bool {
-    tx.weight().to_wu() > MAX_STANDARD_TX_WEIGHT.into()
+/// Without witnesses. One of 64 could pass for a node of a block's Merkle tree.
+const LEAST_BYTES: usize = 65;
+
+/// Fails if no bitcoind would relay `tx`. Releases up to 0.9.0 logged such payments.
+pub(crate) fn check_size(tx: &Transaction) -> Result<()> {
+    let is_light = tx.weight().to_wu() <= MAX_STANDARD_TX_WEIGHT.into();
+    ensure!(is_light, "a transaction of {} vB is too large to relay", tx.vsize());
+    ensure!(
+        tx.base_size() >= LEAST_BYTES,
+        "a transaction of {} bytes is too small to relay; pay an ordinary address",
+        tx.base_size()
+    );
+    Ok(())
 }
 
 /// What our unconfirmed payments rest on. Each spends confirmed coins, but a reorganisation can put
@@ -75,7 +85,7 @@ impl Lineage {
         allowance: &Allowance,
     ) -> Result<()> {
         let (tx, fee, limit) = (attempt.tx(), attempt.fee.to_sat(), allowance.fee.to_sat());
-        ensure!(!is_oversize(tx), "a transaction of {} vB is too large to relay", tx.vsize());
+        check_size(tx)?;
         ensure!(fee <= limit, "a fee of {fee} sat is over the limit of {limit}");
         let evicted = &self.evicted_by(attempt.inputs()) - &allowance.evictions;
         ensure!(evicted.is_empty(), "it would cancel the payments {evicted:?}");

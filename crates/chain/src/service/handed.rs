@@ -8,7 +8,7 @@ use picket_onchain::deadlines::FUNDING;
 use picket_onchain::{Feerates, reserve};
 
 use super::{Running, check_rate};
-use crate::bidder::is_oversize;
+use crate::bidder::check_size;
 use crate::outlook::Agreed;
 use crate::outside::{Change, Handed, Offer, Ticket};
 use crate::state::{Record, spent_by};
@@ -30,7 +30,7 @@ impl Handle {
         if self.block_of(tx)?.is_some() {
             return Ok(None);
         }
-        ensure!(!is_oversize(tx), "a transaction of {} vB is too large to relay", tx.vsize());
+        check_size(tx)?;
         let spent = self.coins_of(tx)?;
         fixed_id::check_coins(tx, &spent)?;
         let sum = |outputs: &[TxOut]| outputs.iter().map(|it| it.value).checked_sum();

@@ -19,7 +19,7 @@ use tracing::{debug, error, warn};
 use self::orphans::Orphans;
 use super::Running;
 use crate::State;
-use crate::bidder::{Allowance, Lineage, Payment, is_oversize};
+use crate::bidder::{Allowance, Lineage, Payment, check_size};
 use crate::source::Mempools;
 use crate::state::Attempt;
 
@@ -47,7 +47,7 @@ impl Running {
         let state = self.journal.state();
         let payments = state.live_attempts().filter(|(_, attempt)| attempt.bid.is_none());
         let stranded = payments.filter(|(_, it)| {
-            is_oversize(it.tx()) || it.inputs().any(|input| !coins.contains(&input))
+            check_size(it.tx()).is_err() || it.inputs().any(|input| !coins.contains(&input))
         });
         stranded.map(|(txid, _)| *txid).collect()
     }
@@ -64,8 +64,8 @@ impl Running {
             since.insert(txid, from);
             let is_live = |txid| state.attempts.get(&txid).is_some_and(|it| it.ended.is_none());
             let is_coming = payment.inputs().any(|input| is_live(input.txid));
-            let is_due =
-                is_oversize(payment.tx()) || from.plus(CANCEL_AFTER_BLOCKS) <= height && !is_coming;
+            let is_due = check_size(payment.tx()).is_err()
+                || from.plus(CANCEL_AFTER_BLOCKS) <= height && !is_coming;
             let (inputs, lineage) = (HashSet::from_iter(payment.inputs()), Lineage::of(&state));
             drop(state);
             let evictions = lineage.evicted_by(inputs.iter().copied());

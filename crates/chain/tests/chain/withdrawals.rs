@@ -61,6 +61,15 @@ fn a_sweep_leaves_nothing_without_a_channel_and_the_smallest_coin_that_holds_the
 }
 
 #[test]
+fn a_withdrawal_that_is_too_small_to_relay_is_refused_and_leaves_its_coin_free() {
+    let world = World::new(false);
+    let coin = &coins(&world)[..1];
+    let refusal = pay(&world, Payees::Most(ScriptBuf::new_p2a()), coin).unwrap_err();
+    assert!(refusal.contains("too small to relay"), "{refusal}");
+    pay(&world, Payees::Most(vault()), coin).unwrap();
+}
+
+#[test]
 fn a_sweep_takes_the_large_coin_although_it_is_among_many_that_cannot_hold_the_reserve() {
     let mut world = World::open(false);
     world.scatter(40, 3_000);
