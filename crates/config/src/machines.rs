@@ -82,11 +82,14 @@ impl Machines {
         self.learned.0.borrow().version()
     }
 
-    /// Each of them, in the order of their members. `picket.toml` has the last word on the zones of those that it lists.
+    /// Each of them, in the order of their members. `picket.toml` has the last word on the zones of the founders.
+    /// A later machine may have a founder's address, so there it only fills a gap.
     pub fn iter(&self) -> impl Iterator<Item = Machine> {
-        self.roster().seats.into_iter().map(|Seat { machine, .. }| {
-            let listed =
-                self.listed.seat(machine.id).filter(|it| it.machine.address == machine.address);
+        self.roster().seats.into_iter().map(|Seat { machine, generation }| {
+            let listed = self.listed.seat(machine.id).filter(|it| {
+                it.machine.address == machine.address
+                    && (it.generation == generation || machine.zone.is_none())
+            });
             Machine {
                 zone: listed.and_then(|it| it.machine.zone.clone()).or(machine.zone),
                 ..machine

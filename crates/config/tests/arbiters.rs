@@ -131,6 +131,17 @@ fn a_removed_arbiter_is_told_so_and_cannot_talk_its_way_back_in() {
     assert_eq!(load().members(), Members::FIVE);
 }
 
+#[test]
+fn a_machine_that_takes_over_an_address_has_its_own_zone() {
+    let (_folder, host) = cluster("", "a,b,c").unwrap();
+    let (machines, mut roster) = (host.cluster.machines(), host.cluster.machines().roster());
+    let zone = Some("a".to_owned());
+    roster.place(&roster.successor(picket_kv::Machine { zone, ..roster.seats[2].machine.clone() }));
+    roster.voters = Voters { version: 2, ..roster.goal };
+    machines.learn(&roster);
+    assert_eq!(Vec::from_iter(machines.iter().flat_map(|it| it.zone)), ["a", "b", "a"]);
+}
+
 /// A host that has saved the roster after a replacement, and its two files.
 fn after_a_change() -> (TempDir, MemberConfig, [PathBuf; 2]) {
     let (folder, host) = cluster(ARBITERS, "").unwrap();

@@ -122,6 +122,9 @@ fn close_all(config: &Config, network: Network, args: CloseAll) -> Result<()> {
         list.channels.len()
     );
 
+    let range = purse::range(old.deposit_addresses());
+    println!("Give the wallet's import a `range` of at least {range}.");
+
     let (mut shown, mut asked) = (String::new(), Asked::default());
     loop {
         if let Some(standing) = scan.advance()? {
@@ -130,8 +133,6 @@ fn close_all(config: &Config, network: Network, args: CloseAll) -> Result<()> {
                 let unsure = scan.sweeper().unsure_channels().count();
                 let mismatched = scan.sweeper().mismatched_channels().count();
                 let is_whole = damaged.is_empty() && mismatched == 0 && standing.behind.is_none();
-                let range = purse::range(old.deposit_addresses());
-                println!("Give the wallet's import a `range` of at least {range}.");
                 print!("{}", last_words(&list, scan.sweeper(), &standing.claims, is_whole));
                 ensure!(
                     damaged.is_empty(),
@@ -229,6 +230,7 @@ fn progress(
             "  watching {sat} sat in HTLCs of {funding} until block {until}, in case {event}\n"
         );
     }
+    text += &given_up(list, &standing.claims);
     let ends = |key| list.peers(key).into_iter().map(move |peer| (key, peer));
     let unsure = Vec::from_iter(asked.awaited(sweeper, standing.tip));
     if !unsure.is_empty() {
@@ -253,20 +255,8 @@ fn progress(
     text
 }
 
-pub(crate) fn last_words(
-    list: &ChannelList,
-    sweeper: &Sweeper,
-    claims: &Claims,
-    is_whole: bool,
-) -> String {
-    let is_whole = is_whole && sweeper.unsure_channels().next().is_none();
-    let (progress, verdict) = (sweeper.progress(), if is_whole { "Done" } else { "So far" });
-    let mut text =
-        format!("{verdict}: {} sat swept to the address, after fees.\n", progress.swept.to_sat());
-    if claims.claimed > Amount::ZERO {
-        let sat = claims.claimed.to_sat();
-        text += &format!("Penalties and HTLCs brought it another {sat} sat.\n");
-    }
+fn given_up(list: &ChannelList, claims: &Claims) -> String {
+    let mut text = String::new();
     for ((key, why), value) in &claims.given_up {
         let (listed, sat) = (&list.channels[key], value.to_sat());
         let what = match why {
@@ -285,6 +275,24 @@ pub(crate) fn last_words(
         let (funding, peer) = (listed.funding.outpoint, listed.peer);
         text += &format!("{funding} with {peer} closed with {what}: {sat} sat given up.\n");
     }
+    text
+}
+
+pub(crate) fn last_words(
+    list: &ChannelList,
+    sweeper: &Sweeper,
+    claims: &Claims,
+    is_whole: bool,
+) -> String {
+    let is_whole = is_whole && sweeper.unsure_channels().next().is_none();
+    let (progress, verdict) = (sweeper.progress(), if is_whole { "Done" } else { "So far" });
+    let mut text =
+        format!("{verdict}: {} sat swept to the address, after fees.\n", progress.swept.to_sat());
+    if claims.claimed > Amount::ZERO {
+        let sat = claims.claimed.to_sat();
+        text += &format!("Penalties and HTLCs brought it another {sat} sat.\n");
+    }
+    text += &given_up(list, claims);
     if progress.elsewhere > Amount::ZERO {
         text += &format!(
             "Another {} sat had been swept before, to another address or to the node's wallet; \

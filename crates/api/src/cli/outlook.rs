@@ -20,13 +20,24 @@ fn lacking(cluster: &Cluster) -> Option<String> {
 
 /// Whether all machines may go down together, by the `cluster` as it was before a stop.
 pub fn shutdown(cluster: &Cluster) -> String {
-    match lacking(cluster) {
-        None => "its hosts may be shut down".into(),
-        Some(names) => format!(
-            "you should mend {names} before you shut its hosts down. After a restart of all, the store \
-             waits for every machine, or for an operator"
-        ),
-    }
+    lacking(cluster).map_or("its hosts may be shut down".into(), mend_first)
+}
+
+/// The same by a `cluster` that is stopped. No host then counts as whole, so only a silent one shows.
+pub fn shutdown_if_stopped(cluster: &Cluster) -> String {
+    let is_lacking = |it: &&Host| {
+        [&it.role, &it.store].iter().any(|state| *state == "unreachable")
+            || it.role == "arbiter" && it.protects == Some(false)
+    };
+    let otherwise = "its hosts may be shut down, unless the first run named a machine to mend";
+    names(cluster, is_lacking).map_or(otherwise.into(), mend_first)
+}
+
+fn mend_first(names: String) -> String {
+    format!(
+        "you should mend {names} before you shut its hosts down. After a restart of all, the store \
+         waits for every machine, or for an operator"
+    )
 }
 
 /// Whether only the active reaches the peers and the chain. A standby may still be restarted then,
@@ -74,6 +85,17 @@ mod tests {
         assert!(
             said(true).contains("may be shut down") && said(false).contains("mend host-3 before")
         );
+    }
+
+    #[test]
+    fn a_repeated_stop_names_a_machine_that_is_away() {
+        let said = |store: &str| {
+            let (name, store) = ("host-3".into(), store.into());
+            let host = Host { name, store, protects: Some(false), ..Host::default() };
+            shutdown_if_stopped(&Cluster { hosts: vec![host], ..Cluster::default() })
+        };
+        assert!(said("follower").contains("may be shut down"));
+        assert!(said("unreachable").contains("mend host-3 before"));
     }
 
     #[test]

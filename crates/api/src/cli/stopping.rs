@@ -81,12 +81,11 @@ impl Stop {
         );
         let (held, next) = match stopped(&cluster).next() {
             None => (request_stop(&mut session, &file, kept).await?, outlook::shutdown(&cluster)),
-            // No host of a stopped cluster counts as whole.
             Some((_, stop)) => {
                 let kept = kept.filter(|kept| kept.key.stop().to_string() == stop.id);
                 (
                     kept.context("the cluster is already stopped, with another receipt")?,
-                    outlook::shutdown(&Cluster::default()),
+                    outlook::shutdown_if_stopped(&cluster),
                 )
             }
         };
