@@ -136,6 +136,12 @@ fn pending(stage: &Stage) -> usize {
     stage.rows("channels --pending").len()
 }
 
+/// Those that have a commitment, whose fee comes off our balance.
+fn commitments(stage: &Stage) -> usize {
+    let rows = stage.rows("channels --pending");
+    rows.iter().filter(|it| it["local_sat"] != it["capacity_sat"]).count()
+}
+
 fn open_line(stage: &Stage, peers: &[usize]) -> String {
     let pair = |peer: &usize| format!(" {} {CAPACITY}", stage.swarm.identity(PeerIndex(*peer)).0);
     format!("open{}", String::from_iter(peers.iter().map(pair)))
@@ -172,7 +178,10 @@ fn a_takeover_at_any_step_before_the_last_commitment_spends_nothing() {
                 let mut call = None;
                 let start = || call = Some(threads.spawn(|| client.finalize(&second, &psbt)));
                 withhold(stage, 2, cut, start);
-                stage.eventually("one commitment", || (pending(stage) == committed).then_some(()));
+                stage.eventually("one commitment", || {
+                    (commitments(stage) == committed).then_some(())
+                });
+                stage.eventually("the other", || (pending(stage) == committed + 1).then_some(()));
                 assert_nothing_sent(stage);
                 stage.take_over();
                 call.unwrap().join().unwrap().unwrap_err();
@@ -422,7 +431,7 @@ fn a_batch_that_confirmed_early_opens_the_channels_whose_peers_still_wait() {
         let whole = with_signature(&funded, signature(&funded, EcdsaSighashType::All));
         client.cancel(&first).unwrap();
         stage.chain.mine_with(vec![whole.clone().extract_tx().unwrap()]).unwrap();
-        stage.eventually("the channel", || (pending(stage) == 1).then_some(()));
+        stage.eventually("the channel", || (commitments(stage) == 1).then_some(()));
         assert!(matches!(client.next(&mut second).unwrap(), Update::ChanPending(_)));
         assert_refused(client.verify(&second, &funded), "1 of its 2 channels open");
         assert_refused(client.finalize(&second, &whole), "1 of its 2 channels open");
