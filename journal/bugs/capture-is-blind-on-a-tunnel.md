@@ -1,12 +1,15 @@
-# The lab's capture sees nothing that arrives by a tunnel
+# The lab's capture saw nothing that arrived by a tunnel
 
-Open. It is a fault of the lab, and only with `--attach`.
+Fixed. It was a fault of the lab, and only with `--attach`.
 
 **Found** by a model. The independent check, which demands each connection from the capture, found none there, while the lab passed the run.
 
-**Cause.** Since `81c8052b` the capture drops all packets of a device with no link layer, so as not to count twice what passes the lab's own delay. If attached hosts reach the lab through a TUN device,
-`superseded_messages`, `conflicting_segments` and the early ACKs are then judged on no packets, and show 0.
+**Cause.** Since `81c8052b` the capture dropped all packets of a device with no link layer, so as not to count twice what passes the lab's own delay. If attached hosts reached the lab through a TUN device,
+`superseded_messages`, `conflicting_segments` and the early ACKs were judged on no packets, and showed 0.
+So the runs with [the peers in parts](../separate-machines.md#the-rate-with-the-peers-in-parts), which went through tunnels, show nothing about those three.
 
-**So** the runs with [the peers in parts](../separate-machines.md#the-rate-with-the-peers-in-parts), which went through tunnels, show nothing about those three.
+**Fix.** The capture drops only the lab's own two devices. An audit that captured no data for a peer makes the run invalid, if the hosts are attached or a peer got a message that needs a commit.
 
-**Meanwhile,** copy the packets to a veth pair with `dup` of nftables. That lowers their time to live by one, so give the hosts one more. The capture should drop only its own device, and a run that captured no peer's data should be invalid.
+**Test.** `what_comes_by_a_tunnel_is_captured_unless_that_is_the_labs_own`.
+
+**Cost.** Attached hosts with a floating address, which the capture cannot tell apart, now give an invalid run. They passed unaudited.

@@ -20,7 +20,7 @@ use crate::address::{BALANCER_ADDRESS, BRIDGE, PEER_RANGE, ROUTED_ADDRESS, peer_
 use crate::patience::Ticker;
 use crate::tool;
 
-const DEVICE: &str = "internet";
+pub(super) const DEVICE: &str = "internet";
 
 /// What lies between one peer and the hosts.
 #[derive(Clone, Copy, Debug, Default)]

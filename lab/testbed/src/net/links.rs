@@ -10,6 +10,7 @@ use crate::Layout;
 use crate::address::{BRIDGE, HOST_RANGE, host_address};
 use crate::patience::Ticker;
 
+pub(super) const DEVICE: &str = "links";
 /// A link drops what would have to wait for longer.
 const LONGEST_QUEUE: Duration = Duration::from_millis(100);
 
@@ -31,7 +32,7 @@ impl Link {
 
 pub(super) fn slow_down(layout: &Layout) -> Result<Ticker> {
     let selector = format!("iif {BRIDGE} from {HOST_RANGE} to {HOST_RANGE}");
-    let device = Device::divert("links", 101, &[selector])?;
+    let device = Device::divert(DEVICE, 101, &[selector])?;
     let (mut links, bits_per_s) = (HashMap::new(), layout.bits_per_s.unwrap_or(f64::INFINITY));
     for from in layout.members().iter() {
         for to in layout.members().without(from).iter() {

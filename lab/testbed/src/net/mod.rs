@@ -22,11 +22,18 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 
 use self::checks::Checks;
+#[cfg(test)]
+pub(crate) use self::delay::open as open_tunnel;
 pub use self::internet::PeerPath;
 pub use self::router::Routing;
 use crate::address::{BALANCER_ADDRESS, BRIDGE, ROUTED_ADDRESS};
 use crate::patience::Ticker;
 use crate::{Entry, Host, Layout, tool};
+
+/// The indexes of the devices in which the lab's own network holds packets back.
+pub(crate) fn delaying_devices() -> Vec<u32> {
+    [internet::DEVICE, links::DEVICE].into_iter().flat_map(nix::net::if_::if_nametoindex).collect()
+}
 
 /// It carries packets until it is dropped.
 pub(crate) struct Net {

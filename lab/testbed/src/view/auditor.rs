@@ -108,6 +108,11 @@ impl Auditor {
         }
     }
 
+    /// Whether a capture with no data for a peer is blind. The lab's own hosts may have had no peers.
+    pub(super) fn expects_peer_data(&self) -> bool {
+        self.arrivals > 0 || matches!(self.origin, Origin::Attached { .. })
+    }
+
     /// How much that left before `moment` has not been judged.
     pub(super) fn unjudged(&self, moment: Instant) -> usize {
         let packets = self.packets.iter().filter(|packet| packet.at < moment);

@@ -234,7 +234,7 @@ mod tests {
             let (header, peer) = (header.to_bytes(), "10.10.0.1:1".parse().unwrap());
             let packet = Captured {
                 at: Instant::now(),
-                source_mac: [0; 6],
+                source_mac: None,
                 time_to_live: 0,
                 source: peer,
                 destination: peer,

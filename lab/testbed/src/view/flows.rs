@@ -72,8 +72,9 @@ impl Flows {
     }
 
     /// Starts to capture. It leaves out the hosts' answers to the lab and to operators, and what
-    /// they send each other, which in zones passes through the lab's router.
-    pub(super) fn tap(&self) -> Result<Tap> {
+    /// they send each other, which in zones passes through the lab's router. What comes out of
+    /// the lab's own `delaying` devices was captured on its way in.
+    pub(super) fn tap(&self, delaying: &[u32]) -> Result<Tap> {
         let answers = [
             Service::StoreClient,
             Service::Api,
@@ -85,7 +86,7 @@ impl Flows {
             Service::Tunnel,
         ];
         let machines = Vec::from_iter(picket_kv::Members::FIVE.iter().map(host_address));
-        Tap::open(&answers.map(|service| self.config.ports.of(service)), &machines)
+        Tap::open(delaying, &answers.map(|service| self.config.ports.of(service)), &machines)
     }
 
     /// Leaves out bare ACKs, repeats of data that has already arrived, and the kernel's answers to
@@ -95,7 +96,7 @@ impl Flows {
         let by = Host::ALL.into_iter().find(|&host| {
             // Both the first machine and one that has replaced it count as the host.
             let ip = self.config.ip(host);
-            let has_mac = |place| host_mac(place) == packet.source_mac;
+            let has_mac = |place| Some(host_mac(place)) == packet.source_mac;
             ip == *source.ip()
                 || has_mac(host.into())
                 || crate::MemberId::ARBITERS
@@ -172,10 +173,45 @@ fn is_broadcast(request: &[u8]) -> bool {
 mod tests {
     use std::io::{Read, Write};
     use std::net::{TcpListener, TcpStream};
+    use std::time::Duration;
 
     use picket_config::init;
 
     use super::*;
+    use crate::patience::wait_until;
+
+    fn on_loopback() -> Flows {
+        let hosts = [1, 2, 3].map(|last| std::net::IpAddr::from([127, 0, 0, last]));
+        let folder = std::env::temp_dir().join("cluster");
+        let arguments = init::Args::regtest(&folder, hosts, "http://a:b@127.0.0.9:18443");
+        Flows::new(&init::write(&arguments).unwrap()[0])
+    }
+
+    #[test]
+    fn what_comes_by_a_tunnel_is_captured_unless_that_is_the_labs_own() {
+        crate::isolated(|| {
+            let (mut flows, mut devices) = (on_loopback(), Vec::new());
+            for name in ["own", "foreign"] {
+                let device = crate::net::open_tunnel(name).unwrap();
+                crate::tool::ip(&format!("link set {name} up\n")).unwrap();
+                devices.push(device);
+            }
+            let mut tap = flows.tap(&[nix::net::if_::if_nametoindex("own").unwrap()]).unwrap();
+            for (port, mut device) in (1..).zip(&devices) {
+                let headers = etherparse::PacketBuilder::ipv4([127, 0, 0, 2], [127, 0, 0, 9], 64);
+                let mut packet = Vec::new();
+                headers.tcp(9735, port, 0, 100).write(&mut packet, b"act two").unwrap();
+                device.write_all(&packet).unwrap();
+            }
+            let mut sent = Vec::new();
+            wait_until(Duration::from_secs(30), || {
+                tap.drain(|packet| sent.extend(flows.follow(packet))).unwrap();
+                !sent.is_empty()
+            });
+            let sent = Vec::from_iter(sent.iter().map(|it| (it.host, it.to.port(), it.kind)));
+            assert_eq!(sent, [(Host::ALL[1], 2, Kind::PeerData)]);
+        });
+    }
 
     #[test]
     fn only_a_whole_trial_is_no_broadcast() {
@@ -189,11 +225,8 @@ mod tests {
     fn a_hosts_dials_messages_and_broadcasts_are_captured_with_their_times() {
         crate::isolated(|| {
             // Loopback dials come from 127.0.0.1, which plays the first host.
-            let hosts = [1, 2, 3].map(|last| std::net::IpAddr::from([127, 0, 0, last]));
-            let folder = std::env::temp_dir().join("cluster");
-            let arguments = init::Args::regtest(&folder, hosts, "http://a:b@127.0.0.9:18443");
-            let mut flows = Flows::new(&init::write(&arguments).unwrap()[0]);
-            let mut tap = flows.tap().unwrap();
+            let mut flows = on_loopback();
+            let mut tap = flows.tap(&[]).unwrap();
 
             let began = Instant::now();
             let broadcast = r#"{"method":"sendrawtransaction"}"#;

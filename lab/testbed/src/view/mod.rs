@@ -134,8 +134,12 @@ impl View {
 
         let (evidence, collected) = mpsc::channel();
         let flows = Flows::new(config);
+        let delaying = match origin {
+            Origin::Started(_) => crate::net::delaying_devices(),
+            Origin::Attached { .. } => Vec::new(),
+        };
         let capture = Capture {
-            tap: flows.tap()?,
+            tap: flows.tap(&delaying)?,
             flows,
             evidence: evidence.clone(),
             last_heard: [None; 3],
@@ -228,6 +232,9 @@ impl View {
             audit.uncommitted.add(|| format!("batch {batch} was committed, and then written over"));
         }
         audit.uncommitted.include(self.stream_contents().conflicts);
+        if auditor.expects_peer_data() && self.capture.lock().last_heard == [None; 3] {
+            audit.blind_spots.push("the capture saw no data from a host to a peer".into());
+        }
         if let count @ 1.. = auditor.unjudged(now) {
             audit
                 .blind_spots

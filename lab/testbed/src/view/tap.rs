@@ -33,18 +33,17 @@ const RING_BYTES: usize = BLOCKS * BLOCK_BYTES;
 /// What fits a block beside the kernel's headers.
 const PACKET_BYTES: u32 = 65_280;
 
-/// Keeps TCP packets, but for those from these ports and those to these addresses.
-fn filter(from_ports: &[u16], to_addresses: &[Ipv4Addr]) -> Vec<SockFilter> {
+/// Keeps TCP packets, but for those from these devices or ports, and those to these addresses.
+fn filter(from_devices: &[u32], from_ports: &[u16], to_addresses: &[Ipv4Addr]) -> Vec<SockFilter> {
     let discard = statement(BPF_RET, 0);
     let discard_if = |value: u32| [jump(BPF_JMP | BPF_JEQ, value, 0, 1), discard];
     let mut program = vec![
         statement(BPF_LD | BPF_B | BPF_ABS, 9),
         jump(BPF_JMP | BPF_JEQ, libc::IPPROTO_TCP as u32, 1, 0),
         discard,
-        statement(BPF_LD | BPF_W | BPF_ABS, (libc::SKF_AD_OFF + libc::SKF_AD_HATYPE) as u32),
+        statement(BPF_LD | BPF_W | BPF_ABS, (libc::SKF_AD_OFF + libc::SKF_AD_IFINDEX) as u32),
     ];
-    // What comes out of the delaying device was captured on its way in.
-    program.extend(discard_if(libc::ARPHRD_NONE.into()));
+    program.extend(from_devices.iter().flat_map(|&index| discard_if(index)));
     program.push(statement(BPF_LD | BPF_W | BPF_ABS, 16));
     program.extend(to_addresses.iter().flat_map(|&address| discard_if(address.into())));
     program.push(statement(BPF_LDX | BPF_B | BPF_MSH, 0)); // X is the length of the IP header.
@@ -56,7 +55,8 @@ fn filter(from_ports: &[u16], to_addresses: &[Ipv4Addr]) -> Vec<SockFilter> {
 
 pub(super) struct Captured<'a> {
     pub(super) at: Instant,
-    pub(super) source_mac: [u8; 6],
+    /// A tunnel has none.
+    pub(super) source_mac: Option<[u8; 6]>,
     pub(super) time_to_live: u8,
     pub(super) source: SocketAddrV4,
     pub(super) destination: SocketAddrV4,
@@ -76,12 +76,16 @@ pub(super) struct Tap {
 unsafe impl Send for Tap {}
 
 impl Tap {
-    /// Leaves out the packets from these ports, and those to these addresses.
-    pub(super) fn open(from_ports: &[u16], to_addresses: &[Ipv4Addr]) -> Result<Self> {
+    /// Leaves out the packets from these devices or ports, and those to these addresses.
+    pub(super) fn open(
+        from_devices: &[u32],
+        from_ports: &[u16],
+        to_addresses: &[Ipv4Addr],
+    ) -> Result<Self> {
         let ip = Protocol::from(c_int::from((libc::ETH_P_IP as u16).to_be()));
         let socket = Socket::new(Domain::PACKET, Type::DGRAM, Some(ip))
             .context("cannot capture packets, which needs CAP_NET_RAW")?;
-        socket.attach_filter(&filter(from_ports, to_addresses))?;
+        socket.attach_filter(&filter(from_devices, from_ports, to_addresses))?;
         let layout = libc::tpacket_req3 {
             tp_block_size: BLOCK_BYTES as u32,
             tp_block_nr: BLOCKS as u32,
@@ -203,7 +207,7 @@ fn parse<'a>(
         at: wall_now
             .duration_since(stamp)
             .map_or_else(|ahead| now + ahead.duration(), |ago| now - ago),
-        source_mac: *link.sll_addr.first_chunk()?,
+        source_mac: link.sll_addr.first_chunk().copied().filter(|_| link.sll_halen == 6),
         time_to_live: ip.ttl(),
         source: SocketAddrV4::new(ip.source_addr(), tcp.source_port()),
         destination: SocketAddrV4::new(ip.destination_addr(), tcp.destination_port()),
