@@ -73,7 +73,7 @@ impl Contents {
         if tcp.rst() {
             return None;
         }
-        let found = self.nearest(ports, sequence);
+        let found = self.nearest(ports, packet);
         let index =
             found.or_else(|| (packet.data_bytes > 0).then(|| self.begin(ports, sequence)))?;
         let start = self.streams[index].place(sequence);
@@ -116,13 +116,20 @@ impl Contents {
     }
 
     /// A connection's last packets may come after the first of the next one with its ports. So a
-    /// packet belongs to the latest stream that it fits, or else to the nearest. Only a probe comes
-    /// from before a stream's first byte.
-    fn nearest(&self, ports: Ports, sequence: u32) -> Option<usize> {
+    /// packet belongs to the latest stream that it fits, or else to the nearest.
+    ///
+    /// A probe has no data, and on a short stream it comes from before the first byte. Such a
+    /// packet's ACK decides among the streams that it fits.
+    fn nearest(&self, ports: Ports, packet: &Captured) -> Option<usize> {
         let distance = |&index: &usize| {
             let stream = &self.streams[index];
-            let place = stream.place(sequence);
-            (place < 0, (place - place.clamp(0, stream.end + IN_FLIGHT_BYTES)).abs())
+            let place = stream.place(packet.tcp.sequence_number());
+            let outside = |first| (place - place.clamp(first, stream.end + IN_FLIGHT_BYTES)).abs();
+            if packet.data_bytes > 0 {
+                return (place < 0, outside(0), 0);
+            }
+            let apart = |known| beyond(packet.tcp.acknowledgment_number(), known).unsigned_abs();
+            (false, outside(-IN_FLIGHT_BYTES), stream.acknowledged.map_or(u32::MAX, apart))
         };
         let latest_first = self.by_ports.get(&ports)?.iter().copied().rev();
         latest_first.filter(|it| distance(it).1 < SAME_STREAM_BYTES.into()).min_by_key(distance)
@@ -316,6 +323,28 @@ mod tests {
             wire.send(next, 2, 0..100);
             wire.send(FIRST, 2, 0..100);
             assert_eq!(wire.conflicts(), 2);
+        }
+    }
+
+    #[test]
+    fn a_probe_of_an_earlier_connection_is_no_ack_of_a_later_one_and_its_own_acks_still_count() {
+        for behind in [8_000_000, 100_000, 5_000, 100_000u32.wrapping_neg()] {
+            let (mut wire, next) = (Wire::new(1 << 20), FIRST.wrapping_sub(behind));
+            wire.packet(FIRST, &[0; 100], |tcp| tcp.acknowledgment_number = 8_000_000);
+            wire.open(next);
+            wire.send(next, 1, 0..100);
+            let probe = wire.packet(FIRST - 4_000, &[], |it| it.acknowledgment_number = 8_000_000);
+            assert!(probe.is_none(), "{behind}");
+            // From its end, from beyond packets that were lost, and as a probe.
+            let edits: [fn(&mut TcpHeader); 3] = [
+                |tcp| tcp.acknowledgment_number = 10,
+                |tcp| tcp.acknowledgment_number = 20,
+                |tcp| tcp.acknowledgment_number = 30,
+            ];
+            for (place, edit) in [100, 3_000, -4_000].into_iter().zip(edits) {
+                let ack = wire.packet(next.wrapping_add_signed(place), &[], edit);
+                assert_eq!(ack.map(|it| it.stream), Some(1), "{behind}");
+            }
         }
     }
 
