@@ -10,6 +10,6 @@ So the runs with [the peers in parts](../separate-machines.md#the-rate-with-the-
 
 **Fix.** The capture drops only the lab's own two devices. An audit that captured no data for a peer makes the run invalid, if the hosts are attached or a peer got a message that needs a commit.
 
-**Test.** `what_comes_by_a_tunnel_is_captured_unless_that_is_the_labs_own`.
+**Tests.** `what_comes_by_a_tunnel_is_captured_unless_that_is_the_labs_own` and `an_audit_whose_capture_missed_all_that_a_peer_heard_is_blind`.
 
 **Cost.** Attached hosts with a floating address, which the capture cannot tell apart, now give an invalid run. They passed unaudited.

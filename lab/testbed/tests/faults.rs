@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use picket_simchain::{Args, Server, rpc_url};
 use picket_testbed::{
-    Action, CHAIN_ADDRESS, Direction, Fault, Host, Options, PEER_PORT, Service, Side, Struck,
-    Target, Testbed, host_address, isolated,
+    Action, CHAIN_ADDRESS, Content, Direction, Fault, Host, Options, PEER_PORT, SentMessage,
+    Service, Side, Struck, Target, Testbed, host_address, isolated,
 };
 
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -232,4 +232,17 @@ fn a_faults_table_is_checked_field_by_field() {
 #[test]
 fn a_test_has_a_session_of_its_own() {
     isolated(|| assert_ne!(nix::unistd::getsid(None).unwrap().as_raw(), 0));
+}
+
+#[test]
+fn an_audit_whose_capture_missed_all_that_a_peer_heard_is_blind() {
+    isolated(|| {
+        let _chain = Server::start(Args { listen: vec![CHAIN_ADDRESS], block_ms: 500 }).unwrap();
+        let options = Options::new(std::env::temp_dir().join("cluster"), rpc_url(CHAIN_ADDRESS));
+        let testbed = Testbed::start(options).unwrap();
+        assert_eq!(testbed.audit().blind_spots, [""; 0]);
+        let (content, now) = (Content::Signature(1), Instant::now());
+        testbed.witness(SentMessage { channel_id: [0; 32], content, left: now, delivered: now });
+        assert_eq!(testbed.audit().blind_spots, ["the capture saw no data from a host to a peer"]);
+    });
 }
