@@ -4,6 +4,17 @@ Every bug that is still open, by what it does, with a link to its cause. The man
 [known issues](../../docs/known-issues.md) have those that can lose money, give a wrong answer, or that an operator can act
 on. Testers, which were models, found them.
 
+## Alarms that are not cleared
+
+The one check of 0.9.0 on separate machines raised these. Each stays open until a valid run there passes.
+
+| What happened | What is known |
+|---|---|
+| [1,810 ACKs seemed ahead of the log](noted-1.md) | The lab could raise that falsely, and is mended |
+| [Peers got 79 stale `channel_reestablish`](noted-2.md) | A queue can cause that. The check now dates them where they left |
+| [A superseded instance seemed to speak, and two signatures came with no quorum](noted-3.md) | The same |
+| [One cheat of 34 went unpunished](noted-4.md) | Untraced. Its secret may never have arrived |
+
 ## Money or a write can be lost
 
 The bounds are for a channel of 25,000,000 sat on the default settings.

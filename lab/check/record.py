@@ -3,6 +3,7 @@
 import json
 import time
 import tomllib
+from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -87,6 +88,13 @@ class Record:
 
     def answered(self, what: str) -> list[Call]:
         return [call for call in self.calls[what] if call.error is None]
+
+    def left(self, at: float, host: str) -> float:
+        """By when something that arrived from this address had left it."""
+        queued = self.end.get("queued", {}).get(host, [])
+        index = bisect_left(queued, at, key=lambda times: times[1])
+        after, _, left_by = queued[index] if index < len(queued) else (at, at, at)
+        return min(at, float(left_by)) if after < at else at
 
     def when(self, at: float) -> str:
         return f"{at - self.start['load'][0]:.2f} s"

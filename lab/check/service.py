@@ -197,7 +197,8 @@ def seconds(record: Record) -> Counter[str]:
 
 
 def refuses_without_quorum(record: Record) -> Result:
-    promises = sorted(at for c in record.channels if c.facts["steady"] for at in c.promise_times)
+    steady = (channel for channel in record.channels if channel.facts["steady"])
+    promises = sorted(record.left(*promise) for channel in steady for promise in channel.promises)
     answers = [call for what in ("fees", "set fee", "address") for call in record.answered(what)]
     result = Result()
     for lost, end in spans(record, lambda stretch: not stretch.may_have_quorum):

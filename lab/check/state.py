@@ -20,7 +20,16 @@ def from_wire(record: Record, kind: str) -> Result:
 
 
 def remembers(record: Record) -> Result:
-    return from_wire(record, "stale")
+    """A `channel_reestablish` is true if it left before the connection that overtook it began."""
+    result = from_wire(record, "stale")
+    for it in record.wire.outdated:
+        said = f"{record.when(it.at)}, {it.channel.name}: {it.what}"
+        left = record.left(it.at, it.host)
+        if left < min(it.at, it.true_until):
+            result.notes.append(f"{said}. That was true when it left, by {record.when(left)}")
+        else:
+            result.breaches.append(said)
+    return result
 
 
 def signs_once(record: Record) -> Result:

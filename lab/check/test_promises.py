@@ -133,6 +133,21 @@ class Breaches(Doctored):
         self.lines.append([str(END), f"{int(line[LINK], 16) + 1000:x}", *line[HOST:]])
         self.caught_by(state.remembers)
 
+    def test_a_queue_excuses_only_a_reestablishment_that_left_before_it_was_overtaken(self) -> None:
+        line = self.outdated_reestablishment()
+        called = next(float(x[TIME]) for x in LINES if (x[LINK], x[SENDER]) == (line[LINK], PEER))
+        other = f"{int(line[LINK], 16) + 1000:x}"
+        for link, host, left, is_caught in (
+            (other, line[HOST], called - 0.1, False),
+            (other, line[HOST], called + 0.1, True),
+            (other, "192.0.2.1", called - 0.1, True),
+            (line[LINK], line[HOST], called - 0.1, True),
+        ):
+            self.setUp()
+            self.lines.append([str(END), link, *line[HOST:]])
+            self.end["queued"] = {host: [[END - 1, END + 1, left]]}
+            self.assertEqual(bool(state.remembers(self.doctored()).breaches), is_caught)
+
     def test_a_successor_one_revocation_behind(self) -> None:
         line = self.said(NODE, REESTABLISH)[-1]
         line[BODY] = f"x{int(line[BODY][1:17], 16) - 1:016x}{line[BODY][17:]}"
@@ -304,6 +319,16 @@ class Breaches(Doctored):
         asked = {"action": "kill", "target": "store_majority"}
         self.end["faults"] = [{"asked": asked, "hosts": [1, 2], "start": START, "end": START + 4}]
         self.caught_by(service.refuses_without_quorum)
+
+    def test_a_queue_excuses_only_work_that_left_while_there_was_a_quorum(self) -> None:
+        asked = {"action": "kill", "target": "store_majority"}
+        self.end["faults"] = [{"asked": asked, "hosts": [1, 2], "start": START, "end": START + 4}]
+        for what in ("fees", "set fee", "address"):
+            self.calls[what] = []
+        for left, is_caught in ((START + 1.9, False), (START + 2.1, True)):
+            self.end["queued"] = {host: [[START, START + 5, left]] for host in TRUE.hosts}
+            breaches = service.refuses_without_quorum(self.doctored()).breaches
+            self.assertEqual(bool(breaches), is_caught)
 
     def test_late_settlements(self) -> None:
         self.delay(FULFILL)

@@ -77,7 +77,10 @@ class Channel:
     sides: dict[str, Side] = field(default_factory=lambda: {NODE: Side(), PEER: Side()})
     signatures: dict[int, int] = field(default_factory=dict)
     secrets: dict[int, bytes] = field(default_factory=dict)
-    promise_times: list[float] = field(default_factory=list)  # Of new signatures and secrets.
+    # When each new signature and secret arrived, and from which address.
+    promises: list[tuple[float, str]] = field(default_factory=list)
+    # By connection: the node's `Side.revoked` and `Side.signed` after the last of those on it.
+    promised: dict[str, tuple[int, int]] = field(default_factory=dict)
     resumed: list[tuple[float, str]] = field(default_factory=list)  # When, and by which host.
     links: set[str] = field(default_factory=set)  # On which the node opened or reestablished it.
     revocation: Revocation = field(default_factory=lambda: Revocation(0))
@@ -94,6 +97,17 @@ class Channel:
     @property
     def pending(self) -> list[Htlc]:
         return [htlc for side in self.sides.values() for htlc in side.htlcs.values()]
+
+
+@dataclass(frozen=True)
+class Outdated:
+    """A `channel_reestablish` of the node's that lacked some of what had arrived before it."""
+
+    at: float
+    host: str
+    channel: Channel
+    what: str
+    true_until: float  # The node cannot have promised any of that earlier.
 
 
 @dataclass(slots=True)
@@ -114,7 +128,9 @@ class Wire:
         self.repeated: list[Htlc] = []  # Incoming ones, each followed by another of its hash.
         self.preimages: dict[str, float] = {}  # When each that the node had not bought first left.
         self.breaches: dict[str, list[tuple[float, Channel, str]]] = defaultdict(list)
+        self.outdated: list[Outdated] = []
         self.seen: Counter[str] = Counter()
+        self._called: dict[str, float] = {}  # When the peer first spoke on each connection.
         self._opening: dict[str, Channel] = {}
         self._streams: dict[tuple[str, str, str], Stream] = {}
         for line in lines:
@@ -128,6 +144,8 @@ class Wire:
             if link not in self.connections:
                 self.connections[link] = Connection(int(link, 16) >> 32, host, at, at)
             self.connections[link].last = max(at, self.connections[link].last)
+        else:
+            self._called.setdefault(link, at)
         channel, stream = self.channels.get(name), self._streams.get((link, name, sender))
         if channel is None:
             self._open(int(link, 16) >> 32, sender, kind, name, bytes.fromhex(body))
@@ -186,11 +204,18 @@ class Wire:
         channel.links.add(link)
         channel.revocation.is_reported |= revocation >= channel.sides[PEER].revoked
         self.seen["stale"] += 1
-        # Revoking n takes commitment n + 1, and signing n takes the revocation of n - 2.
-        if commitment < node.revoked + 1 or revocation < node.signed - 1:
+
+        def lacks(revoked: int, signed: int) -> bool:
+            """Revoking n takes commitment n + 1, and signing n takes the revocation of n - 2."""
+            return commitment < revoked + 1 or revocation < signed - 1
+
+        if lacks(node.revoked, node.signed):
+            ahead = [other for other, done in channel.promised.items() if lacks(*done)]
+            began = (self._called.get(other, -inf) if other != link else -inf for other in ahead)
             said = f"resumes at {commitment} and {revocation}"
             done = f"revoked {node.revoked} and signed {node.signed}"
-            self.breaches["stale"].append((at, channel, f"{said}, but had {done}"))
+            host, what = self.connections[link].host, f"{said}, but had {done}"
+            self.outdated.append(Outdated(at, host, channel, what, min(began, default=-inf)))
 
     def _sign(
         self, at: float, link: str, channel: Channel, sender: str, stream: Stream, body: str
@@ -218,7 +243,8 @@ class Wire:
         del waiting[: len(channel.acknowledged)]
 
     def _promise(self, at: float, link: str, channel: Channel) -> None:
-        channel.promise_times.append(at)
+        channel.promises.append((at, self.connections[link].host))
+        channel.promised[link] = (channel.sides[NODE].revoked, channel.sides[NODE].signed)
         self.connections[link].last_promise = at
 
     def _apply(self, channel: Channel, sender: str, kind: str, body: str, at: float) -> Htlc | None:

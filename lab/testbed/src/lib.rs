@@ -47,3 +47,4 @@ pub use relay::{LateWrite, Relay};
 pub use sandbox::{enter, in_fresh_network, isolated};
 pub use testbed::Testbed;
 pub use tool::key_service;
+pub use view::Queued;

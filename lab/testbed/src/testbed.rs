@@ -134,10 +134,15 @@ impl Testbed {
     }
 
     /// For each connection to a peer and each host that sent data on it, by whichever relay: that host's
-    /// address, and the times of its first and last data.
+    /// address, when its first data arrived, and by when its last had left.
     pub fn senders(&self) -> Vec<(IpAddr, [Instant; 2])> {
         let address = |host: Host| self.config.address(host, picket_config::Service::Health).ip();
         self.view.senders().into_iter().map(|(host, span)| (address(host), span)).collect()
+    }
+
+    /// By each host's address, what waited in a queue on its way from there. Only attached hosts have any.
+    pub fn queued(&self) -> [(IpAddr, Vec<crate::Queued>); 3] {
+        Host::ALL.map(|host| (self.config.ip(host), self.view.queued(host)))
     }
 
     /// When each of those connections had its first data. One that is resumed counts once.

@@ -169,7 +169,13 @@ impl Transcript {
         let senders = cluster.testbed.senders().into_iter();
         let senders =
             senders.map(|(host, [first, last])| (host, self.unix(first), self.unix(last)));
+        let queued = cluster.testbed.queued().map(|(host, queued)| {
+            let times =
+                queued.iter().map(|it| [it.after, it.until, it.left_by].map(|at| self.unix(at)));
+            (host.to_string(), times.collect::<Value>())
+        });
         let end = json!({
+            "queued": Value::from_iter(queued),
             "senders": senders.collect::<Vec<_>>(),
             "greetings": Vec::from_iter(cluster.testbed.greetings().into_iter().map(|at| self.unix(at))),
             "drained": self.unix(clock.0) + record.end,

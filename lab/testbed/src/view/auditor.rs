@@ -14,10 +14,11 @@ use parking_lot::Mutex;
 use super::Origin;
 use super::flows::Emission;
 use super::positions::{Position, Positions};
+use super::queues::Queues;
 use super::replica::Replica;
 use super::superseded::{self, Starts};
 use super::timeline::Timeline;
-use crate::{Audit, EpochSeen, Host, SentMessage};
+use crate::{Audit, EpochSeen, SentMessage};
 
 pub(super) enum Evidence {
     Packets(Vec<Emission>),
@@ -28,6 +29,7 @@ pub(super) enum Evidence {
 
 pub(super) struct Auditor {
     timeline: Arc<Mutex<Timeline>>,
+    queues: Arc<Mutex<Queues>>,
     origin: Origin,
     evidence: Receiver<Evidence>,
     packets: VecDeque<Emission>,
@@ -44,6 +46,7 @@ pub(super) struct Auditor {
 impl Auditor {
     pub(super) fn new(
         timeline: Arc<Mutex<Timeline>>,
+        queues: Arc<Mutex<Queues>>,
         origin: Origin,
         evidence: Receiver<Evidence>,
         replica: Replica,
@@ -54,6 +57,7 @@ impl Auditor {
         };
         Self {
             timeline,
+            queues,
             origin,
             evidence,
             packets: VecDeque::new(),
@@ -124,13 +128,16 @@ impl Auditor {
             Origin::Started(births) => births.each_ref().map(|births| births.lock().clone()),
             Origin::Attached { .. } => Default::default(),
         };
-        let starts = |host: Host| match self.origin {
-            Origin::Started(_) => Starts::Known(&births[host.index()]),
-            Origin::Attached { wire_delay } => Starts::Unknown { wire_delay },
+        let starts = |sent: &Emission| match self.origin {
+            Origin::Started(_) => Starts::Known(&births[sent.host.index()]),
+            Origin::Attached { wire_delay } => {
+                let queued = sent.at - self.queues.lock().left(sent.by, sent.at);
+                Starts::Unknown { wire_delay, queued }
+            }
         };
         while let Some(sent) = self.packets.pop_front_if(|sent| sent.at <= until) {
             self.audit.packets_checked += 1;
-            if let Some(why) = superseded::judge(&sent, epochs, starts(sent.host)) {
+            if let Some(why) = superseded::judge(&sent, epochs, starts(&sent)) {
                 let Emission { kind, host, by, to, .. } = sent;
                 let host =
                     if by == host { host.to_string() } else { format!("{host} through {by}") };

@@ -6,6 +6,7 @@ mod flows;
 mod framing;
 mod members;
 mod positions;
+mod queues;
 mod replica;
 mod streams;
 mod superseded;
@@ -19,7 +20,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use parking_lot::{Mutex, MutexGuard};
 use picket_config::Config;
 use picket_log::{Observed, Observer, Sequence};
@@ -28,6 +29,8 @@ use tokio::sync::watch;
 
 use self::auditor::{Auditor, Evidence};
 use self::flows::Flows;
+pub use self::queues::Queued;
+use self::queues::Queues;
 use self::replica::Replica;
 use self::tap::Tap;
 pub(crate) use self::timeline::Timeline;
@@ -53,26 +56,35 @@ pub(crate) enum Origin {
 struct Capture {
     tap: Tap,
     flows: Flows,
+    queues: Arc<Mutex<Queues>>,
     evidence: Sender<Evidence>,
     /// When each host last sent data to a peer.
     last_heard: [Option<Instant>; 3],
     /// When data last left by each host for each address.
     last_left: HashMap<(Host, SocketAddrV4), Instant>,
-    /// When each host first and last sent data on each of its connections.
-    spoken: HashMap<(Host, SocketAddrV4, Instant), [Instant; 2]>,
+    /// What each host has sent on each of its connections.
+    spoken: HashMap<(Host, SocketAddrV4, Instant), Spoken>,
     /// When the first data of each connection left.
     greetings: Vec<Instant>,
+}
+
+/// When the first data arrived, and the last by way of each host.
+struct Spoken {
+    first: Instant,
+    last: [Option<Instant>; 3],
 }
 
 impl Capture {
     fn drain(&mut self) {
         let mut packets = Vec::new();
         let dropped = self.tap.drain(|packet| packets.extend(self.flows.follow(packet)));
+        self.tap.answers.drain(..).for_each(|answer| self.queues.lock().hear(answer));
         for sent in packets.iter().filter(|sent| sent.kind == flows::Kind::PeerData) {
             self.last_heard[sent.host.index()] = Some(sent.at);
             self.last_left.insert((sent.by, sent.to), sent.at);
             let span = self.spoken.entry((sent.host, sent.to, sent.connected));
-            span.or_insert([sent.at; 2])[1] = sent.at;
+            let span = span.or_insert(Spoken { first: sent.at, last: [None; 3] });
+            span.last[sent.by.index()] = Some(sent.at);
             self.greetings.extend(sent.is_first.then_some(sent.at));
         }
         let missed = match dropped {
@@ -100,7 +112,7 @@ pub(crate) struct View {
     auditor: Arc<Mutex<Auditor>>,
     evidence: Sender<Evidence>,
     hurry: watch::Sender<()>,
-    _threads: (Observer, Runtime, [Ticker; 2]),
+    _threads: (Observer, Runtime, [Ticker; 2], Option<Ticker>),
 }
 
 impl View {
@@ -134,13 +146,19 @@ impl View {
 
         let (evidence, collected) = mpsc::channel();
         let flows = Flows::new(config);
-        let delaying = match origin {
-            Origin::Started(_) => crate::net::delaying_devices(),
-            Origin::Attached { .. } => Vec::new(),
+        let queues = Queues::new(Host::ALL.map(|host| config.ip(host)));
+        let (delaying, asking) = match origin {
+            Origin::Started(_) => (crate::net::delaying_devices(), None),
+            Origin::Attached { .. } => {
+                let asking = queues.ask().context("cannot time the hosts, which needs CAP_NET_RAW");
+                (Vec::new(), Some(asking?))
+            }
         };
+        let queues = Arc::new(Mutex::new(queues));
         let capture = Capture {
             tap: flows.tap(&delaying)?,
             flows,
+            queues: queues.clone(),
             evidence: evidence.clone(),
             last_heard: [None; 3],
             last_left: HashMap::new(),
@@ -149,8 +167,13 @@ impl View {
         };
         let capture = Arc::new(Mutex::new(capture));
         let replica = Replica::new(records, is_picket);
-        let auditor =
-            Arc::new(Mutex::new(Auditor::new(timeline.clone(), origin, collected, replica)));
+        let auditor = Arc::new(Mutex::new(Auditor::new(
+            timeline.clone(),
+            queues,
+            origin,
+            collected,
+            replica,
+        )));
         let (capturing, auditing) = (capture.clone(), auditor.clone());
         let tickers = [
             Ticker::start("capture", Duration::from_millis(10), move || capturing.lock().drain())?,
@@ -164,7 +187,7 @@ impl View {
             auditor,
             evidence,
             hurry,
-            _threads: (observer, pollers, tickers),
+            _threads: (observer, pollers, tickers, asking),
         })
     }
 
@@ -192,7 +215,16 @@ impl View {
     pub(crate) fn senders(&self) -> Vec<(Host, [Instant; 2])> {
         let mut capture = self.capture.lock();
         capture.catch_up();
-        capture.spoken.iter().map(|(&(host, ..), &span)| (host, span)).collect()
+        let queues = capture.queues.lock();
+        let span = |&Spoken { first, last }| {
+            let left = Host::ALL.map(|by| last[by.index()].map(|at| queues.left(by, at)));
+            [first, left.into_iter().flatten().max().unwrap_or(first)]
+        };
+        capture.spoken.iter().map(|(&(host, ..), spoken)| (host, span(spoken))).collect()
+    }
+
+    pub(crate) fn queued(&self, by: Host) -> Vec<Queued> {
+        self.capture.lock().queues.lock().queued(by).to_vec()
     }
 
     pub(crate) fn greetings(&self) -> Vec<Instant> {

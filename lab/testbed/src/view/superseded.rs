@@ -13,8 +13,8 @@ use crate::EpochSeen;
 pub(super) enum Starts<'a> {
     /// When each instance started.
     Known(&'a [Instant]),
-    /// The host is another machine, whose packets may be this long on their way.
-    Unknown { wire_delay: Duration },
+    /// The host is another machine. Its packet waited in a queue, and may have taken `wire_delay` more.
+    Unknown { wire_delay: Duration, queued: Duration },
 }
 
 /// Says why `sent` breaks the promise, if it does. `epochs` must be complete up to its time.
@@ -28,7 +28,7 @@ pub(super) fn judge(sent: &Emission, epochs: &[EpochSeen], starts: Starts) -> Op
     let held = begun[index];
     let (wire_delay, births) = match starts {
         Starts::Known(births) => (Duration::ZERO, births),
-        Starts::Unknown { wire_delay } => (wire_delay, &[][..]),
+        Starts::Unknown { wire_delay, queued } => (wire_delay + queued, &[][..]),
     };
     let restarted = |from, until| births.iter().any(|&birth| from < birth && birth <= until);
     if restarted(sent.connected, held.committed_after) {
@@ -120,7 +120,8 @@ mod tests {
 
     #[test]
     fn another_machines_packets_get_time_to_arrive() {
-        let starts = Starts::Unknown { wire_delay: Duration::from_millis(50) };
+        let [wire_delay, queued] = [20, 30].map(Duration::from_millis);
+        let starts = Starts::Unknown { wire_delay, queued };
         assert!(!is_caught(A, Kind::PeerData, 200, 1_059, starts));
         assert!(is_caught(A, Kind::PeerData, 200, 1_061, starts));
         assert!(is_caught(A, Kind::PeerData, 3_000, 3_001, starts));

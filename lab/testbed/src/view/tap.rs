@@ -12,7 +12,8 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
-use etherparse::{Ipv4HeaderSlice, TcpHeaderSlice};
+use etherparse::icmpv4::{TYPE_TIMESTAMP_REPLY, TimestampMessage};
+use etherparse::{Icmpv4Slice, Icmpv4Type, IpNumber, Ipv4HeaderSlice, TcpHeaderSlice};
 use libc::{
     BPF_ABS, BPF_B, BPF_H, BPF_IND, BPF_JEQ, BPF_JMP, BPF_LD, BPF_LDX, BPF_MSH, BPF_RET, BPF_W,
     c_int, c_void,
@@ -33,12 +34,18 @@ const RING_BYTES: usize = BLOCKS * BLOCK_BYTES;
 /// What fits a block beside the kernel's headers.
 const PACKET_BYTES: u32 = 65_280;
 
-/// Keeps TCP packets, but for those from these devices or ports, and those to these addresses.
+/// Keeps [`Answer`]s, and TCP packets but for those from these devices or ports, and those to these addresses.
 fn filter(from_devices: &[u32], from_ports: &[u16], to_addresses: &[Ipv4Addr]) -> Vec<SockFilter> {
     let discard = statement(BPF_RET, 0);
     let discard_if = |value: u32| [jump(BPF_JMP | BPF_JEQ, value, 0, 1), discard];
     let mut program = vec![
         statement(BPF_LD | BPF_B | BPF_ABS, 9),
+        jump(BPF_JMP | BPF_JEQ, libc::IPPROTO_ICMP as u32, 0, 5),
+        statement(BPF_LDX | BPF_B | BPF_MSH, 0),
+        statement(BPF_LD | BPF_B | BPF_IND, 0),
+        jump(BPF_JMP | BPF_JEQ, TYPE_TIMESTAMP_REPLY.into(), 0, 1),
+        statement(BPF_RET, PACKET_BYTES),
+        discard,
         jump(BPF_JMP | BPF_JEQ, libc::IPPROTO_TCP as u32, 1, 0),
         discard,
         statement(BPF_LD | BPF_W | BPF_ABS, (libc::SKF_AD_OFF + libc::SKF_AD_IFINDEX) as u32),
@@ -66,7 +73,16 @@ pub(super) struct Captured<'a> {
     pub(super) data: &'a [u8],
 }
 
+/// A machine's answer to a request for its time.
+pub(super) struct Answer {
+    pub(super) at: Instant,
+    pub(super) source: Ipv4Addr,
+    pub(super) message: TimestampMessage,
+}
+
 pub(super) struct Tap {
+    /// Those that [`drain`](Self::drain) has come across.
+    pub(super) answers: Vec<Answer>,
     socket: Socket,
     ring: NonNull<c_void>,
     next_block: usize,
@@ -101,7 +117,7 @@ impl Tap {
         let access = ProtFlags::PROT_READ | ProtFlags::PROT_WRITE;
         // SAFETY: this maps the ring just made, at an address of the kernel's choice.
         let ring = unsafe { mmap(None, length, access, MapFlags::MAP_SHARED, &socket, 0) }?;
-        let tap = Self { socket, ring, next_block: 0 };
+        let tap = Self { answers: Vec::new(), socket, ring, next_block: 0 };
         // The capture starts here. Until the ring was ready, the kernel counted packets as dropped.
         tap.dropped()?;
         Ok(tap)
@@ -110,7 +126,7 @@ impl Tap {
     /// Hands over each packet that the kernel has passed on since the last call. Returns how many
     /// the ring had no room for.
     pub(super) fn drain(&mut self, mut take: impl FnMut(Captured)) -> io::Result<u32> {
-        let clocks = read_both_clocks();
+        let (clocks, mut answers) = (read_both_clocks(), Vec::new());
         while self.is_ours(self.next_block) {
             let (block, [status, packets, first]) = self.block(self.next_block);
             let mut offset = first.load(Ordering::Relaxed);
@@ -124,12 +140,15 @@ impl Tap {
                     let start = frame.byte_add(header.tp_net.into()).cast();
                     (header, link, std::slice::from_raw_parts(start, header.tp_snaplen as usize))
                 };
-                parse(header, link, bytes, clocks).map(&mut take);
+                let at = arrival(header, clocks);
+                answers.extend(parse_answer(bytes, at));
+                parse(header, link, bytes, at).map(&mut take);
                 offset += header.tp_next_offset;
             }
             status.store(libc::TP_STATUS_KERNEL, Ordering::Release);
             self.next_block = (self.next_block + 1) % BLOCKS;
         }
+        self.answers.append(&mut answers);
         self.dropped()
     }
 
@@ -193,20 +212,30 @@ fn read_both_clocks() -> (Instant, SystemTime) {
     }
 }
 
+fn arrival(header: &libc::tpacket3_hdr, (now, wall_now): (Instant, SystemTime)) -> Instant {
+    let stamp = UNIX_EPOCH + Duration::new(header.tp_sec.into(), header.tp_nsec);
+    wall_now.duration_since(stamp).map_or_else(|ahead| now + ahead.duration(), |ago| now - ago)
+}
+
+fn parse_answer(bytes: &[u8], at: Instant) -> Option<Answer> {
+    let ip =
+        Ipv4HeaderSlice::from_slice(bytes).ok().filter(|ip| ip.protocol() == IpNumber::ICMP)?;
+    let icmp = Icmpv4Slice::from_slice(bytes.get(ip.slice().len()..ip.total_len().into())?).ok()?;
+    let Icmpv4Type::TimestampReply(message) = icmp.icmp_type() else { return None };
+    Some(Answer { at, source: ip.source_addr(), message })
+}
+
 fn parse<'a>(
     header: &libc::tpacket3_hdr,
     link: &libc::sockaddr_ll,
     bytes: &'a [u8],
-    (now, wall_now): (Instant, SystemTime),
+    at: Instant,
 ) -> Option<Captured<'a>> {
-    let ip = Ipv4HeaderSlice::from_slice(bytes).ok()?;
+    let ip = Ipv4HeaderSlice::from_slice(bytes).ok().filter(|ip| ip.protocol() == IpNumber::TCP)?;
     let tcp = TcpHeaderSlice::from_slice(&bytes[ip.slice().len()..]).ok()?;
     let headers = ip.slice().len() + tcp.slice().len();
-    let stamp = UNIX_EPOCH + Duration::new(header.tp_sec.into(), header.tp_nsec);
     Some(Captured {
-        at: wall_now
-            .duration_since(stamp)
-            .map_or_else(|ahead| now + ahead.duration(), |ago| now - ago),
+        at,
         source_mac: link.sll_addr.first_chunk().copied().filter(|_| link.sll_halen == 6),
         time_to_live: ip.ttl(),
         source: SocketAddrV4::new(ip.source_addr(), tcp.source_port()),
