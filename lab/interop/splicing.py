@@ -149,7 +149,7 @@ class Splicing:
             old, leaves = peer.channels()[0], by_us and not adds and number % 2 == 0
             to = self.chain.call("getnewaddress") if leaves else None
             splices.append(Splice(peer, old, picket.channel(old.short_id), AMOUNT_SAT + number, to))
-        owned, refused_before, forwarded = self.owned(), picket.refusals(), self.forwarded()
+        owned, refused_before, before = self.owned(), picket.refusals(), self.forwarded()
         load = Load(self.peers, LANES, pause_s=0.05)
         try:
             for step in (self.begin, self.replace):
@@ -163,10 +163,11 @@ class Splicing:
             load.stop()
 
         dues = load.outcomes()
-        forwarded = self.forwarded() - forwarded
+        forwarded = self.forwarded()
         for splice, due in zip(splices, dues, strict=True):
             # A payer that has met a failure may pay in parts, and each has a fee.
-            parts = forwarded[splice.old.short_id] + forwarded[self.locked(splice).short_id]
+            # Earlier forwards go by the new id too.
+            parts = forwarded[self.locked(splice).short_id] - before[splice.old.short_id]
             paid = sum(bool(it.is_paid) for it in load.payments if it.payer is splice.peer)
             expect(parts >= paid, f"{splice.peer.name} paid {paid} times, in {parts} forwards")
             owned += FEE_SAT * parts - self.audit(
