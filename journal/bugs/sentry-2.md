@@ -8,7 +8,7 @@ Rank 1. Fixed.
 
 **Cause.** As in [sentry-1](sentry-1.md).
 
-**Fix.** The tower keeps a bid only once a source that is level has heard it.
+**Fix.** The tower keeps a bid only once a source has heard it, dated by that source's best header.
 
 **Test.** `a_penalty_does_not_rise_while_bitcoind_catches_up_or_refuses_it` in `crates/chain/tests/chain/towers.rs`.
 

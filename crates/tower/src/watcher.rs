@@ -197,11 +197,12 @@ impl Watcher {
                     .iter()
                     .zip(&outcomes)
                     .filter_map(|(it, of)| it.as_ref().ok()?.heard_at(of));
-                let heard = heard.filter(|at| *at >= tip).min();
+                let earlier = last.filter(|it| it.rate >= bid.rate).map(|it| it.height);
+                let heard = heard.filter(|at| *at >= tip).chain(earlier).min();
                 let kept = heard.map(|height| Bid { height, ..bid }).or(last);
                 bids.extend(kept.iter().flat_map(|bid| outputs_of(&claim).map(|it| (it, *bid))));
                 match outcomes.into_iter().reduce(Result::or).context("there is a source")? {
-                    _ if last == Some(bid) => {}
+                    _ if earlier.is_some() => {}
                     Ok(()) => warn!(%txid, sat, "a peer has cheated, and this penalty is out"),
                     // That is routine while a host's, another tower's or a dearer one is in the mempool.
                     Err(error) => {

@@ -6,10 +6,11 @@ use picket_channel::Height;
 
 use super::{ChainInfo, NEAR};
 
-/// What bitcoind says of a transaction that it has already, or that loses on its fee or to others.
+/// What bitcoind says of a transaction that it has already, or that loses on its fee or to others. No
+/// bid is below the least rate that relays, so a refusal for that is a parent's, which no child cures.
 const OUTBID: [&str; 12] = [
     "in-mempool",
-    "fee not met",
+    "mempool min fee not met",
     "fee-too-low",
     "insufficient fee",
     "mempool full",
@@ -24,15 +25,17 @@ const OUTBID: [&str; 12] = [
 
 /// Whether a broadcast with this `outcome` has competed for a block.
 pub fn is_heard(outcome: &Result<()>) -> bool {
-    let refusal = outcome.as_ref().err().map(|error| format!("{error:#}"));
+    let without_urls =
+        |text: String| Vec::from_iter(text.split(' ').filter(|it| !it.contains("://"))).join(" ");
+    let refusal = outcome.as_ref().err().map(|error| without_urls(format!("{error:#}")));
     refusal.is_none_or(|text| OUTBID.iter().any(|words| text.contains(words)))
 }
 
 impl ChainInfo {
     /// The last block that was mined before a broadcast to this source, if that [is heard](is_heard).
-    /// One that is still catching up cannot tell.
+    /// False headers make it late, so take the earliest of all, and never date a deadline by it.
     pub fn heard_at(&self, outcome: &Result<()>) -> Option<Height> {
-        (is_heard(outcome) && self.is_level()).then_some(Height(self.headers))
+        is_heard(outcome).then_some(Height(self.headers))
     }
 
     /// Whether it has all the blocks that it knows of, or nearly.
@@ -54,9 +57,10 @@ mod tests {
             "insufficient fee, rejecting replacement",
             "bad-txns-inputs-missingorspent",
             r#"{"fees":{"effective-feerate":1},"error":"scriptpubkey","replaced-transactions":[]}"#,
-            "submitpackage at http://bitcoind.cluster.local: bitcoind forbids this call",
+            "submitpackage at http://bitcoind-replacement/: bitcoind forbids this call",
+            "min relay fee not met, 100 < 500: bad-txns-inputs-missingorspent",
         ];
         let heard = reasons.map(|reason| is_heard(&Err(anyhow!(reason))));
-        assert_eq!(heard, [true, true, false, false, false]);
+        assert_eq!(heard, [true, true, false, false, false, false]);
     }
 }

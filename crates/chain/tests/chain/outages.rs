@@ -87,6 +87,27 @@ fn nor_while_they_refuse_it_whoever_is_active() {
     assert!(sat < 2_000, "{sat} sat");
 }
 
+#[test]
+fn a_bid_still_rises_while_they_stay_a_few_blocks_behind() {
+    let mut world = World::open(false);
+    let payment = world.lock_in(US, 1_500_000, 20);
+    world.hosts[PEER].crash();
+    world.set_fees(1, 4, 1);
+    let first = payment.expiry.plus(GRACE);
+    world.mine_to(first);
+    world.serve(Service::StuckAt(first.0));
+    world.chain.mine(3).unwrap();
+    world.settle();
+    world.hosts[US].force_close();
+    for height in (first.0..).take(16) {
+        world.serve(Service::StuckAt(height));
+        world.until("a block", |it| it.hosts[US].view().is_some_and(|it| it.height.0 == height));
+        world.settle();
+        world.chain.mine(1).unwrap();
+    }
+    assert!(world.is_mined(world.funding));
+}
+
 fn replay(seed: u64, fault: fn(&mut Game)) {
     play_with(seed, Game::new(seed, false, Limits::uniform()), false, fault);
 }

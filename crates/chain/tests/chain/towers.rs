@@ -297,6 +297,23 @@ fn a_penalty_does_not_rise_while_bitcoind_catches_up_or_refuses_it() {
 }
 
 #[test]
+fn a_penalty_still_rises_while_bitcoind_stays_behind() {
+    for lag in [1, 3] {
+        let mut world = World::open(false);
+        let (mut post, old) = (Post::new(&world), revoked(&mut world));
+        post.tell(&world);
+        world.set_fees(1, 2, 1);
+        let output = cheat(&mut world, old);
+        for _ in 0..delay(&world) / 2 {
+            let tip = world.chain.mine(1).unwrap().height;
+            world.chain.set_service(1, Service::StuckAt(tip - lag)).unwrap();
+            post.catch_up();
+        }
+        assert!(world.is_mined(output), "{lag} behind");
+    }
+}
+
+#[test]
 fn a_cheat_is_punished_on_any_funding_of_a_spliced_channel() {
     // On the first while a splice waits, on the candidate, and on a splice that two others have followed.
     for funding in 0..3 {
