@@ -45,6 +45,7 @@ The bounds are for a channel of 25,000,000 sat on the default settings.
 | [A peer fills a channel's slots in a fee spike](edge-1.md), so that closing it costs more than its HTLCs are worth | At 100 sat/vB, 1,100,000 sat of fees or 1,500,000 of HTLCs. With 483 slots, as old or imported channels may have, 4,200,000 or 5,600,000 | Lower `channels.max_htlcs` for new channels, and reopen those with many slots |
 | [HTLCs are too small to claim](edge-2.md) in a fee spike that lasts until they expire | Each way, 1,110,000 sat at 100 sat/vB and 4,440,000 at 400. From 60 channels on, the average is at most 250,000 and 1,000,000. Past 400 sat/vB, only the slots limit it | Set [`channels.max_unclaimable_sat`](../../docs/internals/channels.md#htlcs-that-could-not-be-claimed). A low value also fails honest payments |
 | [The wallet cannot pay for a claim](edge-5.md) | 62,500 sat each way, and on a test network 1,000,000 more for the node. If a spike past 200 sat/vB leaves the wallet short, all that was pending | [Deposit](../../docs/operating/channels-and-wallet.md#fund-the-wallet) before the HTLCs expire, and keep more than the reserve |
+| [The reserve waits in change that others pin](joiner-2.md): the peers of a batch, or from Bitcoin Core 31 any payee | Pending HTLCs, in a fee spike | Keep a confirmed coin |
 | [A forced close gives pending dust to miners](dust-on-a-forced-close.md) | 50,000 sat | Lower `channels.max_dust_sat`, which also lets less dust through |
 | From Bitcoin Core 31, [a peer keeps a commitment from confirming](full-cluster.md) while fees are high, by filling its mempool cluster | That channel's pending HTLCs | Keep the wallet funded, which lowers the risk but does not end it |
 | Up to Bitcoin Core 30, [a peer pins a splice](pinned-splice.md) that you have ordered or allowed, while fees are high | 1,250,000 sat of HTLCs each way | Give your splices a fee that confirms soon |

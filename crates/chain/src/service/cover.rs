@@ -26,6 +26,12 @@ pub(super) struct Planned<'a> {
     pub channels: usize,
 }
 
+impl Planned<'_> {
+    fn is_withdrawal(&self) -> bool {
+        self.channels == 0 && !self.paid.is_empty()
+    }
+}
+
 impl Running {
     /// What claims can spend in a fee spike, once `planned` and every draft are out. They spend only
     /// confirmed coins, so change counts for what is left after a child has brought it into a block.
@@ -40,11 +46,13 @@ impl Running {
         }
         let free = self.wallet.coins().iter().filter(|coin| !gone.contains(&coin.outpoint));
         let free = reserve::funds(free.map(|coin| coin.value), &self.market.rates);
-        let unlogged = drafted.values().map(|tx| (tx, &[][..]));
-        let unlogged = unlogged.chain(planned.map(|it| (it.tx, it.paid))).map(|(tx, paid)| {
+        let unlogged = drafted.values().map(|tx| Planned { tx, paid: &[], channels: 0 });
+        let unlogged = unlogged.chain(planned).map(|planned @ Planned { tx, paid, .. }| {
+            let is_withdrawal = planned.is_withdrawal();
             let coins = tx.input.iter().filter_map(|it| self.wallet.value_of(&it.previous_output));
             let fee = coins.sum::<Amount>().checked_sub(total(&tx.output)).unwrap_or_default();
             let change = tx.output.iter().filter(|it| self.wallet.owns(it) && !paid.contains(it));
+            let change = change.filter(|_| !is_withdrawal || !self.can_be_pinned(tx));
             let change = reserve::funds(change.map(|it| it.value), &self.market.rates);
             self.once_raised(change, tx, fee)
         });
@@ -62,12 +70,19 @@ impl Running {
         let change = unspent.min(put_in.checked_sub(passed_on).unwrap_or_default());
         let payment = |txid| state.attempts.get(&txid).filter(|it| it.bid.is_none());
         match (attempt.bid, attempt.inputs().find_map(|spent| payment(spent.txid))) {
+            (None, _) if attempt.key.is_none() && self.can_be_pinned(attempt.tx()) => Amount::ZERO,
             (None, _) => self.once_raised(change, attempt.tx(), attempt.fee),
             (_, Some(parent)) if parent.ended.is_none() => {
                 self.once_raised(change, parent.tx(), parent.fee + attempt.fee)
             }
             _ => change,
         }
+    }
+
+    /// Whether the payees of a withdrawal can leave no room for its first child. Up to Core 30 that takes
+    /// two outputs: one to fill the limit on descendants, and one for the exception to it.
+    fn can_be_pinned(&self, withdrawal: &Transaction) -> bool {
+        withdrawal.output.iter().filter(|it| !self.wallet.owns(it)).count() > 1
     }
 
     /// What is left of `change` that waits for `payment`, for which so much is `paid` already.
@@ -99,6 +114,11 @@ impl Running {
                 "no claim can use the change of more than {MOST_COINS_TO_RAISE} coins, so deposit \
                  more, or spend fewer coins"
             ),
+            Some(it) if it.is_withdrawal() && self.can_be_pinned(it.tx) => {
+                "several payees could keep claims from its change, so pay one at a time, or first \
+                 send the reserve to `picket wallet address`, and let that confirm"
+                    .to_owned()
+            }
             Some(Planned { tx, paid, .. }) => {
                 let sent = tx.output.iter().filter(|it| !self.wallet.owns(it) || paid.contains(it));
                 format!(

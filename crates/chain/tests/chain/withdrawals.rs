@@ -218,7 +218,8 @@ fn a_payment_is_raised_for_claims_that_are_worth_that_only_together() {
     }
     world.hosts[PEER].crash();
     world.set_fees(1, 100, 10);
-    let small = TxOut { value: Amount::from_sat(1_000), script_pubkey: vault() };
+    let script_pubkey = world.hosts[US].service().new_address().unwrap().script_pubkey();
+    let small = TxOut { value: Amount::from_sat(1_000), script_pubkey };
     pay(&world, Payees::Each(vec![small; 100]), &[]).unwrap();
     world.set_fees(1, 100, 100);
     world.mine(22);
@@ -227,6 +228,19 @@ fn a_payment_is_raised_for_claims_that_are_worth_that_only_together() {
         world.hosts[US].force_close();
     }
     world.confirm_by(htlcs, world.height().plus(18));
+}
+
+#[test]
+fn the_change_of_a_withdrawal_that_its_payees_could_pin_is_no_cover() {
+    let mut world = World::open(false);
+    let both = || {
+        Payees::Each(vec![TxOut { value: Amount::from_sat(900_000), script_pubkey: vault() }; 2])
+    };
+    let refusal = pay(&world, both(), &[]).unwrap_err();
+    assert!(refusal.contains("several payees"), "{refusal}");
+    world.scatter(1, 200_000);
+    pay(&world, both(), &[]).unwrap();
+    assert_eq!(world.hosts[US].service().needs().funds.to_sat(), 200_000);
 }
 
 /// Sets a spending policy, and returns what it has counted.
