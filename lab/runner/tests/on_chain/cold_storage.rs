@@ -139,7 +139,7 @@ fn pending(stage: &Stage) -> usize {
 /// Those that have a commitment, whose fee comes off our balance.
 fn commitments(stage: &Stage) -> usize {
     let rows = stage.rows("channels --pending");
-    rows.iter().filter(|it| it["local_sat"] != it["capacity_sat"]).count()
+    rows.iter().filter(|it| it["local_sat"] != CAPACITY - PUSH).count()
 }
 
 fn open_line(stage: &Stage, peers: &[usize]) -> String {
