@@ -189,6 +189,14 @@ fn a_check_adds_no_rule_and_disturbs_no_running_filter() {
 }
 
 #[test]
+fn a_table_that_is_in_the_way_is_not_taken_for_a_fault_of_the_rules() {
+    isolated(|| {
+        nft("add table inet picket; add set inet picket alive { type ether_addr; }");
+        assert_eq!(Filter::check(None).unwrap_err().kind(), ErrorKind::Other);
+    });
+}
+
+#[test]
 fn a_check_fails_without_privileges() {
     isolated(|| {
         drop_privileges();

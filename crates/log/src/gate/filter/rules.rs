@@ -219,7 +219,18 @@ add rule arp picket name iif lo update @floating { arp saddr ip timeout 5s } dro
 add rule arp picket hush arp operation reply arp saddr ip @floating drop
 ";
 
+/// A table of our name that another program has made can spoil sound rules, so they are blamed only
+/// if they fail under another name too.
 fn nft(flags: &[&str], script: &str) -> io::Result<String> {
+    let is_of_text = |error: &io::Error| error.kind() == io::ErrorKind::InvalidData;
+    run_nft(flags, script).map_err(|error| {
+        let renamed = || run_nft(&["--check"], &script.replace(" picket", " unused_picket"));
+        let is_ours = is_of_text(&error) && renamed().is_err_and(|it| is_of_text(&it));
+        if is_ours { error } else { io::Error::other(error.to_string()) }
+    })
+}
+
+fn run_nft(flags: &[&str], script: &str) -> io::Result<String> {
     // Debian leaves `nft` off an ordinary user's PATH.
     let mut path =
         std::env::var_os("PATH").filter(|it| !it.is_empty()).unwrap_or("/usr/bin".into());
