@@ -15,5 +15,5 @@ The earliest source counts, so a liar can hold nothing back. It can make a bid r
 A source dates the bid by its best header, so the blocks that it catches up on do not count. A first version ignored a source with over two headers
 past its blocks, so as to rest nothing on them. That [was worse](bugs/lantern-2.md): a false header can only make its own source's word late, and ignoring it makes that word never come.
 
-A successor does not know when a bid was heard. It sends that bid again, and once a source hears it, counts from its logged height. That is one step too many at most.
+A successor does not know when a bid was heard. It sends that bid again, and once a source that has caught up hears it, counts from its logged height. That is one step too many at most.
 The tower and `picket recover` log nothing before a broadcast, so they just keep the last bid that was heard.

@@ -44,6 +44,24 @@ pub struct Followed {
     pub is_loading: bool,
 }
 
+/// Sources that say that they have come as far as `height`.
+pub struct Candidate {
+    rpcs: Vec<Rpc>,
+    height: u32,
+    is_loading: bool,
+}
+
+impl Candidate {
+    /// Most of them must agree.
+    pub fn ask(self) -> Result<Followed> {
+        let Candidate { rpcs, height, is_loading } = self;
+        let count = rpcs.len();
+        let sources = Quorum::new(rpcs, count);
+        let tip = (Height(height), sources.hashes(height..height + 1)?[0]);
+        Ok(Followed { sources, tip, is_loading })
+    }
+}
+
 impl Sources {
     pub fn new(mut endpoints: Vec<ChainEndpoint>, network: Network, gate: &Gate) -> Sources {
         picket_chain::drop_twins(&mut endpoints);
@@ -72,8 +90,9 @@ impl Sources {
     }
 
     /// The chain of the middle one among those that answer, or of the higher of two. One that is
-    /// known to be behind counts only if all are.
-    pub fn follow(&mut self) -> Result<Followed> {
+    /// known to be behind counts only if all are. A height is only a source's word, so the chain of
+    /// each alone follows, the highest first, in case the blocks cannot be had.
+    pub fn candidates(&mut self) -> Vec<Result<Candidate>> {
         let infos = self.infos();
         let (mut answers, mut failure) = (Vec::<(&Source, ChainInfo)>::new(), None);
         for (source, info) in self.all.iter_mut().zip(infos) {
@@ -89,15 +108,17 @@ impl Sources {
         }
         answers.sort_by_key(|(_, info)| info.blocks);
         let Some((_, middle)) = answers.get(answers.len() / 2) else {
-            return Err(failure.expect("there is a source"));
+            return vec![Err(failure.expect("there is a source"))];
         };
-        let height = middle.blocks;
-        let that_far = answers.iter().filter(|(_, info)| info.blocks >= height);
-        let rpcs = Vec::from_iter(that_far.map(|(source, _)| source.rpc.clone()));
-        let (count, is_loading) = (rpcs.len(), middle.initialblockdownload);
-        let sources = Quorum::new(rpcs, count);
-        let tip = (Height(height), sources.hashes(height..height + 1)?[0]);
-        Ok(Followed { sources, tip, is_loading: is_loading && self.network != Network::Regtest })
+        let candidate = |rpcs, info: &ChainInfo| {
+            let is_loading = info.initialblockdownload && self.network != Network::Regtest;
+            Ok(Candidate { rpcs, height: info.blocks, is_loading })
+        };
+        let that_far = answers.iter().filter(|(_, info)| info.blocks >= middle.blocks);
+        let together = candidate(that_far.map(|(it, _)| it.rpc.clone()).collect(), middle);
+        let alone = answers.iter().rev().filter(|_| answers.len() > 1);
+        let alone = alone.map(|(it, info)| candidate(vec![it.rpc.clone()], info));
+        [together].into_iter().chain(alone).collect()
     }
 
     /// The spenders of `outputs` in their mempools.

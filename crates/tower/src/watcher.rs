@@ -17,7 +17,7 @@ use tracing::{info, warn};
 
 use crate::memory::Memory;
 use crate::protocol::{Landmark, Report};
-use crate::sources::{Followed, Sources};
+use crate::sources::{Candidate, Followed, Sources};
 
 /// Old blocks are read for so long at a time, so that new ones and penalties get their turn.
 const READ_FOR: Duration = Duration::from_secs(1);
@@ -53,21 +53,31 @@ impl Watcher {
 
     /// Does what is due. Also returns whether there is more to read at once.
     pub fn turn(&mut self, landmark: Option<Landmark>) -> (Report, bool) {
-        let (new, old, branch) = match self.sources.follow() {
-            Ok(chain) => {
-                let (new, old) = (self.read_new(&chain), self.read_old(&chain.sources));
-                (new, old, check_branch(&chain, landmark))
+        let (mut has_new, mut old, mut branch) = (false, Ok(false), Ok(()));
+        let mut first_failure = None;
+        for candidate in self.sources.candidates() {
+            let read = candidate.and_then(Candidate::ask).map(|it| (self.read_new(&it), it));
+            let has_reached = |it: &Followed| {
+                self.memory.lock().seen().tip().is_some_and(|ours| ours.0 >= it.tip.0)
+            };
+            match read {
+                Ok((Ok(has_more), chain)) if has_more || has_reached(&chain) => {
+                    (has_new, old) = (has_more, self.read_old(&chain.sources));
+                    branch = check_branch(&chain, landmark);
+                    break;
+                }
+                Ok((Ok(_), _)) => {}
+                Ok((Err(error), _)) | Err(error) => _ = first_failure.get_or_insert(error),
             }
-            Err(error) => (Err(error), Ok(false), Ok(())),
-        };
+        }
         // A block that cannot be had holds up nothing that was found before it.
         let is_due = self.offered.is_none_or(|at| at.elapsed() >= OFFER_EVERY);
-        if is_due && !matches!(new, Ok(true)) {
+        if is_due && !has_new {
             self.failure =
                 self.offer().and_then(|()| self.forget()).err().map(|error| format!("{error:#}"));
         }
-        let has_more = matches!(new, Ok(true)) || matches!(old, Ok(true));
-        let fault = branch.and(new).and(old).err().map(|error| format!("{error:#}"));
+        let has_more = has_new || matches!(old, Ok(true));
+        let fault = branch.err().or(first_failure).or(old.err()).map(|error| format!("{error:#}"));
         let of_sources = if has_more { None } else { self.sources.fault() };
         let memory = self.memory.lock();
         let skipped = memory.seen().skipped.map(|height| {

@@ -14,7 +14,7 @@ const NEVER: Height = Height(u32::MAX);
 pub(super) struct Hearings {
     /// The earliest of all sources, so that none can hold a bid back.
     since: HashMap<Txid, Height>,
-    /// A predecessor's. Once heard, these count from when they were made, which costs one step at most.
+    /// A predecessor's. Once a level source has heard them, these count from when they were made, which costs one step at most.
     inherited: HashSet<Txid>,
 }
 
@@ -32,7 +32,8 @@ impl Hearings {
             let Some(made) = bid.map(|it| it.height).filter(|it| *it <= at.plus(NEAR)) else {
                 continue;
             };
-            let at = if self.inherited.contains(&txid) { made } else { at.max(made) };
+            let is_level = at <= front.0;
+            let at = if is_level && self.inherited.contains(&txid) { made } else { at.max(made) };
             let since = self.since.entry(txid).or_insert(NEVER);
             is_left_out |= at < front.0 && front.0 <= *since;
             *since = at.min(*since);

@@ -76,6 +76,18 @@ fn no_bid_rises_for_the_blocks_that_the_sources_catch_up_on() {
 }
 
 #[test]
+fn nor_if_each_of_those_blocks_has_another_active() {
+    let sat = fees_after(|world, close| {
+        world.catch_up_slowly(16, |world| {
+            close(world);
+            world.settle();
+            world.hosts[US].take_over();
+        });
+    });
+    assert!(sat < 4_000, "{sat} sat");
+}
+
+#[test]
 fn nor_while_they_refuse_it_whoever_is_active() {
     let sat = fees_after(|world, close| {
         world.refuse_broadcasts(12, |world| {

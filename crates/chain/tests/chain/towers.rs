@@ -513,6 +513,25 @@ fn it_punishes_whichever_of_its_sources_is_down_or_stuck() {
 }
 
 #[test]
+fn it_punishes_although_one_of_two_sources_names_blocks_that_it_does_not_give() {
+    let mut world = World::open(false);
+    let forger = crate::forger::Forger::new(&world);
+    let mut post = Post::with(&world, &[1], |args| {
+        args.chain.push(args.chain[0].rsplit_once('@').map_or(String::new(), |(user, _)| {
+            format!("{user}@{}", forger.endpoint.url.authority())
+        }))
+    });
+    let old = revoked(&mut world);
+    post.tell(&world);
+    post.catch_up();
+    forger.invent(&world, 0, 100, Vec::new());
+    forger.lies.lock().tamper = Some(|block| block.txdata.clear());
+    let output = cheat(&mut world, old);
+    post.skip(&mut world, SIX);
+    assert_eq!(world.spender(output).unwrap().tx.output[0].script_pubkey, cold());
+}
+
+#[test]
 fn it_says_so_while_its_chain_lacks_the_hosts_landmark() {
     let mut world = World::open(false);
     let mut post = Post::new(&world);
