@@ -1,6 +1,6 @@
 # LND finds no route just after one of several channels has begun to close
 
-Rank 2. Fixed. No money is at risk, and no takeover is needed.
+Rank 2. Fixed, except for a forward that already waits. No money is at risk, and no takeover is needed.
 
 **Traced** by a tester, which was a model, on `be3138d2`. Two nodes each of LND 0.21.2 and Core Lightning had two channels with Picket, and closed one of
 them while they paid each other. LND failed 5 of 379 and 10 of 376 payments, with no fault struck. That matches the 6 of 476 in the trial `chores`.

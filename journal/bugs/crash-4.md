@@ -1,6 +1,6 @@
 # crash 4: one chain source crashes every active with a false height
 
-Rank 2. Fixed.
+Rank 2. Fixed, except with two sources, which mainnet refuses.
 
 **Found** by a tester, a model, on the real programs. One of two sources claimed 4,294,967,295 blocks, and there were over 40 takeovers in 20 s.
 

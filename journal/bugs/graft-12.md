@@ -1,6 +1,6 @@
 # The node's own renewal of a connection ruined a splice on another channel
 
-Rank 2. Fixed after 0.9.0.
+Rank 2. Fixed after 0.9.0, for a splice that is signed within a minute.
 
 **Found** by a tester, a model.
 

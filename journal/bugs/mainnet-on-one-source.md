@@ -1,6 +1,6 @@
 # Mainnet ran on one chain source, and with no generation id
 
-Rank 1. Fixed.
+Rank 1. Partly fixed: one bitcoind under several names passes for several.
 
 **Found** by a model that read the manual, where each was a caveat.
 

@@ -1,6 +1,6 @@
 # noted 20: mainnet took plain HTTP to remote bitcoinds
 
-Rank 1. Fixed.
+Rank 1. Fixed for hosts. [A tower](tower-takes-plain-rpc.md) still takes it.
 
 **Found** by a model that read the manual of 0.9.0, where it was a warning in bold.
 

@@ -1,6 +1,6 @@
 # witness 1: a handover or a restart replays no HTLC events
 
-Rank 2. Fixed.
+Rank 2. Fixed for a reader that calls again within a minute.
 
 **Found** by an independent tester, a model.
 
