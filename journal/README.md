@@ -193,6 +193,8 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [independent-check](independent-check.md) †, [check-results-0.6.0](check-results-0.6.0.md) | Checking the promises from outside, and what that found |
 | [lab-peers](lab-peers.md), [lab-cost](lab-cost.md) †, [lab-faults](lab-faults.md) †, [lab-judging](lab-judging.md) † | How the lab plays peers, strikes hosts and judges |
 | [lab-streams](lab-streams.md) | Finding two contents at one place in a stream, and ACKs of uncommitted input |
+| [dating-packets](dating-packets.md) | On separate machines, a packet is dated where it left |
+| [lasting-faults](lasting-faults.md) | Simulating faults of the entry that never heal |
 | [where-the-time-goes](where-the-time-goes.md) | A host's loss beside its limit, phase by phase, the hard cases now and on 0.8.0, and where the CPU goes |
 | [wait-over-payments](wait-over-payments.md) | A control run says what each payment would have taken without the fault |
 | [lab-parts](lab-parts.md) | Spreading one run's peers over several machines |

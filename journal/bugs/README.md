@@ -1,8 +1,8 @@
 # Open bugs
 
 Every bug that is still open, by what it does, with a link to its cause. The manual's
-[known issues](../../docs/known-issues.md) have those that can lose money, give a wrong answer, or that an operator can act
-on. Testers, which were models, found them.
+[known issues](../../docs/known-issues.md) have those that can lose money or give a wrong answer, and the main ones that an
+operator can act on. Testers, which were models, found them.
 
 ## Alarms that are not cleared
 
@@ -14,6 +14,14 @@ The one check of 0.9.0 on separate machines raised these. Each stays open until 
 | [Peers got 79 stale `channel_reestablish`](noted-2.md) | A queue can cause that. The check now dates them where they left |
 | [A superseded instance seemed to speak, and two signatures came with no quorum](noted-3.md) | The same |
 | [One cheat of 34 went unpunished](noted-4.md) | Untraced. Its secret may never have arrived |
+
+The checks have gaps too:
+
+| What happens | What is known |
+|---|---|
+| [`make check-all` fails](noted-30.md), by a takeover with no cause | Probably the verdict's fault. Untraced |
+| [The check can still raise a false alarm](brook-6.md) for signatures with no quorum | It allows 2 s, and slow commits can stretch the lease to 5 s |
+| [The streams' model lacks the latest changes](stream-model-is-behind.md) to withdrawal and trials | Only the transport's tests cover them |
 
 ## Money or a write can be lost
 
@@ -27,10 +35,12 @@ The bounds are for a channel of 25,000,000 sat on the default settings.
 | [A committed write is lost](core-19.md) if two of three disks are rolled back unnoticed, or three of five, or if a `store confirm` is false | Never restore a host's data. Confirm only what you know |
 | [A host that is reverted to a snapshot of its memory](restored-machine-keeps-its-memory.md) can lose a write too, if no member in its reach has run and heard it since. A generation id then reveals the revert, but not at once | Never revert a host. Give virtual machines [a generation id, and a kernel that reads it](../../docs/operating/install.md#virtual-machines-and-containers) |
 | [A receipt of `picket stop` vouches for old disks](../planned-stop.md) if it was copied, or kept while the node ran | Never copy the receipt. If unsure, use `picket start --receipt-lost` |
+| [A stream can reuse a nonce](../../docs/internals/streams.md#limits) after a restore that goes unnoticed, or with a peer that has no TCP timestamps and whose ACK is very late | Never restore a host |
 | [Former members run again](former-members-run-again.md) as a cluster of their own. All of them must start, out of reach of the present ones, with no file that knows of the change | Erase a replaced machine's `/etc/picket`, and restore no machine. If it happens, [put the newest data back](../../docs/operating/runbooks.md#put-the-newest-data-back) |
 | [A copy of LND is started after the move](listed-40.md) | Destroy every copy and backup of its channels |
 | [Whoever controls one host has the seed](edge-21.md), even a sealed one. There is no remote signer | Guard each host as you would the funds |
 | [Whoever controls a tower](../../docs/operating/towers.md) can empty the channels of a peer that helps | Guard each tower as a host, and seal it |
+| A tower misses a cheat, because [it calls a remote bitcoind by plain HTTP](tower-takes-plain-rpc.md), which mainnet does not refuse there, or [one source serves it a longer false chain](lantern-5.md), which on mainnet takes real work | Give it bitcoinds on its own machine, or `https://` |
 | [The cluster is offline](listed-19.md), or [an attacker surrounds all its chain sources](listed-18.md), for a whole contest delay, with no tower. Even with one, a shorter time can lose the pending HTLCs, and the states revoked in the last 0.2 s before all hosts failed go unpunished | Add a [tower](../../docs/operating/towers.md), act on the alerts, and use sources on different networks |
 | An admin token is stolen, and the node has no spending policy, or one with no key whose alert nobody acts on within the delay | [Set a policy](../../docs/operating/spending-policy.md) |
 
@@ -46,6 +56,7 @@ The bounds are for a channel of 25,000,000 sat on the default settings.
 | [HTLCs are too small to claim](edge-2.md) in a fee spike that lasts until they expire | Each way, 1,110,000 sat at 100 sat/vB and 4,440,000 at 400. From 60 channels on, the average is at most 250,000 and 1,000,000. Past 400 sat/vB, only the slots limit it | Set [`channels.max_unclaimable_sat`](../../docs/internals/channels.md#htlcs-that-could-not-be-claimed). A low value also fails honest payments |
 | [The wallet cannot pay for a claim](edge-5.md) | 62,500 sat each way, and on a test network 1,000,000 more for the node. If a spike past 200 sat/vB leaves the wallet short, all that was pending | [Deposit](../../docs/operating/channels-and-wallet.md#fund-the-wallet) before the HTLCs expire, and keep more than the reserve |
 | [The reserve waits in change that others pin](joiner-2.md): the peers of a batch, or from Bitcoin Core 31 any payee | Pending HTLCs, in a fee spike | Keep a confirmed coin |
+| [Small HTLCs wait behind a stuck payment with very many outputs](../one-cover.md), whose change is the reserve | Less than the cost of raising that payment | The same |
 | [A forced close gives pending dust to miners](dust-on-a-forced-close.md) | 50,000 sat | Lower `channels.max_dust_sat`, which also lets less dust through |
 | From Bitcoin Core 31, [a peer keeps a commitment from confirming](full-cluster.md) while fees are high, by filling its mempool cluster | That channel's pending HTLCs | Keep the wallet funded, which lowers the risk but does not end it |
 | Up to Bitcoin Core 30, [a peer pins a splice](pinned-splice.md) that you have ordered or allowed, while fees are high | 1,250,000 sat of HTLCs each way | Give your splices a fee that confirms soon |
@@ -56,6 +67,8 @@ The bounds are for a channel of 25,000,000 sat on the default settings.
 | [Recovery from a total loss gives up](edge-18.md) the HTLCs and penalties that no backup knows of | Those HTLCs and penalties | [Back up](../../docs/operating/install.md#back-up) one host's data often |
 | [`picket recover` misses a running node that answers at no address in the folder that you give it](salvage-2.md), neither a host's nor the peers', and has its peers close | The cost of a forced close, for each channel | Make sure that the node is off before you recover |
 | [An interceptor's settlement is lost](route-2.md) if the tip is stale from the answer until 18 blocks before the expiry. That also takes a takeover, a reorganisation, a source over 12 blocks ahead, or an answer over 120 s after the question | What the tool paid out | Give the node several bitcoinds |
+| [An interceptor is asked about one HTLC under two circuit keys](graft-11.md), if a splice locks before it is asked again | What a tool pays out twice | Pay out once for each payment hash |
+| Below format level 4, [a successor does not know of an interceptor](../required-tools.md) until it calls again, and new forwards pass | What the tool would have refused | Finish the upgrade, or set `--needs-interceptor` |
 | [A held payment cannot be settled](held-payments.md) while its absent payer's channel is in doubt | What its swap paid out | Act on the alert for a channel in doubt |
 | [A restored store knows no payment that began after its copy was made](stale-2.md), such as the repeat of a failed one. It also cancels a held invoice that was settled since | That payment, if you repeat it | After a restore, ask the payee first |
 | [A moved channel's peer can give our balance to miners](listed-28.md) if LND ran with `db.no-rev-log-amt-data` | The fee and dust of one old commitment, less what the peer owns | Close by agreement a channel that once had a very high fee |
@@ -67,13 +80,13 @@ The bounds are for a channel of 25,000,000 sat on the default settings.
 | [Preimages come one by one in the last two blocks before their HTLCs expire](../standing-batches.md), after our own forced close, and the wallet has no spare coin. Each replaces the claim | 1 sat/vB more for each, up to 200, and three quarters of the HTLCs | Keep several coins in the wallet |
 | [A channel that a coinbase funded was closed under 0.8.0](upstream-1.md), which never saw it open | What its peer pushed to us | Sweep it with `picket recover` if you retire the node |
 | On a test network with two chain sources, [one denies the other's blocks](liar.md). Claims on a close in those go out, but are not raised. No HTLC times out, and a cheat's HTLC transactions are not punished | That channel's HTLCs and penalties, until both agree | Use three sources |
-| [A lone chain source lies](liar.md), or most of several do. One bitcoind that is listed at two of its own addresses counts as two. After 288 false blocks, the channels and coins that those have spent are forgotten | The channels and the wallet | Use three sources that different parties run |
+| [A lone chain source lies](liar.md), or most of several do. [One bitcoind under several names](mainnet-on-one-source.md) counts as several, for mainnet's guard too. After 288 false blocks, the channels and coins that those have spent are forgotten | The channels and the wallet | Use three sources that different parties run |
 | [A peer pins a claim in mempools that our sources do not see](listed-18.md), or pays to replace it before every block | That HTLC | Use sources on different networks |
 | [A hop that has seen an invoice with no amount keeps its payment](edge-23.md) | That payment | Give invoices an amount |
 
 ## A healthy channel is closed by force, or stalls
 
-All but the splices and the last five need a channel that we funded.
+The rows about our fee rate need a channel that we funded.
 
 | What happens | When | What to do |
 |---|---|---|
@@ -86,6 +99,9 @@ All but the splices and the last five need a channel that we funded.
 | A close by agreement [stalls](edge-15.md), or [LDK answers it with a forced one](links-4.md) | The peer lacks `option_simple_close`, and wants a fee above both twice our estimate and the cost of a forced close | Wait for the estimates to meet, or run `picket close CHANNEL --force` |
 | [LDK rejects our closing signature](ports-2.md), and closes by force | Its balance is exactly 354 sat | Change its balance before you close |
 | [A splice with Core Lightning 26.12.1](core-lightning-restarts-in-a-splice.md) stays `awaiting-peer` or `confirming`, or that peer closes by force | It restarted, or lost the connection, while the splice was being signed. Any channel | Close by force, and reopen |
+| [Core Lightning 26.12.1 closes over our late refusal of a splice](joiner-1.md) | It adds a coin that most sources lack for 4 s, or the finished transaction or an address is refused | Keep the sources level, and disallow no address during a splice. Reopen |
+| [Our own hang-up ruins a splice with Core Lightning](graft-12.md) | Another channel with that peer was just spliced, and its operator takes over a minute to sign | Splice one channel with a peer at a time |
+| [A channel whose close a reorganisation undid stays unspent](closer-2.md) | That close does not relay, and no HTLC is pending | Ask the peer to close again |
 | [Core Lightning stalls a channel that it funded](hops-5.md) | It has more than its default 30 slots, and changes the fee rate with over 50,000 sat of dust pending | Ask its operator to keep the default |
 | [LND 0.21.2 stops a channel for good](lnd-breaks-its-link-over-hold-invoices.md), and logs "No HTLC with ID" | It settles hold invoices out of order across a reconnection, which a takeover can cause | Close by force, and reopen. Restarting LND does not help |
 | [LND 0.21.2 hangs, and takes no connection](lnd-hangs-when-a-close-resumes.md) | It reconnects, as at a takeover, in the middle of a close by agreement that began seconds after the channel confirmed | Ask its operator to restart it. The close then goes on |
@@ -106,6 +122,9 @@ All but the splices and the last five need a channel that we funded.
 | [A leader that hears two hosts keeps the store's lead](ledger-2.md), although only the third has a working instance. That takes three faults | Mend a link, or start an instance on one of the two |
 | [The store fills while two hosts are away](listed-2.md) and both arbiters' disks are full | Bring a host back, or give the arbiters room |
 | [A small store is full](disks-2.md) after several takeovers in quick succession | [Raise `store.quota_mb`](../../docs/operating/runbooks.md#a-full-store) |
+| [A host's disk fills](noted-19.md) by default, and the node then refuses payments | [Archive the history](../../docs/operating/accounting.md#archive-old-forwards) |
+| [A pod waits for its volume](tenant-3.md) after it got a new, empty one | Delete the file that its log names |
+| [No host reads the chain](tenant-6.md) through a proxy whose self-signed certificate says `CA:TRUE` | Make it with `basicConstraints=CA:FALSE` |
 | [A store folder is set aside as damaged](tools-6.md) after you copied it over one that had run further, or if 0.7.0 wrote the copy | Move the old folder away, and copy again |
 | [A service waits for its volume](surveyor-2.md) after a bound folder or a subvolume has replaced a whole one | Delete the file that its log names |
 | [A damaged member is not rebuilt](executor-1.md) if `store/raft` is a mount of its own. The others go on | Move its files away. Mount volumes at `data_dir` or `store` instead |
@@ -122,14 +141,21 @@ Each case that passes 10 s breaks [the promise](../../docs/promises.md#5-forward
 | [More faults come before the node has caught up](core-3.md) | Up to 19 s, and [more on a busy machine](../../docs/internals/check.md#results) | Wait, and restart nothing |
 | [All hosts start with a wallet that has used very many addresses](addresses-slow-a-takeover.md) | 4.4 s more for each 50,000 | Keep a standby running |
 | [A takeover comes in overload](core-5.md) | On two cores, 5 s at 4,000 payments a second, and over 30 s at 10,000 | Add cores, and fund the wallet as `picket wallet peak` says |
+| [Takeovers come at 2,000 payments a second](noted-9.md) | 138 and 189 payments waited over 10 s | Nothing is known to help |
+| At that rate, [the machine loses 8% of its time](noted-8.md) | 23,068 payments were refused, and 85,284 waited over 10 s | Give the hosts cores of their own, and fund the wallet well |
+| [A routed cluster carries 4,800 payments a second](surge-5.md) | It collapsed with no fault. Untraced | Stay well below that |
+| [13,000 wallets come and go](crowd-1.md) | One payment failed, and three or four waited over 10 s. It may be the lab's | Report it |
+| [A full channel's line has many small HTLCs](torrent-3.md), or sixteen lines are full | Its payers' other small HTLCs wait, or all that need cover | Keep more than the reserve |
+| [The active ends under a reader's flood](noted-12.md) | Once, with no log. A takeover follows | Report it, with the log |
 | [A host is lost while another catches up over a slow link](forge-1.md) | 8.4 s at 50 Mbit/s and 4,000 channels | Add arbiters, or use faster links |
 | [A peer whose connection was reset cannot be dialled](core-15.md). A takeover resets busy connections below format level 4, and [few others](../../docs/internals/streams.md#limits) | 15 to 90 s, or until that peer calls. ldk-node had not called after 5 minutes | Wait, or run `picket connect` if you know its address |
 | [The network takes 8 s to move the routed address](../zones.md) | 10 to 13 s for 99% of channels | Use a quicker way to move it, or [anycast](../../docs/operating/cloud.md#anycast) |
-| [The routed address never moves](../stuck-address.md), and a peer refuses a second connection or cannot be dialled | Until that peer's own timeout, or until the address is back | Announce [the hosts' own addresses](../../docs/operating/cloud.md#while-the-address-is-stuck) too |
+| [The routed address never moves](noted-7.md), and a peer refuses a second connection or cannot be dialled | Until that peer's own timeout, or until the address is back. The median payment waited 24 to 31 s | Announce [the hosts' own addresses](../../docs/operating/cloud.md#while-the-address-is-stuck) too |
 | [A peer misses an ACK as a routed address goes dark](ack-lost-in-the-dark.md), and the network reorders our packets after the move. Known only from reading | Up to twice the time of the move, for that peer | The same |
 | [A peer had entered at a lost host](listed-8.md), through a proxy or that host's own address. A host whose whole `picket-node` is killed counts as lost | Up to 71 s, or until that peer calls | Use a [routed address](../../docs/operating/cloud.md) |
 | [Such a loss ends more than a third of the connections](zone-loss-limits.md), after an earlier loss or if peers called a busy node at the hosts' own addresses | About half. Both workloads with two losses miss their limit of 40% | The same |
-| [A routed or anycast address serves no peer, though its relays answer](../trial-of-the-address.md) | 8 to 15 s for the peers that can be dialled | Mend what `PicketEntryDark` reports |
+| [A routed or anycast address serves no peer, though its relays answer](../trial-of-the-address.md) | 8 to 15 s for the peers that can be dialled: gateway [2](gateway-2.md), [4](gateway-4.md), [6](gateway-6.md) and [8](gateway-8.md) | Mend what `PicketEntryDark` reports |
+| [The routed address stays at a host with a wrong MTU](gateway-15.md) | 41 s or more, in one run of 14 on 0.9.0. Untraced | Run `picket entry move` |
 | [The move of the routed address fails at one host](silent-move.md) | 20 s more for a peer that cannot be dialled or refuses a second connection, and up to 10 s in all for the others | Mend the mover. `picket entry check` finds it |
 | [The cloud carries out a move that was called off](auditor-2.md), after the old host has proved its translated address again | Not measured | Run `picket entry move` |
 | [The last host gets a translated address](relay-8.md), no connection has survived, and no channel peer calls | 60 s, for the node's own payments | Keep a second host running |
@@ -156,7 +182,7 @@ Each of these [cannot be told](../../docs/internals/giving-way.md#what-no-judge-
 | [An outage of the whole site causes a handover](shared-outage-moves-the-lease.md) after a few seconds, if no peer has an IP address. Below format level 4, that can end connections | Wait for those peers to call again |
 | [A faulty active stays for 1 to 16 minutes](votes-1.md) if its fault comes in its first seconds, after two or more handovers in a row. With a floating address or an `[entry]` at level 4, that begins at 5 s | `picket handover` |
 | [The address leaves a sound host](../asking-early.md) that stalls for 0.1 s. That costs one move | Nothing |
-| [A host that loses some of its packets to peers](../one-judge.md#what-is-left) stays the entry behind a proxy and at the hosts' own addresses, or if no peer has an IP address | Stop that host |
+| [A host that loses some of its packets to peers](noted-10.md) stays the entry behind a proxy and at the hosts' own addresses, or if no peer has an IP address | Stop that host |
 | [A path that drops large packets](large-packets-lost.md) for under half of the capacity is not worked round for a peer that cannot be dialled: over IPv6, if it gets no ICMP, or with neither a floating address nor an `[entry]` | Test each host with `ping -M do -s 1472 PEER`. Run `picket handover` or `picket entry move` |
 | [A takeover has no visible cause](core-4.md), because the machine stalled | If it recurs, raise `lease.length_ms`, which delays real takeovers by as much |
 | [A former active's last packets arrive just after the takeover](packet-waits-in-a-shaper.md) if its interface has a traffic shaper. They had all committed | Keep a shaper's queue short |
@@ -170,10 +196,14 @@ Each of these [cannot be told](../../docs/internals/giving-way.md#what-no-judge-
 | [A burst of dust for one channel takes all the room for dust](dust-crowds-out-dust.md) on the channel that it came by, for 10 s | The payer can try again |
 | [A few payments of healthy peers failed](listed-6.md) under 0.7.0 on a busy machine, in a large backlog or beside changes of members. The cause is unknown, and smaller runs did not show it | Report what `picket failures --summary` shows. The payer can try again |
 | [A forward waits until it nearly expires](closed-sibling-holds-forwards.md), because a channel with its next peer is in doubt, or closed from a state that the store has lost | Reach that peer. Nothing else is safe |
+| [A forward that waits for a channel fails](closing-channel-has-no-stand-in.md) as that begins to close, although another with its peer is open | The payer can try again |
+| [After a doubt, nothing takes up a payment's search](watchman-2.md). If a part fails, the payment hangs for two minutes, and fails | Repeat it once it has failed |
+| [During a splice out, a payment of too much locks what is left](sequel-8.md) for three minutes | Pay no more than the splice leaves |
+| [`picket fund` refuses a PSBT of version 2](herald-9.md), which Bitcoin Core 32 makes | Give that wallet `psbt_version=0`, or pass the raw transaction |
 | [LND's blinded payments fail](listed-15.md) where we are the first hop of the path, if the incoming channel has an inbound discount | Remove the discount on that channel |
 | Below format level 4, [a payer can fail its own payment at a handover](renewal-fails-payments.md), as in a rolling upgrade | The payer can try again |
 | [A splice with Core Lightning fails on a busy channel](../../docs/internals/splicing.md#core-lightning), and it fails its own payments of those seconds | Repeat yours. If its command hangs, it must be restarted |
-| A peer cannot splice funds in while a `ChannelAcceptor` is attached | It can open another channel |
+| A peer cannot splice funds in while a `ChannelAcceptor` is required | It can open another channel |
 | [A channel that is offered during a takeover is refused](opening-meets-a-takeover.md) | Offer it again |
 | A request for an offer's invoice times out if a takeover loses its onion message | The payer asks again |
 | A peer's HTLCs are delayed while it sends over 2 MiB a second of onion messages. No metric counts those | Tell its operator |
@@ -241,6 +271,17 @@ Each of these [cannot be told](../../docs/internals/giving-way.md#what-no-judge-
 | [`ClosedChannels`, and `GetTransactions` with no limit, take much memory](listed-22.md) on an old node. A channel that was never funded stays in `channels.json` | Call them seldom, or give `max_transactions` |
 | [The books are dated ahead, and invoices expire early](books-14.md), if one host's clock is fast while another host is away. The error is under three hours if the chain's tip is recent | Correct the clock, and bring that host back |
 | [After a takeover, `SubscribeHtlcEvents` repeats its last few events](../events-over-a-takeover.md). A tool that stays away for over a minute [gets no sign of the gap](witness-1.md) | Tell events apart by their ids, and call again within a minute |
+| [A forward of dust that settled is told as failed](witness-5.md), if its preimage crosses our force close | Go by `ForwardingHistory` |
+| [Streams of events rename a spliced channel](clerk-8.md) and its pending HTLCs, and say nothing of the splice | List the channels again after a splice |
+| [`SubscribeChannelBackups` sends nothing after a splice](clerk-7.md) | Export a backup after each, a peer's too |
+| [`picket_pending_htlcs` counts a closed channel's ended HTLCs](clerk-10.md) | Go by `PendingChannels` |
+| [A held rebalance counts in whole against the spending limit](sentry-10.md) after a takeover | Wait for the limit to renew |
+| With no quorum, [`PicketOfflineNearDeadline` goes by the clock](noted-17.md), and can be late | Compare the deadline in `picket status` with bitcoind's height |
+| `picket upgrade check` passes [a host behind NAT with no `bind`](noted-18.md), and [a port that is taken or hosts in another order](janitor-7.md) | Undo the edit if that host does not return |
+| A standby and `picket upgrade check` pass [a firewall that drops `picket-out0`](janitor-2.md). As the active, that host goes on without streams | Mend what `picket status` then names |
+| [`max_undefended_sat = 1_000_000` in `picket.toml` is reported as ignored](janitor-8.md) where it is in force, and `picket settings` shows `null` | Remove that line |
+| [A container that waits to unseal ignores SIGTERM](tenant-4.md), as does a tower's | Wait for the 90 s of its drain |
+| [`picket recover` waits for a source that drips a block](noted-28.md), for up to two minutes a round | Remove that source from `[[chain]]` |
 | [A payee once listed a forward as unsettled](listed-23.md). The cause is unknown, and it was not reproduced | Report it, with both nodes' records |
 | [A line that 0.5.0 exported as a `rebalance`](latch-2.md) can now be a `payment` or a `receipt`, with the same amount | Export that period again |
 | [The books lack the fees of sweeps](edge-30.md) from before they began, and value a revoked or unknown commitment only by its sweeps | Nothing. They still add up |
@@ -254,4 +295,4 @@ Each of these [cannot be told](../../docs/internals/giving-way.md#what-no-judge-
 ## Speed and size
 
 [Performance](../../docs/performance.md) marks each target that is missed. They include the highest rate, memory, and 250,000 channels.
-[Strangers can hold 500 MB](torrent-6.md), and a full channel's line can still [fill its payers' room for small HTLCs](torrent-3.md).
+[Strangers can hold 500 MB or more](torrent-6.md).

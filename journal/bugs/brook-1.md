@@ -1,5 +1,7 @@
 # A later routing rule let ACKs pass the log
 
+Rank 2. Fixed.
+
 **Found** by a model that tested 0.9.0. After `ip rule add` on a host with a floating address, a frozen active's host acknowledged offers that had not committed. The successor resumed those
 connections with gaps that nothing could fill.
 

@@ -1,6 +1,6 @@
 # The lab's capture saw nothing that arrived by a tunnel
 
-Fixed. It was a fault of the lab, and only with `--attach`.
+Rank 3. Fixed. It was a fault of the lab, and only with `--attach`.
 
 **Found** by a model. The independent check, which demands each connection from the capture, found none there, while the lab passed the run.
 

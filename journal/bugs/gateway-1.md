@@ -1,5 +1,7 @@
 # After 60 s of a stuck address, the node hung up on the peers that it had rescued
 
+Rank 2. Fixed.
+
 **Found** by a model that tested 0.9.0. Forwarding stopped at about 65 s for good. If the address was stuck at a cold start, it never began.
 
 **Cause.** After a minute the address was presumed to have moved, and the stopgaps took that for its return.

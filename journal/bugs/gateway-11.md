@@ -1,5 +1,7 @@
 # After an anycast address's routes returned, forwarding waited for TCP's backoff
 
+Rank 2. Fixed.
+
 **Found** by a model that tested 0.9.0. It took 20 s more after 38 s with no route.
 
 **Cause.** Connections were hurried only when the hosts' own addresses had been cut off too.

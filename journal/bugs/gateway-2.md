@@ -1,5 +1,7 @@
 # Knocks hid a stuck address
 
+Rank 2. Partly fixed: forwarding resumes, but can take over 10 s.
+
 **Found** by a model that tested 0.9.0. The address's zone lost the internet, or the provider stopped routing it. No payment passed, and no critical alert fired.
 
 **Cause.** The other hosts' knocks still arrived.

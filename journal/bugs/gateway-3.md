@@ -1,5 +1,7 @@
 # An anycast host that passed nothing kept its third of the peers
 
+Rank 2. Fixed.
+
 **Found** by a model that tested 0.9.0. Its router or firewall dropped the anycast address's packets, and its peers' payments waited for over 60 s.
 
 **Cause.** The judge was not told at which host an anycast connection enters. **Fix.** It gets the connection's lane. The slowest payment then took 4.6 s.

@@ -1,5 +1,7 @@
 # An anycast address with no route was called healthy
 
+Rank 2. Partly fixed: forwarding resumes, but can take over 10 s.
+
 **Found** by a model that tested 0.9.0. No payment passed in 45 s, and `picket entry` exited 0.
 
 **Cause.** A host carried if its relay answered.

@@ -1,5 +1,7 @@
 # With anycast, no connection could begin once BIRD had died on the active's host
 
+Rank 2. Fixed.
+
 **Found** by a model that tested 0.9.0. The router checked sources, and so dropped the address's packets from that host.
 
 **Cause.** Every handshake left by the active's own host. **Fix.** If channel peers' packets have for 2 s entered only elsewhere, it leaves where the last one did.

@@ -1,5 +1,7 @@
 # A stranger moved the lease, or kept a faulty active in place
 
+Rank 2. Fixed.
+
 **Found** by a model that tested 0.9.0. On a node whose channel peers have no IP address, a stranger with an unfunded opening chose whose tests to answer.
 
 **Cause.** Any peer with an address was tested, and weighed only against the other tested ones.

@@ -1,5 +1,7 @@
 # The routed address stayed at a host where no connection could begin
 
+Rank 2. Partly fixed: forwarding resumes, but can take over 10 s.
+
 **Found** by a model that tested 0.9.0. That host's router dropped what it sent from the address, and all nodes were started.
 
 **Cause.** Only established connections were weighed.

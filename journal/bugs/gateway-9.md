@@ -1,5 +1,7 @@
 # While the address was stuck, an active with no uplink kept the lease for 30 s
 
+Rank 2. Fixed.
+
 **Found** by a model that tested 0.9.0. The first forward came after 33 to 39 s.
 
 **Cause.** That handover waited for a move's first 30 s, since the active's uplink holds up no payment behind relays. With stopgaps it does.

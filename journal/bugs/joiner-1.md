@@ -10,7 +10,7 @@ Rank 2. Fixed for the three triggers that were shown. [The judge of splices](../
 
 **Fix.** Amounts and keys are judged once both sides have named them, and the peer's other channel when it is added. Sources that do not answer refuse no coin.
 
-**Test.** The refusals in `crates/router/tests/forwarding/splicing.rs` assert that they come before any `tx_complete` of ours. Silent sources have no test.
+**Test.** The refusals in `crates/router/tests/forwarding/splicing.rs` assert that they come before any `tx_complete` of ours. The fix added none for silent sources.
 
 **Left.** These still come after both `tx_complete`, and have no test:
 

@@ -1,6 +1,6 @@
 # An active with no quorum showed 47 blocks to a deadline that was 12 away
 
-Rank 2. Fixed in the status.
+Rank 2. Fixed in the status. The alert still goes by the clock.
 
 **Found** by a tester, a model, on 0.9.0.
 

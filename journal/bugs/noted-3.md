@@ -1,6 +1,6 @@
 # The check counted messages of a superseded instance, and signatures with no quorum
 
-Open until a valid run of the check on separate machines passes.
+Rank 1. Open until a valid run of the check on separate machines passes.
 
 **Found** by [the one such run of 0.9.0](../independent-check.md#the-last-check-of-090), which a model made. Its record was not kept.
 

@@ -1,5 +1,7 @@
 # A successor kept probing connections that the peer had reset
 
+Rank 2. Fixed.
+
 **Found** by a model, in [the check's run on separate machines](../independent-check.md#on-separate-machines-with-relays).
 
 **Showed.** The peers' machine sent 16 million TCP resets, most of them presumably in a run of 20 minutes with 55 takeovers. Its peers exchanged 9 million messages. A second run of 100 s counted them: next to none

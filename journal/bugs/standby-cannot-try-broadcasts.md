@@ -1,5 +1,7 @@
 # A standby cannot tell whether its source takes broadcasts
 
+Rank 2. Fixed.
+
 **Found** while making every host try its calls.
 
 **Cause.** bitcoind checks its whitelist by the method that a request names, and Core has no call that lists it. So the only test is to name

@@ -1,5 +1,7 @@
 # On Debian 13, no node started with a floating address
 
+Rank 2. Fixed.
+
 **Found** by a model that tested 0.9.0. nftables 1.1.3 refused the packet filter, and the error advised `node.allow_unfenced`.
 
 **Cause.** The rules put an integer into sets of addresses. 1.0.6 converts it.

@@ -1,5 +1,7 @@
 # A planned eviction left the peers that entered at that pod hanging
 
+Rank 2. Fixed.
+
 **Found** by a model that tested 0.9.0. An LND paid only after 86 s, when its own ping had timed out.
 
 **Cause.** A relay behind a proxy just ends, so that a restart keeps its connections. A pod's address never returns.

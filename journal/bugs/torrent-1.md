@@ -1,5 +1,7 @@
 # Unsigned offers filled a small store for good
 
+Rank 1. Fixed.
+
 **Found** by a model that tested 0.9.0. With `store.quota_mb = 64`, 75 peers each sent 30 padded offers and no signature. The store stayed full, and a cheat went unpunished.
 
 **Cause.** Streams could keep 32 MiB in the log whatever the quota, and 32 KiB more for each session. The state's size left them out, so a checkpoint began that could not fit.

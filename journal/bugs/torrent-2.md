@@ -1,5 +1,7 @@
 # A stranger hung a worker of every active
 
+Rank 1. Fixed.
+
 **Found** by a model that tested 0.9.0. It opened 1,024 channels that it never funded, called 50 times a second, and sent 230 `error` for all channels behind each `init`.
 Honest payments took up to 18 s, and the lease changed hands five times in 45 s.
 

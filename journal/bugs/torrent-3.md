@@ -1,5 +1,7 @@
 # The line for one channel took the wallet's cover
 
+Rank 2. Partly fixed: small HTLCs, or sixteen full lines, can still hold others up.
+
 **Found** by a model that tested 0.9.0. A fifth of 150 payments a second went to a channel that carried two thirds of that. After one crash, half of all other payments waited over 10 s.
 
 **Cause.** A forward holds incoming cover while it waits for its outgoing channel. After an outage a line may have any length, so it came to hold all the cover.

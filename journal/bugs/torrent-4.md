@@ -1,5 +1,7 @@
 # Unread pongs made each takeover too slow
 
+Rank 2. Fixed.
+
 **Found** by a model that tested 0.9.0. 400 peers asked for pongs and read none. One crash then cost up to 34 s, five takeovers and 4 GB.
 
 **Cause.** A pong of 65 kB counted as the 8 bytes that the log takes for it. The successor encrypts all that is kept before its first turn.
