@@ -14,6 +14,8 @@ descendants, and a second can take the one exception to it.
 
 **Cost.** Such a withdrawal is refused unless the reserve stays in other coins.
 
-**Open,** from reading, and with no test. From Core 31 one payee can fill the cluster. The peers of a batch of fundings can do the same with
+**Open.** From Core 31 one payee can fill the cluster. The peers of a batch of fundings can do the same with
 their commitments, and a child that is dropped from a mempool loses its place. A child that goes out with every payment whose change the
 reserve needs, as one does with a commitment, would close the first two. That was not tried.
+
+`a_commitment_is_raised_although_a_payee_has_filled_the_cluster_of_our_only_change` shows the first, and is expected to fail. The others are known only from reading.
