@@ -1,13 +1,15 @@
 //! A peer that fills a commitment's cluster, so that no further child fits.
 
 use bitcoin::opcodes::all::OP_RETURN;
-use bitcoin::{Amount, ScriptBuf, Transaction, TxOut};
+use bitcoin::{Amount, FeeRate, OutPoint, ScriptBuf, Transaction, TxOut};
+use picket_chain::Payees;
+use picket_onchain::Outlay;
 use picket_onchain::deadlines::{CONFIRM, GRACE};
 use picket_simchain::Rejection;
 
 use self::Filling::{ByCount, BySize};
 use crate::tricks::{child, padded_child};
-use crate::world::{PEER, US, World};
+use crate::world::{PEER, US, World, eventually};
 
 /// Which of the two limits is reached.
 #[derive(Clone, Copy, Debug)]
@@ -147,4 +149,23 @@ fn a_place_is_kept_for_an_htlc_whose_preimage_comes_after_the_close() {
     world.set_fees(1, 30, 30);
     world.reveal(&payment);
     assert!(closes_within(&mut world, 2));
+}
+
+#[test]
+#[should_panic(expected = "known bug joiner 2")]
+fn a_commitment_is_raised_although_a_payee_has_filled_the_cluster_of_our_only_change() {
+    let (mut world, coin) = overdue(1_500_000);
+    let paid = TxOut { value: Amount::from_sat(100_000), ..coin.output[0].clone() };
+    let payees = Payees::Each(vec![paid.clone()]);
+    let outlay = Outlay::at(Some(FeeRate::BROADCAST_MIN));
+    let txid = world.hosts[US].service().pay_out(payees, outlay).unwrap();
+    let sent = eventually("the withdrawal", || world.chain.transaction(txid).unwrap()).tx;
+    let vout = sent.output.iter().position(|it| *it == paid).unwrap() as u32;
+    let mut first = child(&Transaction { output: vec![paid], ..sent }, 200);
+    first.input[0].previous_output = OutPoint::new(txid, vout);
+    let junk = std::iter::successors(Some(first), |last| Some(child(last, 200))).take(63);
+    assert!(world.chain.broadcast(junk.collect()).unwrap().iter().all(Result::is_ok));
+    world.set_fees(1, 50, 50);
+    world.hosts[US].force_close();
+    assert!(closes_within(&mut world, 2 * CONFIRM), "known bug joiner 2");
 }

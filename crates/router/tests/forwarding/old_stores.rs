@@ -524,3 +524,11 @@ fn a_held_back_close_prevents_settling_only_while_no_commitment_has_confirmed() 
         assert_eq!(node.channel(RECEIVER).incoming().next().unwrap().preimage(), Some(PREIMAGE));
     }
 }
+
+/// The commands take "in flight" to mean that another caller goes on with the search.
+#[test]
+#[should_panic(expected = "known bug watchman 2")]
+fn a_payment_that_a_doubt_holds_is_taken_up_by_its_repeat() {
+    let (mut node, _) = with_a_lost_attempt(true);
+    assert!(begin(&mut node).is_ok(), "known bug watchman 2");
+}
