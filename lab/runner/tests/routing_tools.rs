@@ -174,6 +174,10 @@ fn bos_decides_through_a_standby_which_channels_are_accepted() {
         assert!(open(1, 3_000_000).is_some());
         // `timeout` passes this signal on.
         Command::new("kill").arg(bos.id().to_string()).status().and_then(|_| bos.wait()).unwrap();
+        assert!(open(0, 3_000_000).is_none(), "a tool that is gone has not consented");
+        let mut release =
+            scenario.testbed.command(scenario.testbed.active(), &["release", "acceptor"]);
+        assert!(release.status().unwrap().success());
         scenario.eventually("the rule to lapse", || open(1, 1_000_000));
     });
 }

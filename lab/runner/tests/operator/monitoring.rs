@@ -217,7 +217,12 @@ fn a_parked_active_shows_its_htlcs_and_once_restarted_never_says_that_there_are_
         let said = wait_for_words(scenario, left, &["status"], "ago: 2 HTLCs were pending");
         assert!(said.contains("500000 sat out"), "{said}");
         // It can ask no chain source.
-        wait_for_words(scenario, left, &["status"], "at ten minutes a block");
+        let said =
+            wait_for_words(scenario, left, &["status"], "No chain source tells it the height");
+        assert!(
+            said.contains("The nearest deadline is block") && !said.contains("from now"),
+            "{said}"
+        );
 
         // The member still has the log, which may be old for all that the new instance knows.
         scenario.testbed.restart(left, Service::Node, None).unwrap();
