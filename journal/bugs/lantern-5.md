@@ -8,7 +8,7 @@ Rank 1. Fixed. It came with a tower's [several sources](noted-22.md), and no rel
 
 **Cause.** The tower followed the higher of two, and had no other when that gave no blocks.
 
-**Fix.** Unless it reaches the tip that it follows, it tries each source alone, the highest first. The failure is still reported.
+**Fix.** Unless it reaches the tip that it follows, it tries each source alone, the highest first. The failure is still reported. [That had a gap](usher-2.md).
 
 **Test.** `it_punishes_although_one_of_two_sources_names_blocks_that_it_does_not_give`.
 

@@ -56,18 +56,18 @@ impl Watcher {
         let (mut has_new, mut old, mut branch) = (false, Ok(false), Ok(()));
         let mut first_failure = None;
         for candidate in self.sources.candidates() {
-            let read = candidate.and_then(Candidate::ask).map(|it| (self.read_new(&it), it));
-            let has_reached = |it: &Followed| {
-                self.memory.lock().seen().tip().is_some_and(|ours| ours.0 >= it.tip.0)
-            };
-            match read {
-                Ok((Ok(has_more), chain)) if has_more || has_reached(&chain) => {
+            let alone = candidate.as_ref().ok().and_then(|it| it.alone);
+            match candidate.and_then(Candidate::ask).and_then(|it| self.gain_from(it)) {
+                Ok((has_more, chain)) => {
                     (has_new, old) = (has_more, self.read_old(&chain.sources));
                     branch = check_branch(&chain, landmark);
+                    self.sources.note(alone, None);
                     break;
                 }
-                Ok((Ok(_), _)) => {}
-                Ok((Err(error), _)) | Err(error) => _ = first_failure.get_or_insert(error),
+                Err(error) => {
+                    self.sources.note(alone, Some(&error));
+                    first_failure.get_or_insert(error);
+                }
             }
         }
         // A block that cannot be had holds up nothing that was found before it.
@@ -103,6 +103,19 @@ impl Watcher {
         self.memory.lock().forget(spent)
     }
 
+    /// Reads from `chain`, which must bring it to that tip, or at least further than it was. Also returns
+    /// whether there is more.
+    fn gain_from(&mut self, chain: Followed) -> Result<(bool, Followed)> {
+        let height = |watcher: &Watcher| watcher.memory.lock().seen().tip().map(|it| it.0);
+        let (before, has_more) = (height(self), self.read_new(&chain)?);
+        let has_gained = match has_more {
+            true => height(self) > before,
+            false => height(self) >= Some(chain.tip.0),
+        };
+        ensure!(has_gained, "a bitcoind names blocks that it does not give");
+        Ok((has_more, chain))
+    }
+
     /// Follows `chain` towards its tip. Returns whether there is more.
     fn read_new(&mut self, chain: &Followed) -> Result<bool> {
         let (sources, theirs, began) = (&chain.sources, chain.tip, Instant::now());
@@ -116,7 +129,10 @@ impl Watcher {
             }
             let next = (ours.0 < theirs.0).then(|| sources.block_after(ours, &mut self.headers));
             let Some(block) = next.transpose()?.flatten() else {
-                return self.rewind(sources, theirs.0);
+                if self.rewind(sources, theirs.0)? {
+                    continue;
+                }
+                return Ok(false);
             };
             let mut memory = self.memory.lock();
             memory.scan(ours.0.plus(1), &block);

@@ -26,6 +26,9 @@ pub struct Lies {
     /// Damages every other answer.
     pub dice: Option<ChaCha8Rng>,
     pub is_silent: bool,
+    /// Whether it denies the last real block of its `chain` once, each time that it has named the next.
+    pub stutters: bool,
+    pub has_named_next: bool,
     /// All that it was given to broadcast.
     pub overheard: Vec<Transaction>,
 }
@@ -117,7 +120,12 @@ impl Lies {
             }
             "getblockhash" => {
                 let (fork, hashes) = self.chain.as_ref()?;
-                Some(json!(hashes.get(first.as_u64()?.checked_sub((*fork).into())? as usize)))
+                let mut place = first.as_u64()?.checked_sub((*fork).into())? as usize;
+                if self.stutters && place <= 1 {
+                    let denies = std::mem::replace(&mut self.has_named_next, place == 1);
+                    place = usize::from(place == 0 && denies);
+                }
+                Some(json!(hashes.get(place)))
             }
             "getblock" if call["params"][1] == 0 => {
                 let own = self.bodies.get(&first.as_str()?.parse::<BlockHash>().ok()?).cloned();

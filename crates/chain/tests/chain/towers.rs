@@ -514,6 +514,16 @@ fn it_punishes_whichever_of_its_sources_is_down_or_stuck() {
 
 #[test]
 fn it_punishes_although_one_of_two_sources_names_blocks_that_it_does_not_give() {
+    assert_punishes_beside_a_liar(|lies| lies.tamper = Some(|block| block.txdata.clear()));
+}
+
+/// It would have the tower go back, and read the same block, for ever.
+#[test]
+fn or_denies_the_latest_again_and_again() {
+    assert_punishes_beside_a_liar(|lies| lies.stutters = true);
+}
+
+fn assert_punishes_beside_a_liar(lie: fn(&mut crate::forger::Lies)) {
     let mut world = World::open(false);
     let forger = crate::forger::Forger::new(&world);
     let mut post = Post::with(&world, &[1], |args| {
@@ -525,9 +535,12 @@ fn it_punishes_although_one_of_two_sources_names_blocks_that_it_does_not_give() 
     post.tell(&world);
     post.catch_up();
     forger.invent(&world, 0, 100, Vec::new());
-    forger.lies.lock().tamper = Some(|block| block.txdata.clear());
+    lie(&mut forger.lies.lock());
     let output = cheat(&mut world, old);
-    post.skip(&mut world, SIX);
+    world.chain.mine(SIX).unwrap();
+    let turn = std::thread::spawn(move || (post.catch_up(), post));
+    eventually("the tower to end its turn", || turn.is_finished().then_some(()));
+    assert!(turn.join().unwrap().0.fault.is_some());
     assert_eq!(world.spender(output).unwrap().tx.output[0].script_pubkey, cold());
 }
 
