@@ -1,7 +1,7 @@
 //! Whether a stream's packets reach the [detour](crate::tunnel::Detour).
 //!
 //! The host's firewall may drop them, and the packet filter does if a routing rule leads them
-//! elsewhere. All streams are then withdrawn, and go on as ordinary connections.
+//! elsewhere. That stream is then withdrawn, and with a second all are. They go on as ordinary connections.
 
 use std::time::{Duration, Instant};
 
@@ -21,6 +21,11 @@ pub struct Look {
 }
 
 impl Connection {
+    /// Whether its packets, or all, have missed the detour.
+    pub fn is_astray(&self) -> bool {
+        self.route.as_ref().is_some_and(|route| route.is_astray())
+    }
+
     /// Says whether to look again soon: a segment is missing, or the stream has yet to leave the detour.
     pub fn look_for_detour(&mut self) -> bool {
         let is_by_detour =

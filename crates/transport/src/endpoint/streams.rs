@@ -84,7 +84,7 @@ impl Endpoint {
             if connection.look_for_detour() {
                 self.streams.astray.insert(conn);
                 self.must_advance(conn);
-            } else if is_astray {
+            } else if connection.is_astray() {
                 connection.hurry_own(&self.gate);
             }
         }

@@ -123,7 +123,8 @@ impl LoggedRoute {
     /// Whether its ACKs can be held, and a successor would find it there.
     pub fn can_stream(&self) -> bool {
         let detour = self.floating.0.shared.detour.as_ref();
-        detour.is_none_or(|it| it.leads_to(*self.route.remote.ip()) && !it.is_astray())
+        detour.is_none_or(|it| it.leads_to(*self.route.remote.ip()))
+            && !self.is_astray()
             && !self.floating.may_end_with_us()
     }
 
@@ -132,9 +133,14 @@ impl LoggedRoute {
         self.floating.0.shared.detour.as_ref().map_or(0, Detour::emptied)
     }
 
+    /// Whether the detour is not used for it, since packets have missed that.
+    pub fn is_astray(&self) -> bool {
+        self.floating.0.shared.detour.as_ref().is_some_and(|it| it.is_astray_for(self.route.remote))
+    }
+
     /// Its packets do not reach the detour.
     pub fn find_astray(&self) {
-        self.floating.0.shared.detour.iter().for_each(Detour::find_astray);
+        self.floating.0.shared.detour.iter().for_each(|it| it.find_astray(self.route.remote));
         self.floating.0.shared.wake_workers();
     }
 

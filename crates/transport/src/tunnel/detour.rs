@@ -34,6 +34,8 @@ pub(crate) struct Detour {
     local: RwLock<Vec<Ipv4Addr>>,
     /// Until when it is not used, in nanoseconds.
     astray_until: AtomicU64,
+    /// The one peer's end that it is not used for meanwhile, and until when.
+    suspect: RwLock<Option<(SocketAddrV4, Time)>>,
     _pump: Pump,
 }
 
@@ -73,7 +75,8 @@ impl Detour {
             gate,
         });
         let _pump = Pump::start("detour", shared.clone())?;
-        let detour = Self { shared, local: RwLock::default(), astray_until: 0.into(), _pump };
+        let (local, astray_until, suspect) = Default::default();
+        let detour = Self { shared, local, astray_until, suspect, _pump };
         detour.restore_routes().map(|()| detour)
     }
 
@@ -104,9 +107,20 @@ impl Detour {
         self.shared.emptied.load(SeqCst)
     }
 
-    /// A stream's packets have not come this way.
-    pub fn find_astray(&self) {
-        self.astray_until.store((Time::now() + ASTRAY_FOR).ns, Relaxed);
+    /// The packets for `theirs` have not come this way. A firewall may have a rule for that peer alone,
+    /// so the fault is the host's only once a second stream has it, or if there is no other.
+    pub fn find_astray(&self, theirs: SocketAddrV4) {
+        let (now, mut suspect) = (Time::now(), self.suspect.write());
+        let is_second = suspect.is_some_and(|(other, until)| other != theirs && now < until);
+        if is_second || self.shared.holding.count() <= 1 {
+            self.astray_until.store((now + ASTRAY_FOR).ns, Relaxed);
+        }
+        *suspect = Some((theirs, now + ASTRAY_FOR));
+    }
+
+    pub fn is_astray_for(&self, theirs: SocketAddrV4) -> bool {
+        let is_suspect = |(end, until)| end == theirs && Time::now() < until;
+        self.is_astray() || self.suspect.read().is_some_and(is_suspect)
     }
 
     pub fn is_astray(&self) -> bool {

@@ -48,6 +48,11 @@ impl Holding {
         Hold { holding: self.clone(), name, position: Position::default() }
     }
 
+    /// How many connections it holds.
+    pub fn count(&self) -> usize {
+        self.holds.lock().count()
+    }
+
     /// Readable when there may be [ACKs to send](Self::poll_acks).
     pub fn bell(&self) -> BorrowedFd<'_> {
         self.bell.as_fd()

@@ -158,6 +158,10 @@ impl Holds {
         self.held.get(&key).filter(|held| held.id == id).map_or(0, |held| held.packets)
     }
 
+    pub fn count(&self) -> usize {
+        self.held.len()
+    }
+
     /// From `position` on, the log offers the connection to no successor.
     pub fn end(&mut self, (key, id): (Key, u64), position: Position) -> Option<Position> {
         let held = self.held.get_mut(&key).filter(|held| held.id == id)?;

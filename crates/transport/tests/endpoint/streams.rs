@@ -850,6 +850,26 @@ mod at_a_floating_address {
         });
     }
 
+    #[test]
+    fn a_firewall_rule_for_one_peer_withdraws_no_other_stream() {
+        IS_FLOATING.store(true, Relaxed);
+        isolated(|| {
+            let (mut cluster, mut banned, conn) = Cluster::start(true);
+            cluster.node.keeper.commit(ALL);
+            let (mut other, others_conn) = cluster.node.connect_kept();
+            wait_until("both are offered", || cluster.log.replay().offered().count() == 2);
+            let port = banned.stream.local_addr().unwrap().port();
+            on_host(&cluster.node, move || {
+                cut("output", &format!("oifname picket-out0 tcp dport {port}"))
+            });
+            cluster.node.send(&banned, conn, 0, &NOTE);
+            assert_eq!(banned.receive().unwrap(), NOTE);
+            cluster.talk(&mut other, others_conn);
+            assert!(!cluster.node.floating.as_ref().unwrap().is_astray());
+            assert_eq!(cluster.log.replay().offered().count(), 1);
+        });
+    }
+
     /// The kernel would try it again only after 3 s.
     #[test]
     fn a_successors_first_segment_fits_the_detour() {
