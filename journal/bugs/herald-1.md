@@ -12,4 +12,4 @@ Rank 1. Fixed after 0.9.0.
 
 **Test.** `a_peers_coin_must_be_confirmed_and_neither_a_funding_nor_a_coin_of_ours`.
 
-**Cost.** One call to the sources in each splice to which the peer adds coins, and a pause of 4 s before a refusal. A peer cannot splice in unconfirmed change. Core Lightning 26.12.1 ignores `require_confirmed_inputs`, and fails the channel over that late an abort.
+**Cost.** One call to the sources in each splice to which the peer adds coins, and a pause of 30 s before a refusal. A peer cannot splice in unconfirmed change. Core Lightning 26.12.1 ignores `require_confirmed_inputs`, and fails the channel over that late an abort.

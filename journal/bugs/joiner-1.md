@@ -14,6 +14,6 @@ Rank 2. Fixed for the three triggers that were shown. [The judge of splices](../
 
 **Left.** These still come after both `tx_complete`, and have no test:
 
-- A coin of the peer's that most sources lack for 4 s. Core Lightning ignores `require_confirmed_inputs`, though it did not offer unconfirmed change in the trial.
+- A coin of the peer's that most sources lack for 30 s. Core Lightning ignores `require_confirmed_inputs`, though it did not offer unconfirmed change in the trial.
 - A refusal of the finished transaction, or of an address that [the policy disallows at that moment](sequel-7.md).
 - A connection that ends during the look at the coins. The tester saw Core Lightning close over that, 2 of 2. It is [that peer's bug](core-lightning-restarts-in-a-splice.md), but the look widens its window, the more so while sources are slow.

@@ -13,8 +13,9 @@ use picket_channel::{Side, Splice};
 use super::Running;
 use crate::node::Command;
 
-/// Time for the sources to get a block that the peer has. The channel is paused meanwhile.
-const SHOWN_WITHIN: Duration = Duration::from_secs(4);
+/// Time for the sources to get a block that the peer has. The channel is paused meanwhile, but Core
+/// Lightning closes it over a refusal.
+const SHOWN_WITHIN: Duration = Duration::from_secs(30);
 const ASK_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
