@@ -110,6 +110,7 @@ from that time. Designs that are gone are [listed last](#replaced-designs).
 | [turns-by-time](turns-by-time.md) | Ending a peer's turn by the time that its messages take |
 | [streams-with-real-peers](streams-with-real-peers.md) | Takeovers in mid-exchange with LND, Core Lightning and ldk-node, and what they found |
 | [finds-on-0.9.0](finds-on-0.9.0.md) | Earlier testers' scripts on 0.9.0, why some no longer apply, and its new features as an operator |
+| [finds-after-0.9.0](finds-after-0.9.0.md) | Which testers' scripts no longer apply, and what replaces each |
 | [packet-path](packet-path.md) | Packets share datagrams, and each direction of the tunnel gets a thread under load |
 | [ipv6](ipv6.md) | Peers over IPv6 get IPv4 stand-ins, so that one kind of socket is restored |
 | [trial-of-the-address](trial-of-the-address.md) | An address works only while it serves peers |

@@ -99,7 +99,7 @@ The rows about our fee rate need a channel that we funded.
 | A close by agreement [stalls](edge-15.md), or [LDK answers it with a forced one](links-4.md) | The peer lacks `option_simple_close`, and wants a fee above both twice our estimate and the cost of a forced close | Wait for the estimates to meet, or run `picket close CHANNEL --force` |
 | [LDK rejects our closing signature](ports-2.md), and closes by force | Its balance is exactly 354 sat | Change its balance before you close |
 | [A splice with Core Lightning 26.12.1](core-lightning-restarts-in-a-splice.md) stays `awaiting-peer` or `confirming`, or that peer closes by force | It restarted, or lost the connection, while the splice was being signed. Any channel | Close by force, and reopen |
-| [Core Lightning 26.12.1 closes over our late refusal of a splice](joiner-1.md) | It adds a coin that most sources lack for 4 s, or the finished transaction or an address is refused | Keep the sources level, and disallow no address during a splice. Reopen |
+| [Core Lightning 26.12.1 closes over our late refusal of a splice](joiner-1.md) | It adds a coin that most sources lack for 30 s, as when [a block is that late](usher-3.md), or the finished transaction or an address is refused | Keep the sources level, and disallow no address during a splice. Reopen |
 | [Our own hang-up ruins a splice with Core Lightning](graft-12.md) | Another channel with that peer was just spliced, and its operator takes over a minute to sign | Splice one channel with a peer at a time |
 | [A channel whose close a reorganisation undid stays unspent](closer-2.md) | That close does not relay, and no HTLC is pending | Ask the peer to close again |
 | [Core Lightning stalls a channel that it funded](hops-5.md) | It has more than its default 30 slots, and changes the fee rate with over 50,000 sat of dust pending | Ask its operator to keep the default |
@@ -175,6 +175,8 @@ Each of these [cannot be told](../../docs/internals/giving-way.md#what-no-judge-
 
 | What happens | What to do |
 |---|---|
+| [One of two peers moves the routed address](ferry-2.md), and has it reported dark | Have that peer take the address again |
+| [Firewall rules for two peers withdraw all streams](ferry-1.md) for ten minutes, at a floating address | Ban peers elsewhere than in the active's output |
 | [A loss of 7% that all hosts share moves the routed address](gateway-14.md) now and then | Mend the network |
 | [An active that is cut off from some peers stays active](fence-3.md). That is so for one peer, for under a tenth of them, and for under half within an hour of a handover for a fault | `picket handover` |
 | [At the hosts' own addresses, a host that cannot send stays an entry](one-way-cut-keeps-the-address.md) if no peer has an IP address | Stop that host |
