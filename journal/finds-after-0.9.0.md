@@ -16,3 +16,11 @@ A model that wrote neither the fix nor the copy compared them, but where the las
 | noted-17 | A parked host gives no count of blocks | No count is right too | It still takes no false count |
 | brook-1 | The status names the fault, and withdrawn sessions acknowledge early | It allows both, and `--at-once` allows no early ACK | **No.** A new payment can stand in for a stuck one, and it does not check that a withdrawn session is reset |
 | brook-6 | Its wire reads packets late on a busy machine | It takes the kernel's times | Yes |
+
+These have no copy yet, and so show nothing on the present code.
+
+| Script | Why |
+|---|---|
+| rogue-4 | It loads its channels with splices of false coins, which the node now refuses. It was right on a build that had its own fix |
+| setup-3 | It takes a payment that passes to mean that no alert is due. Payments now pass by the hosts' own addresses, while the routed one is rightly reported dark |
+| joiner-2 | The withdrawal that it needs is refused |
